@@ -1,13 +1,14 @@
 """A refusal of a repeat says nothing of the attempt before it, whose outcome was left open."""
 
 import contextlib
+import json
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import tallyhost as python
-from harness import Cluster, Ports
+from harness import Cluster, Ports, tallyhost
 from small_tables import create_with, stored
 from test_clients_under_faults import reply, server
 
@@ -44,8 +45,58 @@ def test_a_write_that_was_made_is_not_reported_as_refused(cluster: Cluster, then
     assert isinstance(raised.value, python.Unknown), raised.value
 
 
-@pytest.mark.xfail(reason="any refusal by a node is taken for final", raises=python.Refused, strict=True)
-def test_a_write_whose_repeat_has_lost_its_token_is_not_reported_as_refused() -> None:
-    answers = iter([reply(502, ""), reply(401, '{"code": "unauthenticated", "retryable": false}')])
-    with server(lambda request: (request.body(), next(answers))[1]) as url, pytest.raises(python.Unknown):
+def problem(status: int, code: str, *, retryable: bool = False) -> bytes:
+    return reply(status, json.dumps({"code": code, "reason": "why", "detail": "Why.", "retryable": retryable}))
+
+
+def answering(*answers: bytes) -> contextlib.AbstractContextManager[str]:
+    """The last answer is given from then on."""
+    first = iter(answers)
+    return server(lambda request: (request.body(), next(first, answers[-1]))[1])
+
+
+OPENING = {"gateway": reply(502, ""), "node": problem(504, "deadline", retryable=True)}
+UNSETTLING = {
+    "token": problem(401, "unauthenticated"),
+    "right": problem(403, "forbidden"),
+    "failure": problem(500, "unavailable"),
+    "gateway": reply(404, '{"code": "not_found", "reason": "NotFound"}'),
+    "login": reply(200, "<html>"),
+}
+
+
+def says_that_it_may_apply(url: str) -> bool:
+    done = tallyhost("table", "drop", "t", "--yes", f"--url={url}", "--token=t", check=False)
+    assert done.returncode == 1
+    return "may yet apply" in done.stderr
+
+
+@pytest.mark.parametrize("then", UNSETTLING)
+@pytest.mark.parametrize("first", OPENING)
+def test_a_refusal_that_does_not_settle_a_key_leaves_it_open(first: str, then: str) -> None:
+    with answering(OPENING[first], UNSETTLING[then]) as url, pytest.raises(python.Unknown):
+        python.Client(url, "t", patience_s=1).insert("t", [{"id": 1}])
+    with answering(OPENING[first], UNSETTLING[then]) as url:
+        assert says_that_it_may_apply(url)
+
+
+def test_an_open_write_gets_its_outcome_once_the_gateway_has_a_node_again() -> None:
+    with answering(reply(502, ""), reply(404, ""), reply(200, '{"inserted": 1, "duplicates": 0}')) as url:
+        assert python.Client(url, "t").insert("t", [{"id": 1}]).inserted == 1
+
+
+@pytest.mark.parametrize(("status", "code"), [(400, "bad_request"), (404, "not_found"), (409, "conflict")])
+def test_a_refusal_of_what_the_request_says_settles_its_key(status: int, code: str) -> None:
+    with answering(reply(502, ""), problem(status, code)) as url, pytest.raises(python.Refused, match="why"):
         python.Client(url, "t").insert("t", [{"id": 1}])
+    with answering(reply(502, ""), problem(status, code)) as url:
+        assert not says_that_it_may_apply(url)
+
+
+def test_an_attempt_that_never_connected_opens_no_key() -> None:
+    with contextlib.closing(Ports()) as ports, answering(UNSETTLING["token"]) as url:
+        urls = f"http://127.0.0.1:{ports.first},{url}"
+        for _ in range(20):  # Each client starts at a random node.
+            with pytest.raises(python.Refused):
+                python.Client(urls, "t").insert("t", [{"id": 1}])
+        assert not says_that_it_may_apply(urls)

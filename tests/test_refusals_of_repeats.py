@@ -37,12 +37,9 @@ def gateway(cluster: Cluster, refusal: bytes) -> Iterator[str]:
             proxy.shutdown()
 
 
-HAS_A_CODE = pytest.mark.xfail(reason="a code is taken for the word of a node", raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize(
     "refusal",
-    [b'{"message": "no route"}', pytest.param(b'{"code": 404, "message": "no route"}', marks=HAS_A_CODE, id="coded")],
+    [b'{"message": "no route"}', pytest.param(b'{"code": 404, "message": "no route"}', id="coded")],
 )
 def test_a_stored_write_is_not_refused_by_a_gateway_with_a_code(cluster: Cluster, refusal: bytes) -> None:
     table = create_with(cluster)
@@ -52,7 +49,6 @@ def test_a_stored_write_is_not_refused_by_a_gateway_with_a_code(cluster: Cluster
     assert isinstance(raised.value, python.Unknown), raised.value
 
 
-@pytest.mark.xfail(reason="only the attempts of one request count", raises=python.Refused, strict=True)
 def test_a_write_that_is_resent_under_its_open_key_stays_open(cluster: Cluster) -> None:
     table = create_with(cluster)
     with gateway(cluster, b"") as url, python.Client(url, cluster.token, patience_s=3) as client:
@@ -61,6 +57,10 @@ def test_a_write_that_is_resent_under_its_open_key_stays_open(cluster: Cluster) 
         assert len(stored(cluster, table)) == 1
         with pytest.raises(python.Unknown):
             client.insert(table, [{"k": 1, "id": 1}], key=first.value.key)
+        with pytest.raises(python.Unknown):
+            client.insert(table, [{"k": 1, "id": 1}], key=str(first.value.key))
+        with python.Client(url, cluster.token, patience_s=0) as other, pytest.raises(python.Unknown):
+            other.insert(table, [{"k": 1, "id": 1}], key=first.value.key)
 
 
 @pytest.mark.parametrize("route", ["s/fails", "s/missing"])

@@ -1,6 +1,6 @@
 # The Python client still reports a stored write as refused, and a refused `HEAD` call as open
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the second tester of the SDK fixes, at 2bfea36. The first two cases are gaps in 41c7960, and d0bcc98 has them too. 41c7960 caused the third. 0.4.0 was not run.
 
@@ -12,8 +12,8 @@
 
 **Cause:** `_until_final` takes "has no `code`" for "is not a node's". A gateway's JSON can have one, and an answer to `HEAD` has none. It also counts only the attempts of this request, and does not ask `_open_keys`.
 
-**Fix:** The refusal of a `HEAD` call is final again. For the first two cases none was tried.
+**Fix:** [One rule](refusal-hides-an-open-attempt.md) decides all three. A node's refusal is known by `retryable`, `reason` and one of the documented codes together, and for `HEAD` by its content type. A request starts open if the client holds its key as open, or if it is given the `key` of an `Unknown`, which is a marked string.
 
-**Test:** `tests/test_refusals_of_repeats.py`, in which those two are expected to fail.
+**Test:** `tests/test_refusals_of_repeats.py`.
 
-**Cost:** A gateway's refusal of a `HEAD` call is final too.
+**Cost:** None beyond that rule's. A new client that gets only the text of a key takes it for unused. Otherwise a wrong token would never be reported to a program that makes its own keys.

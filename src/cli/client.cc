@@ -118,6 +118,14 @@ bool is_passing_refusal(const HttpResponse& response) {
          to_error(response).retryable();
 }
 
+// Whether a refusal speaks for the earlier attempts under its key too. A gateway's does not, nor does a node's that
+// turns the sender away or fails.
+bool settles(const HttpResponse& refusal) {
+  if (refusal.status < 400 || refusal.status == 401 || refusal.status == 403 || refusal.status >= 500) return false;
+  const auto problem = nlohmann::json::parse(refusal.body, nullptr, /*allow_exceptions=*/false);
+  return problem.contains("retryable") && problem.contains("code") && problem.contains("reason");
+}
+
 }  // namespace
 
 Result<Client> Client::open(const ClientOptions& options, std::size_t first_node) {
@@ -198,12 +206,19 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
   auto reached = Clock::now();
   bool told = false;
   bool unanswered = false;
+  bool open = false;  // An attempt may have reached a node.
   bool stays = false;
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause * 2, 1s)) {
-    auto response =
-        successful(request, deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now()))));
-    if (response || !(response.error().retryable() || is_down(response.error()))) return response;
+    auto answer = deliver(request, std::min(silence, std::chrono::ceil<Duration>(give_up - Clock::now())));
+    const bool stays_open = open && !(answer && settles(*answer));
+    auto response = successful(request, std::move(answer));
+    if (response) return response;
     Error& error = response.error();
+    if (!error.retryable() && !is_down(error)) {
+      if (stays_open) error.detail += "; an earlier attempt may have applied or may yet apply, so check after 30 s";
+      return response;
+    }
+    open = open || (acts && !sent_nothing(error));
     // An overloaded node may keep room for a large body for a few seconds, so it gets a second try.
     stays = !stays && error.reason == "overloaded" && request.body.size() > 1_MiB;
     if (stays) current_ = (current_ + nodes_.size() - 1) % nodes_.size();

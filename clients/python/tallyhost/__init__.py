@@ -33,6 +33,10 @@ _SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line 
 _MOST_OPEN_KEYS = 4096
 # For answers that do not say whether to retry, as a node's always do. A gateway may fail after the node has acted.
 _PASSING_STATUSES = frozenset((408, 429, *range(500, 600))) - {501, 505}
+# A node gives these for what a request says, or for what is recorded under its key, so every attempt gets the same.
+_SETTLING_CODES = frozenset(
+    ("bad_request", "not_found", "bad_method", "conflict", "expired", "too_large", "unsupported_media_type")
+) | {"key_reused", "budget"}
 
 
 class TallyhostError(Exception):
@@ -50,6 +54,12 @@ class Refused(TallyhostError):
         return type(self), (self.status, self.code, self.reason, self.detail), self.__dict__
 
 
+class _OpenKey(str):
+    """The key of an Unknown. Any client that is given it knows that an earlier attempt may have taken effect."""
+
+    __slots__ = ()
+
+
 class Unknown(TallyhostError):
     """No final answer came in time. The request may have taken effect; repeating it under `key` is safe.
 
@@ -58,7 +68,8 @@ class Unknown(TallyhostError):
 
     def __init__(self, key: str | None, cause: str) -> None:
         super().__init__(f"no final answer; the last attempt ended with {cause}")
-        self.key, self.cause = key, cause
+        self.key: str | None = None if key is None else _OpenKey(key)
+        self.cause = cause
         self.rows: list[Row] | None = None
 
     def __reduce__(self) -> tuple[type[Self], tuple[str | None, str], dict[str, Any]]:
@@ -174,6 +185,20 @@ def _is_final(answer: Answer, field: str | None) -> bool:
     if problem.get("retryable", answer.status in _PASSING_STATUSES and not _is_head_of_a_failure(answer)):
         return False
     raise Refused(answer.status, *(str(problem.get(name, "")) for name in ("code", "reason", "detail")))
+
+
+def _settles(answer: Answer, method: str, is_call: bool) -> bool:
+    """Whether a refusal speaks for the earlier attempts under its key too.
+
+    A gateway's does not, nor does a node's that turns the sender away or fails. A call changes no data, and its
+    failure is its outcome.
+    """
+    if method == "HEAD":
+        return answer.status not in (401, 403) and answer.headers.get("content-type") == "application/problem+json"
+    problem = _object_in(answer) or {}
+    if problem.get("retryable") is not False or problem.get("reason") in (None, "path_changed"):
+        return False
+    return is_call if answer.status == 500 else str(problem.get("code")) in _SETTLING_CODES
 
 
 def _asked_wait_s(answer: Answer) -> float:
@@ -393,8 +418,10 @@ class Client:
         earlier = self._open_keys.get((path, key))
         if earlier is not None and earlier != hashlib.sha256(content or b"").digest():
             raise ValueError("this key had another body when its outcome was left open; repeat that body")
+        is_open = earlier is not None or isinstance(key, _OpenKey)
+        sent["Idempotency-Key"] = key
         try:
-            answer = self._until_final(method, path, field, content, {**sent, "Idempotency-Key": key}, timeout_s)
+            answer = self._until_final(method, path, field, content, sent, timeout_s, is_open=is_open)
         except Unknown:
             if len(self._open_keys) < _MOST_OPEN_KEYS:
                 self._open_keys[path, key] = hashlib.sha256(content or b"").digest()
@@ -403,8 +430,17 @@ class Client:
         return answer
 
     def _until_final(
-        self, method: str, path: str, field: str | None, body: bytes | None, headers: dict[str, str], timeout_s: float
+        self,
+        method: str,
+        path: str,
+        field: str | None,
+        body: bytes | None,
+        headers: dict[str, str],
+        timeout_s: float,
+        *,
+        is_open: bool = False,
     ) -> Answer:
+        """A key is open once an attempt under it may have reached a node. Only a refusal that settles it ends it."""
         give_up = time.monotonic() + self._patience_s
         pause_s = 0.02
         node = self._node
@@ -415,18 +451,21 @@ class Client:
         while True:
             asked_s = 0.0
             attempts += 1
+            was_open = is_open
             try:
                 silence_s = self._patience_s / 2 if hurried and attempts == 1 else timeout_s
-                answer = self._attempt(node, method, path, body, headers, silence_s)
+                connection = self._connect(node, silence_s)
+                is_open = "Idempotency-Key" in headers
+                answer = self._attempt(node, connection, method, path, body, headers)
                 if _is_final(answer, field):
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
                 asked_s = _asked_wait_s(answer)
             except Refused as refusal:
-                # A gateway's refusal has no code, and says nothing of an earlier attempt that it may have passed on.
-                if attempts > 1 and not refusal.code and method != "HEAD" and "Idempotency-Key" in headers:
-                    raise Unknown(headers["Idempotency-Key"], repr(refusal)) from refusal
-                raise
+                if not was_open or _settles(answer, method, path.startswith("/services/")):
+                    raise
+                cause = repr(refusal)
+                self.close()  # A balancer then picks another node.
             except ssl.SSLCertVerificationError as error:
                 untrusted += 1
                 if untrusted == attempts == len(self._urls):  # So nothing was sent.
@@ -459,13 +498,29 @@ class Client:
             return http.client.HTTPSConnection(url.netloc, context=ssl.create_default_context(cafile=self._ca))
         return http.client.HTTPConnection(url.netloc)
 
-    def _attempt(
-        self, node: int, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_s: float
-    ) -> Answer:
+    def _connect(self, node: int, timeout_s: float) -> http.client.HTTPConnection:
+        """If this fails, nothing was sent."""
         connection = self._connection_to(node)
         connection.timeout = timeout_s
-        if connection.sock:
-            connection.sock.settimeout(timeout_s)
+        try:
+            if connection.sock:
+                connection.sock.settimeout(timeout_s)
+            else:
+                connection.connect()
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _attempt(
+        self,
+        node: int,
+        connection: http.client.HTTPConnection,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: dict[str, str],
+    ) -> Answer:
         try:
             answer = _exchange(connection, method, self._urls[node].path.rstrip("/") + path, body, headers)
         except BaseException:  # Also an interrupt, after which its answer would go to the next request.
