@@ -70,8 +70,7 @@ Result<Bytes> recall_or_compile(const fs::path& folder, const fs::path& scratch)
 }  // namespace
 
 Result<std::shared_ptr<const Program>> build_for_test(const fs::path& folder) {
-  std::string scratch = fs::temp_directory_path() / "tallyhost-test-XXXXXX";
-  if (mkdtemp(scratch.data()) == nullptr) return system_failure("create", scratch, errno);
+  const fs::path scratch = TH_TRY(make_scratch_folder());
   const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
   return Program::load(TH_TRY(recall_or_compile(folder, scratch)));
 }

@@ -4,10 +4,13 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "cli/develop/definitions.h"
+#include "cli/develop/library_checks.h"
 #include "os/child_process.h"
 #include "os/local_files.h"
+#include "os/posix_files.h"
 
 namespace th::develop {
 namespace {
@@ -47,9 +50,10 @@ Result<std::string> translate(const std::string& source, const std::vector<std::
   const fs::path sdk = TH_TRY(sdk_folder());
   const std::string flags = TH_TRY(read_local_file(sdk / "flags.txt"));
   std::vector<std::string> command = absl::StrSplit(flags, '\n', absl::SkipEmpty());
-  std::erase_if(command,
-                [](const std::string& flag) { return flag.starts_with("-mexec-model"); });  // Only for linking.
-  command.insert(command.begin(), {compiler(), "-isystem", sdk / "include", "-o", scratch_file, "-w", source});
+  std::erase_if(command, [](const std::string& flag) {
+    return flag.starts_with("-mexec-model") || flag.starts_with("-Wl,");  // Only for linking.
+  });
+  command.insert(command.begin(), {compiler(), "-isystem", sdk / "include", "-o", scratch_file, source});
   command.insert(command.end(), steps.begin(), steps.end());
   command.insert(command.end(), more_flags.begin(), more_flags.end());
   const absl::Cleanup remove = [&] {
@@ -63,7 +67,7 @@ Result<std::string> translate(const std::string& source, const std::vector<std::
 Result<> check_definitions(const std::vector<std::string>& sources, const fs::path& scratch_file,
                            const std::vector<std::string>& more_flags) {
   Definitions definitions(TH_TRY(sdk_folder()) / "include/tallyhost");
-  const std::vector<std::string> steps{"-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
+  const std::vector<std::string> steps{"-w", "-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
   for (const std::string& source : sources) {
     const std::string assembly = TH_TRY(translate(source, steps, scratch_file, more_flags));
     TH_TRY(definitions.add(assembly));
@@ -79,16 +83,29 @@ Result<fs::path> sdk_folder() {
   return sdk;
 }
 
+Result<fs::path> make_scratch_folder() {
+  std::string scratch = fs::temp_directory_path() / "tallyhost-build-XXXXXX";
+  if (mkdtemp(scratch.data()) == nullptr) return system_failure("create", scratch, errno);
+  return scratch;
+}
+
 std::string service_name(const fs::path& folder) { return fs::canonical(folder).filename(); }
 
 Result<> build_service(const fs::path& folder, const fs::path& output, const std::vector<std::string>& more_flags) {
   const fs::path sdk = TH_TRY(sdk_folder());
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
-  if (sources.size() > 1) TH_TRY(check_definitions(sources, output.string() + ".ll", more_flags));
-  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-isystem", sdk / "include", "-o",
-                                   output};
+  const fs::path scratch = TH_TRY(make_scratch_folder());
+  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
+  if (sources.size() > 1) TH_TRY(check_definitions(sources, scratch / "definitions.ll", more_flags));
+  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-Qunused-arguments", "-o", output};
   command.insert(command.end(), more_flags.begin(), more_flags.end());
-  command.insert(command.end(), sources.begin(), sources.end());
+  const std::vector<std::string> unoptimised{"-S", "-emit-llvm", "-Xclang", "-disable-llvm-passes"};
+  for (const std::string& source : sources) {
+    const fs::path assembly = scratch / fmt::format("{}.ll", command.size());
+    TH_TRY(write_private_file(assembly,
+                              with_library_checks(TH_TRY(translate(source, unoptimised, assembly, more_flags)))));
+    command.push_back(assembly);
+  }
   return run(std::move(command));
 }
 
@@ -96,7 +113,7 @@ Result<std::string> preprocess_service(const fs::path& folder, const fs::path& s
                                        const std::vector<std::string>& more_flags) {
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
   std::string text;
-  for (const std::string& source : sources) text += TH_TRY(translate(source, {"-E"}, scratch_file, more_flags));
+  for (const std::string& source : sources) text += TH_TRY(translate(source, {"-w", "-E"}, scratch_file, more_flags));
   return text;
 }
 

@@ -17,6 +17,9 @@ std::string service_name(const std::filesystem::path& folder);
 Result<> build_service(const std::filesystem::path& folder, const std::filesystem::path& output,
                        const std::vector<std::string>& more_flags = {});
 
+// A new folder for temporary files, which the caller removes.
+Result<std::filesystem::path> make_scratch_folder();
+
 // The text that the compiler would see: every source, with all that it includes.
 Result<std::string> preprocess_service(const std::filesystem::path& folder, const std::filesystem::path& scratch_file,
                                        const std::vector<std::string>& more_flags);

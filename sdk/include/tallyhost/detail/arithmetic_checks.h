@@ -46,6 +46,15 @@ long checked_long(Whole whole) {
   return static_cast<long>(whole);
 }
 
+inline void check_whole(bool is_whole) {
+  if (is_whole) return;
+  fail(
+      "a number with a fraction does not fit the integer that a template of the library converts it to, as in "
+      "std::accumulate(first, last, 0) or std::optional<std::int64_t> n = 2.5: start from 0.0, round it, or "
+      "write a cast",
+      abi::Failure::overflow);
+}
+
 // Weak, so that each source file of a service may define it.
 __attribute__((weak)) void fail_value_or() {  // NOLINT(misc-definitions-in-headers)
   fail("the operand of value_or() does not fit the optional's type; a long has 32 bits here", abi::Failure::overflow);
@@ -84,6 +93,21 @@ TH_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what
 }
 #undef TH_ON_OVERFLOW
 #undef TH_HANDLER
+
+// `tallyhost build` puts calls of these before the conversions in the library's templates.
+extern "C" __attribute__((weak)) void th_check_whole_float(float value) {
+  tallyhost::detail::check_whole(std::trunc(value) == value);
+}
+extern "C" __attribute__((weak)) void th_check_whole_double(double value) {
+  tallyhost::detail::check_whole(std::trunc(value) == value);
+}
+extern "C" __attribute__((weak)) void th_check_whole_fp128(long double value) {
+  tallyhost::detail::check_whole(std::trunc(value) == value);
+}
+extern "C" __attribute__((weak)) void th_check_value_or(std::int64_t value, int bits, int is_signed) {
+  const std::int64_t lowest = is_signed != 0 ? -(std::int64_t{1} << (bits - 1)) : 0;
+  if (value < lowest || value >= lowest + (std::int64_t{1} << bits)) tallyhost::detail::fail_value_or();
+}
 
 // The C library's would give a wrong long for a number that does not fit.
 extern "C" __attribute__((weak)) long lround(double value) { return tallyhost::detail::checked_long(round(value)); }
