@@ -19,16 +19,16 @@ struct StageCall {
   std::string args;
   std::string state;
   std::string doubts = {};  // See EmptyOptionals::doubt().
-  // The same, if a time between two microseconds is rounded down. Each is empty if that makes no difference.
-  std::string lower_args = {};
-  std::string lower_state = {};
+  // The same for the other ways to round times between two microseconds, as fine_times.h appends them.
+  std::string other_args = {};
+  std::string other_states = {};
 
-  std::string all_args() const { return args + lower_args; }
+  std::string all_args() const { return args + other_args; }
   [[gnu::noinline]] std::string all_state() const {
     std::string all;
     put_sortable<std::string>(all, doubts);
     put_sortable<std::size_t>(all, state.size());
-    return all.append(state).append(lower_state);
+    return all.append(state).append(other_states);
   }
 };
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,10 +15,23 @@ namespace detail {
 
 // A time with finer digits, or in a leap second, lies between two microseconds. See detail/fine_times.h.
 struct FineTimes {
-  bool round_down = false;
-  std::size_t count = 0;  // That have been read.
+  // The first few different remainders below a microsecond are kept, since each costs a run.
+  void note(std::uint64_t remainder) {
+    ++count;
+    const auto end = remainders.begin() + kept;
+    if (kept < remainders.size() && std::find(remainders.begin(), end, remainder) == end)
+      remainders[kept++] = remainder;
+  }
+
+  std::uint64_t least_raised = 0;  // A time with a smaller remainder is rounded down.
+  std::size_t count = 0;           // That have been read.
+  std::array<std::uint64_t, 4> remainders{};
+  std::size_t kept = 0;
 };
 inline FineTimes fine_times;
+
+// Remainders count in parts of a microsecond, of which it has so many. A leap second has the greatest of all.
+inline constexpr std::uint64_t kWholeRemainder = 1'000'000'000'000'000'000;
 
 // Consumes a timestamp from the left. The first mismatch sticks.
 class TimeScanner {
@@ -25,6 +40,7 @@ class TimeScanner {
 
   bool finished() const { return ok_ && text_.empty(); }
   bool dropped_digits() const { return finer_; }
+  std::uint64_t remainder() const { return remainder_; }
 
   bool take(std::string_view any_of) {
     if (text_.empty() || any_of.find(text_.front()) == std::string_view::npos) return false;
@@ -43,10 +59,12 @@ class TimeScanner {
   std::chrono::microseconds fraction() {
     if (!take(".")) return {};
     int micros = digit() * 100'000;
+    std::uint64_t part = kWholeRemainder;
     for (int unit = 10'000; at_digit(); unit /= 10) {
       const int next = digit();
       micros += next * unit;
       finer_ = finer_ || (unit == 0 && next != 0);
+      if (unit == 0) remainder_ += static_cast<std::uint64_t>(next) * (part /= 10);
     }
     return std::chrono::microseconds(micros);
   }
@@ -72,6 +90,7 @@ class TimeScanner {
   std::string_view text_;
   bool ok_ = true;
   bool finer_ = false;
+  std::uint64_t remainder_ = 0;
 };
 
 inline void append_padded(std::string& out, std::int64_t value, std::size_t digits) {
@@ -97,8 +116,9 @@ inline std::optional<Time> parse_time(std::string_view text) {
   const chrono::year_month_day date(year, month, day);
   if (!in.finished() || !date.ok()) return std::nullopt;
   if (in.dropped_digits() || second == chrono::minutes(1)) {
-    ++detail::fine_times.count;
-    if (!detail::fine_times.round_down) clock += kTick;
+    const std::uint64_t remainder = second == chrono::minutes(1) ? detail::kWholeRemainder : in.remainder();
+    detail::fine_times.note(remainder);
+    if (remainder >= detail::fine_times.least_raised) clock += kTick;
   }
   return chrono::sys_days(date) + clock;
 }

@@ -53,7 +53,7 @@ template <class Route>
 
 template <class Route>
 Decision handle_route(const Request& request, std::string_view path) {
-  return decide_exactly([&](bool /*lower*/) { return decide<Route>(request, path); }, false, true);
+  return decide_exactly([&](Rounding /*rounding*/) { return decide<Route>(request, path); }, 0, true);
 }
 
 template <class Route>

@@ -62,26 +62,28 @@ inline constexpr std::string_view kRounding = "(rounding)";
   out.column(abi::Merge::max, set.size(), [](std::size_t /*row*/) { return abi::Wide{1}; });
 }
 
-// The partials of two runs, with a time rounded up and down.
-struct TwoPartials {
-  [[gnu::noinline]] TwoPartials() : higher_output(higher), lower_output(lower) {}
-  [[gnu::noinline]] ~TwoPartials() = default;
+// The partial of one of several runs, which round times in different ways.
+struct KeptPartial {
+  [[gnu::noinline]] KeptPartial() : into(bytes) {}
+  [[gnu::noinline]] ~KeptPartial() = default;
 
-  // Outputs the higher one, which `out` has written, and says whether they differ.
-  [[gnu::noinline]] void finish(Writer out, bool compared_otherwise) {
-    higher_output.flush();
-    lower_output.flush();
-    IntIndex<> differ;
-    if (compared_otherwise || higher != lower) differ.insert(0);
-    write_set(out, kRounding, differ);
-    higher_output.flush();
-    output(higher);
+  [[gnu::noinline]] bool equals(KeptPartial& other) {
+    into.flush();
+    other.into.flush();
+    return bytes == other.bytes;
   }
 
-  std::string higher;
-  std::string lower;
-  Output higher_output;
-  Output lower_output;
+  // Outputs what `out` has written, and says whether the runs differ.
+  [[gnu::noinline]] void finish(Writer out, bool runs_differ) {
+    IntIndex<> differ;
+    if (runs_differ) differ.insert(0);
+    write_set(out, kRounding, differ);
+    into.flush();
+    output(bytes);
+  }
+
+  std::string bytes;
+  Output into;
 };
 
 // The caller writes `more` tallies after these.
@@ -264,9 +266,9 @@ inline bool is_unsure(const Decision& decision) {
   constexpr std::uint32_t kMostTies = 16;
   for (std::uint32_t tie = 1; tie <= ties.seen && tie <= kMostTies; ++tie) {
     ties = {.harmless = tie, .reversed = tie};
-    if (std::holds_alternative<Plan>(decide(false).first)) return false;
+    if (std::holds_alternative<Plan>(decide(kUp).first)) return false;
     ties = {.harmless = tie};
-    if (!is_unsure(decide(false).first)) return true;
+    if (!is_unsure(decide(kUp).first)) return true;
   }
   return false;
 }
@@ -274,14 +276,19 @@ inline bool is_unsure(const Decision& decision) {
 // Runs a reducer, and refuses a decision that cannot be trusted. The state is as StageCall::all_state() made it.
 [[gnu::noinline]] inline Decision reduce_exactly(ReduceOnce* once, std::string_view state, std::string_view merged) {
   std::string doubts;
-  std::size_t higher_bytes = 0;
   get_sortable(state, doubts);
-  get_sortable(state, higher_bytes);
-  const std::string_view higher = state.substr(0, higher_bytes);
-  const std::string_view lower = state.substr(higher_bytes);
-  const auto decide = [&](bool down) { return once(down && !lower.empty() ? lower : higher, doubts, merged); };
+  std::vector<std::string_view> args;  // By rounding.
+  do {
+    std::size_t size_bytes = 0;
+    get_sortable(state, size_bytes);
+    args.push_back(state.substr(0, size_bytes));
+    state.remove_prefix(args.back().size());
+  } while (!state.empty());
+  const auto decide = [&](Rounding rounding) {
+    return once(args[rounding < args.size() ? rounding : kUp], doubts, merged);
+  };
   ties = {};
-  Decision decision = decide_exactly(decide, !lower.empty(), false);
+  Decision decision = decide_exactly(decide, args.size() - 1, false);
   if (is_unsure(decision) && !ties_chose_nothing(decide)) {
     fail(
         "a filter got an empty optional that may be a null key or a measure of no values, or was ordered against one, "
@@ -387,7 +394,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     const std::string_view higher = encoded;
     const auto run = std::make_unique<Run>(encoded, depth);  // The stack is small.
     if constexpr (ParametersOf<Stage>::kReadsArgs) {
-      if (!encoded.empty()) return partition_twice(*run, *std::make_unique<Run>(encoded, depth), higher, depth);
+      if (!encoded.empty()) return partition_each_way(*run, higher, encoded, depth);
     }
     do {
       run->add_partition();
@@ -396,8 +403,10 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
     run->write(output, 0);
   }
 
-  // With a time rounded up, and rounded down.
-  static void partition_twice(Run& up, Run& down, std::string_view higher, std::uint32_t depth) {
+  // With times rounded up, and with each set of arguments in `encoded`.
+  static void partition_each_way(Run& up, std::string_view higher, std::string_view encoded, std::uint32_t depth) {
+    std::vector<std::unique_ptr<Run>> others;
+    while (!encoded.empty()) others.push_back(std::make_unique<Run>(encoded, depth));
     Tape chunks(sizeof...(Inputs));
     tape = &chunks;
     const auto comparisons_of = [&chunks](Run& run) {
@@ -407,20 +416,26 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
       return time_comparisons.end();
     };
     std::unique_ptr<Run> again;
-    bool compared_otherwise = false;
+    bool differ = false;
     do {
       const std::uint64_t compared_up = comparisons_of(up);
-      const std::uint64_t compared_down = comparisons_of(down);
-      if (compared_up != compared_down && !compared_otherwise) {
+      const std::uint64_t compared = comparisons_of(*others.front());
+      if (compared_up != compared && !differ) {
         if (!again) again = std::make_unique<Run>(higher, depth);
-        compared_otherwise = comparisons_of(*again) != compared_down;
+        differ = comparisons_of(*again) != compared;
       }
+      for (std::size_t i = 1; i < others.size() && !differ; ++i) differ = comparisons_of(*others[i]) != compared;
       chunks.erase();
     } while (host::next_partition() != 0);
     tape = nullptr;
-    TwoPartials both;
-    down.write(both.lower_output, 1);
-    both.finish(up.write(both.higher_output, 1), compared_otherwise);
+    KeptPartial first;
+    const Writer out = up.write(first.into, 1);
+    for (const auto& run : others) {
+      KeptPartial other;
+      run->write(other.into, 1);
+      differ = differ || !first.equals(other);
+    }
+    first.finish(out, differ);
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {

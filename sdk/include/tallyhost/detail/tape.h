@@ -1,6 +1,6 @@
 #pragma once
 
-// Lets partition() run twice on the rows of one partition, which the runtime gives only once. See fine_times.h.
+// Lets partition() run again on the rows of one partition, which the runtime gives only once. See fine_times.h.
 
 #include <algorithm>
 #include <span>
@@ -65,6 +65,6 @@ class Tape {
   std::vector<Track> tracks_;  // By input.
 };
 
-inline Tape* tape = nullptr;  // Set while a stage runs twice.
+inline Tape* tape = nullptr;  // Set while a stage runs with several roundings.
 
 }  // namespace tallyhost::detail
