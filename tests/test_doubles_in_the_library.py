@@ -12,6 +12,7 @@ CUTS = {
     "accumulate": "return json(std::accumulate(fees.begin(), fees.end(), 0));",
     "optional": "optional<int64_t> fee = fees[0] + fees[1]; return json(fee);",
     "literal": "const optional<int64_t> fee = 0.75; return json(fee);",
+    "constant": "static const optional<int64_t> fee = 0.75; return json(fee);",
     "emplaced": "std::map<int, uint64_t> m; m.emplace(1, fees[0]); return json(m[1]);",
     "paired": "std::vector<std::pair<int, int>> m; m.push_back({1, fees[0]}); return json(m[0].second);",
     "copied": "return json(std::vector<int64_t>(fees.begin(), fees.end()));",
@@ -68,7 +69,10 @@ def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return folder
 
 
-@pytest.mark.parametrize("name", CUTS)
+FOLDED = pytest.mark.xfail(reason="the compiler converts it by itself", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=FOLDED if name == "constant" else ()) for name in CUTS])
 def test_a_number_that_the_library_cuts_gives_no_answer(service: Path, name: str) -> None:
     done = tallyhost("test", service, name, "{}", check=False)
     assert done.returncode != 0, done.stdout
@@ -80,8 +84,9 @@ def test_a_number_that_is_kept_or_cut_on_purpose_is_answered(service: Path, name
     assert json.loads(tallyhost("test", service, name, "{}").stdout) == KEPT[name][1]
 
 
-def test_the_same_cut_in_a_loop_does_not_compile(tmp_path: Path) -> None:
-    loop = stage(FEES + "int64_t total = 0; for (double fee : fees) total += fee; return json(total);")
+@pytest.mark.parametrize("narrower", ["int64_t", "float"])
+def test_a_cut_in_a_loop_of_the_service_does_not_compile(tmp_path: Path, narrower: str) -> None:
+    loop = stage(f"{FEES} {narrower} total = 0; for (double fee : fees) total += fee; return json(total);")
     assert "float-conversion" in tallyhost("build", write_service(tmp_path, {"loop": loop}), check=False).stderr
 
 

@@ -92,3 +92,8 @@ def test_an_answer_that_does_not_hang_on_a_microsecond_is_given(service: Path, n
 def test_a_bound_that_holds_an_inexact_span_is_refused(service: Path) -> None:
     assert ask(service, "before", 123456789, 123456100) == "refused"
     assert ask(service, "before", 123456789, 123456789) == 1
+
+
+@pytest.mark.xfail(reason="an answer may move by a millionth", raises=AssertionError, strict=True)
+def test_a_rate_over_a_fine_span_is_exact_or_refused(service: Path) -> None:
+    assert ask(service, "rate", 123456789, 123456288) in (604_800 / 604_799.999_999_499, "refused")

@@ -296,6 +296,14 @@ TIMES = """constexpr Column<"payments.ts", Time> ts;
       }
     };
     TH_ROUTE("POST /counted", Counted);
+    struct Kept : Window {
+      static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from + std::chrono::hours(1)); }
+      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
+        static const Time last = args.from + std::chrono::days(1);
+        for (auto [at] : rows) if (at <= last) ++out.n;
+      }
+    };
+    TH_ROUTE("POST /kept", Kept);
     Time launch() { static const Time at = *parse_time("2026-02-02T00:00:00Z"); return at; }
     struct Launched : Window {
       static Decision handle(const Request&, const Args& args) {
@@ -348,6 +356,13 @@ def test_a_fine_time_is_taken_by_a_function_with_a_static(times: Path) -> None:
     assert tallyhost("test", times, "first", body, "--partitions=2", check=False).stdout.strip() == "2"
 
 
+@pytest.mark.xfail(reason="both roundings run in one instance", raises=AssertionError, strict=True)
+def test_a_fine_time_that_a_static_keeps_counts_no_row_after_it(times: Path) -> None:
+    body = json.dumps({"from": "2026-01-31T23:59:59.9999999Z", "strict": False})
+    answer = tallyhost("test", times, "kept", body, "--partitions=1", check=False).stdout.strip()
+    assert answer == "0" or "at most six digits" in answer
+
+
 @pytest.mark.parametrize("route", ["between", "reduced"])
 def test_two_fine_times_count_no_row_outside_them(times: Path, route: str) -> None:
     body = json.dumps({"from": "2026-02-01T00:00:00.0000001Z", "to": "2026-02-01T23:59:59.9999999Z"})
@@ -355,9 +370,15 @@ def test_two_fine_times_count_no_row_outside_them(times: Path, route: str) -> No
     assert answer == "0" or "at most six digits" in answer
 
 
-@pytest.mark.xfail(reason="comparisons of integers are not noted", raises=AssertionError, strict=True)
 def test_fine_times_that_are_compared_as_numbers_count_no_row_outside_them(times: Path) -> None:
     test_two_fine_times_count_no_row_outside_them(times, "counted")
+
+
+@pytest.mark.xfail(reason="comparisons of integers are not noted", raises=AssertionError, strict=True)
+def test_fine_times_that_end_alike_and_are_compared_as_numbers_count_no_row_outside_them(times: Path) -> None:
+    body = json.dumps({"from": "2026-02-01T00:00:00.0000005Z", "to": "2026-02-01T23:59:59.9999995Z"})
+    answer = tallyhost("test", times, "counted", body, "--partitions=1", check=False).stdout.strip()
+    assert answer == "0" or "at most six digits" in answer
 
 
 def test_one_fine_time_counts_no_row_outside_a_window_that_it_starts(times: Path) -> None:

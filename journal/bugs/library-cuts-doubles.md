@@ -1,6 +1,6 @@
 # A `double` loses its fraction in silence if a library template converts it
 
-**Status:** Open
+**Status:** Fixed in part
 
 **Found by:** the author tester, at d0bcc98. 0.4.0 has it too.
 
@@ -11,13 +11,15 @@
 
 **Cause:** That check is `-Werror=float-conversion`, and the compiler gives no warning within system headers. The sanitizer, which does see the library's templates, checks only the range of a `double`. `value_or` is specialised for a list of operand types that lacks these.
 
-**Fix:** None is in place. One for the doubles was built and works, but came too late for a tester to try it. It adds `-Wsystem-headers`, `-Wno-ignored-attributes` and `-Wno-shift-count-negative` to `sdk/flags.txt`, and turns `-Wc++11-narrowing` off around the include of `wasm_simd128.h` in `dense_sums.h`.
-`accumulate`, `optional`, `emplace`, `push_back` and `transform` then fail to compile where they cut. The tests of the examples, of right services and of slips pass, and a sample of `<random>`, `<chrono>`, `<format>` and `unordered_map` compiles without a warning.
-It also refuses code that is right and builds today: `std::optional<std::int64_t> x = std::round(d)` and `std::pair<std::int64_t, std::int64_t>{1e6, 2}`. And it turns on every other diagnostic within the library and the SDK, so any template that the sample lacks may warn or fail.
-It does nothing for `value_or` of an `Int<>`, on which no attempt was made.
+**Fix:** `tallyhost build` compiles each file to unoptimised LLVM assembly, where every template of the library is still a function with its own name. It puts a call before each conversion of a floating-point number to an integer in those, and compiles the result. The call ends with `overflow` if the number has a fraction.
+So `std::optional<std::int64_t> x = std::round(d)` still works. `std::chrono` and the random numbers cut on purpose and are left alone. The same step checks an `Int<>` in `value_or`.
+A `double` that the service's own code narrowed to a `float` was no compile error either, against the docs. `sdk/flags.txt` now has that diagnostic.
 
-**What failed:** `tallyhost-compile` cannot make the check. An implicit conversion and a cast, which must go on cutting, both compile to `i64.trunc_sat_f64_s`.
+**What is left:** The compiler evaluates a `static` or `constexpr` constant by itself, and leaves no conversion in the assembly. Only a diagnostic sees that one, and the first attempt below failed with it. A service that is compiled with `sdk/flags.txt` alone lacks the check.
 
-**Test:** `test_a_number_that_the_library_cuts_gives_no_answer` in `tests/test_doubles_in_the_library.py`. The case `own_loop` is its control.
+**What failed:** `-Wsystem-headers` was built. It made `accumulate`, `optional`, `emplace`, `push_back` and `transform` fail to compile where they cut. It also refused right code, such as `std::optional<std::int64_t> x = std::round(d)` and the constant `std::pair<std::int64_t, std::int64_t>{1e6, 2}`, since the diagnostic knows only the types.
+`tallyhost-compile` cannot make the check. An implicit conversion and a cast, which must go on cutting, both compile to `i64.trunc_sat_f64_s`.
 
-**Cost:** None.
+**Test:** `tests/test_doubles_in_the_library.py`, with eleven cuts and eleven right uses. The case `constant` is expected to fail.
+
+**Cost:** Services must be built again. Building the risk example took 17.1 s of CPU in place of 15.3, once, on a busy machine. The step depends on the names of libc++ 19, which the test would show if they changed.

@@ -31,7 +31,7 @@ namespace tallyhost::abi {
 inline constexpr std::uint32_t kVersion = 3;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
-inline constexpr std::uint32_t kSdkRevision = 3;
+inline constexpr std::uint32_t kSdkRevision = 4;
 
 enum class Failure : std::uint8_t { trap, memory, overflow, keys };
 
