@@ -41,10 +41,7 @@ def test_keyed_writes_from_during_an_old_backup_undo_no_later_one(
     assert [rows.get(n) for n in range(20)] == [2] * 20
 
 
-IN_THE_HOME_OF_ITS_ID = pytest.mark.xfail(reason="its id looks like a claim", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("backup", ["0.4.0", pytest.param("keyed", marks=IN_THE_HOME_OF_ITS_ID)])
+@pytest.mark.parametrize("backup", ["0.4.0", "keyed", "with-numbered"])
 def test_an_empty_deletion_from_during_an_old_backup_takes_no_later_row(
     start_cluster: StartCluster, tmp_path: Path, backup: str
 ) -> None:

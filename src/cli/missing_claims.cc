@@ -1,7 +1,6 @@
 #include "cli/missing_claims.h"
 
 #include "ingest/write.h"
-#include "partition/restore.h"
 
 namespace th::backup {
 
@@ -14,19 +13,27 @@ Result<MissingClaims> find_missing_claims(FileSystem& disk, const Index& index) 
     }
     return {};
   };
-  std::map<decltype(WriteId::id), std::uint64_t> fingerprints;
+  struct Wanted {
+    std::uint64_t fingerprint = 0;
+    bool is_claim = false;  // Or else it may be the id of rows.
+  };
+  std::map<decltype(WriteId::id), Wanted> wanted;
   TH_TRY(visit_all([&](GroupId group, const WriteMemory::Saved& saved) {
-    // A claim is a write of no rows in the home of its id, so anything else is a share of rows. To take a claim for a
-    // share would add the id of its rows, which a repeat would then pass over.
     const Result<WriteOutcome> outcome = decode_outcome(saved.outcome);
-    if (outcome && (*outcome != WriteOutcome() || group != home_of(saved.write, index.catalog.partitions)))
-      fingerprints[claim_of(saved.write).id] = saved.write.fingerprint;
+    if (!outcome) return;
+    // A claim is a write of no rows in the home of its id, so anything else is a share of rows. A deletion that found
+    // no row there looks like a claim too. The other id of such a pair is only reserved, since it may be that of rows
+    // which the backup lacks, and a repeat must not pass over them.
+    Wanted& other = wanted[claim_of(saved.write).id];
+    other.fingerprint = saved.write.fingerprint;
+    other.is_claim |= *outcome != WriteOutcome() || group != home_of(saved.write, index.catalog.partitions);
   }));
-  TH_TRY(visit_all([&](GroupId /*group*/, const WriteMemory::Saved& saved) { fingerprints.erase(saved.write.id); }));
+  TH_TRY(visit_all([&](GroupId /*group*/, const WriteMemory::Saved& saved) { wanted.erase(saved.write.id); }));
   MissingClaims missing;
-  for (const auto& [id, fingerprint] : fingerprints) {
-    const WriteId claim{id, true, fingerprint};
-    missing[home_of(claim, index.catalog.partitions)].push_back(claim);
+  for (const auto& [id, other] : wanted) {
+    const WriteId claim{id, true, other.fingerprint};
+    MissingIds& ids = missing[home_of(claim, index.catalog.partitions)];
+    (other.is_claim ? ids.empty_writes : ids.reserved).push_back(claim);
   }
   return missing;
 }

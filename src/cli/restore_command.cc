@@ -68,7 +68,7 @@ class Source {
     const auto began = group.value < index_.began.size() ? std::optional(index_.began[group.value]) : std::nullopt;
     TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, began, sink));
     if (const auto claims = missing_claims_.find(group); claims != missing_claims_.end())
-      TH_TRY(cut_empty_writes(claims->second, sink));
+      TH_TRY(cut_missing_ids(claims->second, sink));
     return Term();
   }
 
@@ -201,7 +201,7 @@ Result<> restore(const Arguments& arguments) {
   if (!arguments.keep_tokens)
     fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");
   fmt::print(
-      "Rows expire only by the backup's time, for up to {} days. Send again what was written since, and then run: "
+      "No row expires for up to {} days. Send again what was written since, and then run: "
       "tallyhost accept-time\n",
       kExpiryHold.count());
   return {};

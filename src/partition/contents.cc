@@ -119,21 +119,29 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   // A dropped table's counts are not repeated: the client may mean the table that has its name now.
   const auto table = contents.tables.find(write.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, write.table);
-  if (auto earlier = TH_TRY(contents.writes.recall(write.write))) return *std::move(earlier);
+  std::optional<Bytes> earlier = TH_TRY(contents.writes.recall(write.write));
+  const bool is_reserved = earlier && earlier->empty();
+  if (earlier && !is_reserved) return *std::move(earlier);
   if (const Result<> open = check_floor(table->second, write); !open)
     return encode(Outcome(std::unexpected(open.error())));
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const Outcome outcome = TH_TRY(change(contents, table->second, write));
   Bytes encoded = encode(outcome);
-  if (outcome || outcome.error().code == Code::too_large)
-    contents.writes.remember(write.write, encoded, contents.restored.place_of(index));
+  if (!outcome && outcome.error().code != Code::too_large) return encoded;
+  const std::int64_t place = contents.restored.place_of(index);
+  if (is_reserved) {
+    TH_TRY(contents.writes.put(write.write, encoded, contents.writes.end_of_resends(write.write), place));
+  } else {
+    contents.writes.remember(write.write, encoded, place);
+  }
   return encoded;
 }
 
 Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex index) {
   if (!contents.tables.contains(claim.table)) return no_table_for_rows(contents, claim.table);
-  if (auto earlier = TH_TRY(contents.writes.recall(claim.write))) return *std::move(earlier);
+  if (auto earlier = TH_TRY(contents.writes.recall(claim.write)))
+    return earlier->empty() ? encode(Result<Bytes>()) : *std::move(earlier);  // A reserved id has no note.
   Bytes encoded = encode(Result<Bytes>(claim.note));
   if (!claim.note.empty()) contents.writes.remember(claim.write, encoded, contents.restored.place_of(index));
   return encoded;

@@ -20,6 +20,7 @@ struct Step {
   std::vector<BlockPiece> pieces;
   std::optional<std::int64_t> place_offset;
   std::vector<WriteId> empty_writes;
+  std::vector<WriteId> reserved_writes;
 };
 
 bool is_described(std::string_view block, const rows::BlockSummary& summary) {
@@ -94,6 +95,18 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
   return {};
 }
 
+Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::* field, StepSink& sink) {
+  constexpr std::size_t kIdsInAStep = 16384;
+  while (!ids.empty()) {
+    const auto some = ids.first(std::min(ids.size(), kIdsInAStep));
+    Step step;
+    (step.*field).assign(some.begin(), some.end());
+    TH_TRY(sink(encode(step)));
+    ids = ids.subspan(some.size());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
@@ -128,14 +141,9 @@ Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const C
   return {};
 }
 
-Result<> cut_empty_writes(std::span<const WriteId> ids, StepSink& sink) {
-  constexpr std::size_t kIdsInAStep = 16384;
-  while (!ids.empty()) {
-    const auto some = ids.first(std::min(ids.size(), kIdsInAStep));
-    TH_TRY(sink(encode(Step{.empty_writes = {some.begin(), some.end()}})));
-    ids = ids.subspan(some.size());
-  }
-  return {};
+Result<> cut_missing_ids(const MissingIds& ids, StepSink& sink) {
+  TH_TRY(cut_ids(ids.empty_writes, &Step::empty_writes, sink));
+  return cut_ids(ids.reserved, &Step::reserved_writes, sink);
 }
 
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
@@ -147,6 +155,7 @@ Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
     TH_TRY(take_pieces(contents, std::move(body.pieces)));
     const Bytes no_rows = encode(Result<WriteOutcome>());
     for (const WriteId& write : body.empty_writes) contents.writes.remember(write, no_rows, 0);
+    for (const WriteId& write : body.reserved_writes) contents.writes.reserve(write);
     return {};
   });
 }

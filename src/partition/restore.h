@@ -15,8 +15,14 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
 // Gives `visit` each keyed write that the checkpoint remembers.
 Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
                             Fn<void(const WriteMemory::Saved&)> visit);
-// Steps to follow those of cut_partition(). They add ids that the partition lacks, as writes of no rows.
-Result<> cut_empty_writes(std::span<const WriteId> ids, StepSink& sink);
+
+// Ids that a partition lacks, and is to be given.
+struct MissingIds {
+  std::vector<WriteId> empty_writes;  // As writes of no rows.
+  std::vector<WriteId> reserved;      // See WriteMemory::reserve().
+};
+// Steps to follow those of cut_partition().
+Result<> cut_missing_ids(const MissingIds& ids, StepSink& sink);
 
 // Returns an encoded RestoreOutcome.
 Bytes apply_restore_step(Contents& contents, const RestoreStep& step);

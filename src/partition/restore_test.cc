@@ -48,6 +48,25 @@ TEST_F(RestoreSteps, OneThatIsRefusedAddsNoRows) {
   EXPECT_EQ(target.partition().version()->stored_rows(), 2);
 }
 
+TEST_F(RestoreSteps, AReservedIdTakesItsOwnWriteOnceAndNoOther) {
+  const WriteId id{{7}, true, 42};
+  StepSink sink = [&](Bytes body) -> Result<> {
+    const Bytes entry = encode(PartitionCommand(RestoreStep{0, std::move(body)}));
+    const Command command{replica->partition().version()->index().next(), entry};
+    EXPECT_EQ(decode<RestoreOutcome>(replica->partition().apply({&command, 1}).value().at(0)).value(), 1);
+    return {};
+  };
+  ASSERT_TRUE(cut_missing_ids({.reserved = {id}}, sink));
+  ASSERT_TRUE(replica->checkpoint());
+  const auto insert = [&](WriteId write, std::int64_t key) {
+    return replica->apply(WriteRows{write, TableId(1), OnConflict::reject, batch_of(schema, {{key, "new"}})});
+  };
+  EXPECT_EQ(insert({id.id, true, 43}, 2).error().code, Code::key_reused);
+  EXPECT_EQ(insert(id, 3).value().inserted, 1);
+  EXPECT_EQ(insert(id, 4).value().inserted, 1);
+  EXPECT_EQ(read(TableId(1), schema).size(), 2);
+}
+
 TEST_F(RestoreSteps, NoneIsCutFromABlockThatHasChangedSinceTheCheck) {
   const CheckpointFile& block = replica->stored().files.back();
   host.disk().flip_bit(replica->path(block), block.size_bytes - 1);

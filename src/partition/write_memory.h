@@ -33,6 +33,8 @@ class WriteMemory {
   Result<std::optional<Bytes>> recall(const WriteId& write);
   // recall() has just found nothing. `place` rises with the log, also across a restore.
   void remember(const WriteId& write, std::string_view outcome, std::int64_t place);
+  // Binds an id to its fingerprint and leaves its write to come. recall() gives an empty outcome for it until put().
+  void reserve(const WriteId& write) { remember(write, {}, 0); }
   // Stores a note in the place of an outcome, or replaces it. Its retention starts at `date_us`.
   Result<> put(const WriteId& id, std::string_view note, std::int64_t date_us, std::int64_t place);
   // By then the node of a write that arrives now has stopped sending it.
