@@ -14,7 +14,7 @@ such a row's expiry needs the row, and an insert from after it needs the row to 
 
 ## The decision
 
-Every restore holds expiry at the backup's time (`ExpiryHold`), while the catalog's own time stays today's. The hold ends with `accept-time`, or
+Every restore holds all expiry back (`ExpiryHold`), while the catalog's own time stays today's. The hold ends with `accept-time`, or
 after seven days, so that a forgotten command does not keep rows for good. Meanwhile each write carries today's time in its entry, and replicas
 judge a stored row by that, so they agree. A row that has expired by today serves an update that needs it, and keeps out no later row.
 [`rows/overdue.h`](../src/rows/overdue.h) has the rule, and [the manual](../docs/operations.md#expiry-after-a-restore) its cases.
@@ -27,6 +27,6 @@ lengthened again after the backup leaves the rows that had expired in between.
 
 ## Costs
 
-- Every restore should end with `accept-time`. Until then, or for seven days, no row expires that was alive at the backup.
+- Every restore should end with `accept-time`. Until then, or for seven days, no row expires. To drop those that were due before the backup, as 0.5.0 did, [erased filled-in history](bugs/backfill-is-lost-by-the-steps-of-a-restore.md).
 - During the hold, a write reads the time of each stored row that it meets (not measured).
 - The catalog and backups have format 6, and the entries of writes and updates have one more field.

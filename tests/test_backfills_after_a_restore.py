@@ -5,7 +5,15 @@ from pathlib import Path
 from conftest import StartCluster
 from harness import Cluster, eventually
 from test_backup_holds import rows_of
-from test_resending_after_a_restore import EXPIRING, QUICK_EXPIRY, RETENTION_S, await_expiry, send, set_time
+from test_resending_after_a_restore import (
+    EXPIRING,
+    QUICK_EXPIRY,
+    RETENTION_S,
+    await_expiry,
+    outwait_held_expiry,
+    send,
+    set_time,
+)
 from test_time_of_a_restore import row
 
 
@@ -34,7 +42,33 @@ def test_a_reused_key_and_history_that_followed_a_longer_retention_outlive_a_res
     send(target, "anew", "on_conflict=skip", anew).ok()
     keep_for(target, "longer", 24 * RETENTION_S)
     send(target, "history", "", history).ok()
+    outwait_held_expiry()
+    target.cli("accept-time")
     await_expiry(target)
+    assert [rows_of(source), rows_of(target)] == [anew + history] * 2
+
+
+def test_a_key_that_was_used_again_after_filled_in_history_outlives_a_restore_with_it(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The longer retention is put off past the history, since row 1 of the backup would keep out the later insert."""
+    source, target = (start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY) for _ in range(2))
+    set_time(source, ago_s=1800)
+    source.create_table("notes", EXPIRING)
+    source.insert("notes", [row(1, RETENTION_S + 1200, cents=100)])
+    source.cli("backup", tmp_path / "backup")
+    set_time(source, ago_s=0)
+    await_expiry(source)
+    anew, history = [row(1, 0, cents=700)], [row(n, n * RETENTION_S, cents=100) for n in (2, 3, 4)]
+    keep_for(source, "longer", 24 * RETENTION_S)
+    send(source, "history", "", history).ok()
+    send(source, "anew", "on_conflict=skip", anew).ok()
+
+    target.cli("restore", tmp_path / "backup")
+    send(target, "history", "", history).ok()
+    outwait_held_expiry()
+    send(target, "anew", "on_conflict=skip", anew).ok()
+    keep_for(target, "longer", 24 * RETENTION_S)
     target.cli("accept-time")
     await_expiry(target)
     assert [rows_of(source), rows_of(target)] == [anew + history] * 2
@@ -45,7 +79,7 @@ def test_rows_that_step_7_erases_can_be_sent_again(start_cluster: StartCluster, 
 
     def work(cluster: Cluster) -> None:
         keep_for(cluster, "short", RETENTION_S)
-        await_expiry(cluster)
+        await_expiry(cluster) if cluster is source else outwait_held_expiry()
         keep_for(cluster, "long", 24 * RETENTION_S)
         send(cluster, "first", "", late).ok()
 

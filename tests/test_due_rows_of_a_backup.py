@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from test_backup_holds import rows_of
-from test_resending_after_a_restore import EXPIRING, QUICK_EXPIRY, RETENTION_S, await_expiry, send
+from test_resending_after_a_restore import EXPIRING, QUICK_EXPIRY, RETENTION_S, outwait_held_expiry, send
 from test_time_of_a_restore import row
 
 
@@ -23,7 +23,7 @@ def test_an_update_is_sent_again_though_one_of_its_rows_was_due_at_the_backup(
     assert send(source, "update", "on_conflict=update", update).ok()["updated"] == 2
 
     target.cli("restore", tmp_path / "backup")
-    await_expiry(target)
+    outwait_held_expiry()
     answer = send(target, "update", "on_conflict=update", update)
     target.cli("accept-time")
     assert rows_of(target) == rows_of(source), answer.body

@@ -6,7 +6,15 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster
 from test_backup_holds import rows_of
-from test_resending_after_a_restore import EXPIRING, QUICK_EXPIRY, RETENTION_S, await_expiry, send, set_time
+from test_resending_after_a_restore import (
+    EXPIRING,
+    QUICK_EXPIRY,
+    RETENTION_S,
+    await_expiry,
+    outwait_held_expiry,
+    send,
+    set_time,
+)
 from test_time_of_a_restore import row
 
 LOST = pytest.mark.xfail(reason="the expired row does not count as overdue", raises=AssertionError, strict=True)
@@ -23,7 +31,7 @@ def test_a_key_that_was_used_again_after_a_longer_retention_keeps_its_new_row(
             lambda: cluster.create_table("notes", {**EXPIRING, "retention_s": 24 * RETENTION_S}),
             lambda: send(cluster, "anew", "on_conflict=skip", rows).ok(),
         ]
-        await_expiry(cluster)
+        await_expiry(cluster) if cluster is source else outwait_held_expiry()
         for step in steps if order == "alteration_first" else reversed(steps):
             step()
 

@@ -88,6 +88,11 @@ def await_expiry(cluster: Cluster) -> None:
         eventually(lambda: not rows_of(cluster, key=2), "a round of expiry")
 
 
+def outwait_held_expiry() -> None:
+    """A restored cluster drops no row that could show a round, so this lets ten of QUICK_EXPIRY pass."""
+    time.sleep(2)
+
+
 def set_time(cluster: Cluster, ago_s: int) -> None:
     cluster.retrying("POST", "/v1/cluster/time", {"time_us": int((time.time() - ago_s) * 1e6)}).ok()
 
@@ -107,7 +112,7 @@ def restore_after_an_expiry(start_cluster: StartCluster, folder: Path) -> tuple[
     set_time(source, ago_s=0)
     await_expiry(source)
     target.cli("restore", folder)
-    await_expiry(target)
+    outwait_held_expiry()
     return source, target
 
 
@@ -134,7 +139,7 @@ def test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_th
     source.cli("backup", tmp_path / "backup")
     target.cli("restore", tmp_path / "backup")
     time.sleep(DUE_AFTER_S + 2)
-    await_expiry(target)
+    outwait_held_expiry()
     assert update_both(target) == 200
     target.cli("accept-time")
     await_expiry(target)

@@ -14,7 +14,7 @@ EVENTS = {
     "retention_s": 90 * DAY_S,
 }
 INTERVAL_S = 4
-SKIPPED = pytest.mark.xfail(reason="no round of expiry meets the short retention", raises=AssertionError, strict=False)
+SKIPPED = pytest.mark.xfail(reason="no round of expiry meets the short retention", raises=AssertionError, strict=True)
 
 
 def set_retention(cluster, days):

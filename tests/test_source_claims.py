@@ -120,6 +120,7 @@ def test_a_claim_outlasts_a_restart_and_a_restore_and_expires_with_its_row(
     restored.cli("restore", tmp_path / "backup")
     assert [post(one, table, second).status for one in (cluster, restored)] == [409, 409]
     restored.create_table(table, {**timed, "retention_s": 3600})
+    restored.cli("accept-time")
     eventually(lambda: not stored(restored, table), "the rows to expire")
     assert post(restored, table, second).ok()["inserted"] == 3
 

@@ -8,7 +8,15 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster
 from test_backup_holds import rows_of
-from test_resending_after_a_restore import EXPIRING, QUICK_EXPIRY, RETENTION_S, await_expiry, send, set_time
+from test_resending_after_a_restore import (
+    EXPIRING,
+    QUICK_EXPIRY,
+    RETENTION_S,
+    await_expiry,
+    outwait_held_expiry,
+    send,
+    set_time,
+)
 
 
 def row(n: int, age_s: int, cents: int) -> dict[str, Any]:
@@ -32,7 +40,7 @@ def test_a_key_that_was_used_again_after_its_row_expired_keeps_its_new_row(
     assert send(source, "anew", f"on_conflict={rule}", rows).ok()["inserted"] == 2
 
     target.cli("restore", tmp_path / "backup")
-    await_expiry(target)
+    outwait_held_expiry()
     answer = send(target, "anew", f"on_conflict={rule}", rows)
     target.cli("accept-time")
     await_expiry(target)
@@ -45,7 +53,7 @@ def test_an_update_is_sent_again_to_a_table_that_got_its_retention_after_the_bac
 ) -> None:
     def work(cluster: Cluster) -> None:
         cluster.create_table("notes", EXPIRING)
-        await_expiry(cluster)
+        await_expiry(cluster) if cluster is source else outwait_held_expiry()
         send(cluster, "update", "on_conflict=update", [{"key": 1, "n": n, "cents": 900} for n in (1, 2)])
         cluster.cli("accept-time")
         await_expiry(cluster)
@@ -74,7 +82,7 @@ def test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does(
     source.insert("notes", [row(n, age_s, cents=100) | {"version": 5, "note": "old"} for n, age_s in ages_s.items()])
     source.cli("backup", tmp_path / "backup")
     assert "tallyhost accept-time" in target.cli("restore", tmp_path / "backup").stdout
-    await_expiry(target)
+    outwait_held_expiry()
 
     for n, rule, age_s, version, count in [
         (1, "skip", 3000, 0, "inserted"),

@@ -1,6 +1,6 @@
 # The steps of a restore erase the old rows that were written after a longer retention
 
-**Status:** Fixed in part. Only the manual has changed.
+**Status:** Fixed.
 
 **Found by:** the operator tester, at d0bcc98.
 
@@ -8,10 +8,12 @@
 It breaks D1 and what the steps are for: that the new cluster gets what the old one had acknowledged.
 Step 7 has a smaller gap of the same kind. It erases later rows of those times and says "send those again", but step 5 has used their keys, so they replay with `"inserted": 1` and stay lost. They need new keys.
 
-**Cause:** The manual was wrong. To work around [another bug](resent-insert-is-lost-after-a-longer-retention.md) it had the operator leave the first order of the requests. While the change is put off, rows expire by the backup's time and the earlier retention.
+**Cause:** To work around [another bug](resent-insert-is-lost-after-a-longer-retention.md), the manual has the operator leave the first order of the requests. While the change was put off, rows expired by the backup's time and the earlier retention.
 
-**Fix:** Step 5 puts the change off only until the first write of a row that the earlier retention would drop. Step 7 asks for new keys. The nodes are unchanged, so an operator who puts the change off for longer still loses such rows. To expire nothing until `accept-time` would spare that, but a shorter retention could then neither free a full disk nor erase rows for up to seven days.
+**Fix:** No row expires between a restore and `accept-time`, so the change can come last. Step 7 asks for new keys.
 
-**Test:** `tests/test_backfills_after_a_restore.py` follows both steps. It tests the manual, and so passes on the earlier code too.
+**What failed:** 0.5.0 changed only the manual, which put the change off until the first row that the earlier retention would drop. A key that was used anew after such a row still met its expired row, so no order was right for that history.
 
-**Cost:** A key that was used anew after such a write can still meet its expired row.
+**Test:** `test_a_key_that_was_used_again_after_filled_in_history_outlives_a_restore_with_it` in `tests/test_backfills_after_a_restore.py`. Tests that waited for a round of expiry before `accept-time`, by a row of 2001 that it dropped, now let ten intervals pass.
+
+**Cost:** A shorter retention frees no room and erases no row until `accept-time`, or for seven days. Until the change is sent, filled-in rows are overdue, and so keep out no later row of their key.

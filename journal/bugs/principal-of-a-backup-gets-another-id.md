@@ -11,7 +11,8 @@
 **Fix:** The digest rests on the principal's *ordinal*, its place in the order in which principals were made. That is its id in every cluster that was never restored, so no stored digest changes. An id that a restore spends takes no ordinal, so principals that are made again in their first order get their first ordinals under new ids. Those that were made while the backup ran are saved with their own ids, without rights or tokens, up to the first that was removed again or took an earlier name.
 
 **What is left:** A principal named `admin` that was made after a backup without one keeps the ordinal of the restore's admin. To give it its first one [doubled rows](stand-in-admin-doubles-a-repeat.md).
-`RestoredPrincipals.AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal` is expected to fail.
+`RestoredPrincipals.AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal` is expected to fail. Step 5 of the restore has the operator remove the restore's admin first, after which the new one gets its first ordinal
+(`AnAdminGetsItsFirstOrdinalIfTheRestoresOwnWasRemovedBefore`). A fix could keep the ordinal of a key's first use with its claim. That changes the formats of the catalog and of claims, and was not built.
 
 **Test:** `tests/test_principals_after_a_restore.py`, and `RestoredPrincipals.GetTheirFirstOrdinalsAndNoIdOfAnother` for all short histories.
 

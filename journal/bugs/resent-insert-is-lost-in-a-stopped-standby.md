@@ -15,3 +15,7 @@ It breaks D1 across a restore, and operations.md ("a row that would have expired
 
 **Cost:** If most clocks jump ahead during the hold, rows that are due by those clocks count as overdue, and give way to later inserts of their keys. No node can tell that from a stop, so the test's case `wrong_clocks` is
 expected to fail. A stopped standby needs no fault, and so is the one that is served. During the hold, a node that has just started also answers inserts into tables with a retention with `503 time_unknown`, until it has heard the time in a sweep.
+
+**What cannot be fixed:** A row is due at 11:00. The nodes stop at 10:00, and start with clocks that show 12:00. An insert of the row's key then comes under `skip`. If it is 12:00, the row has expired and the insert must be stored.
+If it is 10:01, it must be skipped. The disks, the clocks and the request are the same. Nor does it help if the nodes keep running: a machine that was suspended, or that started with a slow clock, sees the time of day jump
+ahead of its monotonic clock just as a wrong one does.

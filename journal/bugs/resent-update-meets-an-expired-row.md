@@ -8,7 +8,7 @@
 
 **Cause:** The new cluster expired rows by today's time, before the writes that needed them had been sent again.
 
-**Fix:** Under the [one rule for the time after a restore](../time-after-a-restore.md), expiry stands at the backup's time until `accept-time`, or for seven days.
+**Fix:** Under the [one rule for the time after a restore](../time-after-a-restore.md), no row expires until `accept-time`, or for seven days.
 
 **What failed:** In 0.4.0 the cluster's time went on from the backup's. It still advanced past rows that updates needed, and it [lost inserts](resent-insert-meets-a-row-that-had-expired.md).
 

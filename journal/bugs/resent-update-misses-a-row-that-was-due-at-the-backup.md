@@ -9,8 +9,8 @@ It breaks D1 across a restore, and operations.md ("so that an update that is sen
 
 **Cause:** The hold lets rows expire by the backup's time, which the old cluster's last round had not reached. The gap is up to `expire_rows_interval`, and more if a partition's expiry had been held up.
 
-**Fix:** During the hold, rows expire only by the time an hour before the backup. If nothing expired, a shorter retention could not free a full disk until `accept-time`.
+**Fix:** During the hold, no row expires. 0.5.0 let them expire by the time an hour before the backup, which [erased filled-in history](backfill-is-lost-by-the-steps-of-a-restore.md).
 
 **Test:** `tests/test_due_rows_of_a_backup.py`.
 
-**Cost:** Rows that were due at the backup stay until the hold ends, as later ones do. An hour does not cover an `expire_rows_interval` above that, or a partition whose expiry had been held up for longer.
+**Cost:** Rows that were due at the backup stay until the hold ends, as later ones do.

@@ -165,8 +165,8 @@ struct Restoring {
   std::vector<std::uint32_t> runs;
 };
 
-// After a restore, rows expire only by the backup's time, so that writes can be sent again. It ends with AcceptTime, or
-// when the catalog's time reaches `until_us`.
+// After a restore no row expires, so that writes can be sent again. It ends with AcceptTime, or when the catalog's time
+// reaches `until_us`. `at_us` is the backup's time, by which `status` tells how far expiry is behind.
 struct ExpiryHold {
   std::int64_t at_us = 0;
   std::int64_t until_us = 0;

@@ -99,6 +99,15 @@ TEST(RestoredPrincipals, GetTheirFirstOrdinalsAndNoIdOfAnother) {
   }
 }
 
+TEST(RestoredPrincipals, AnAdminGetsItsFirstOrdinalIfTheRestoresOwnWasRemovedBefore) {
+  Catalog old = new_cluster();
+  old.principals["boss"] = old.principals.extract("admin").mapped();
+  Catalog restored = restore_of(old);
+  ASSERT_TRUE(apply_change(restored, AddToken{"boss", {sha256("other")}}));
+  const std::vector<std::uint32_t> first = make_or_remove(old, {}, {"a", "admin", "b"});
+  EXPECT_EQ(make_or_remove(restored, {"admin"}, {"admin", "a", "admin", "b"}), first);
+}
+
 // Expected to fail: see journal/bugs/principal-of-a-backup-gets-another-id.md.
 TEST(RestoredPrincipals, AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal) {
   Catalog old = new_cluster();

@@ -6,9 +6,6 @@
 namespace th::cluster {
 namespace {
 
-// A backup has the rows that were due and still waited for a round. Updates that are sent again may need them.
-constexpr Duration kGraceAfterRestore = 1h;
-
 constexpr std::int64_t kMicrosASecond = 1'000'000;
 
 struct Rule {
@@ -44,9 +41,9 @@ void Retention::expire() {
   if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0)
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
-  const Duration grace = context_.catalog->holds_expiry() ? kGraceAfterRestore : 0us;
-  const std::int64_t now_s =
-      (std::min(context_.catalog->expiry_time_us(), *bulletin->wall_us) - grace.count()) / kMicrosASecond;
+  // Even a row that was due long before the backup may belong to a longer retention that has yet to be sent again.
+  if (context_.catalog->holds_expiry()) return;
+  const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     const Rule rule = rule_of(*context_.catalog, name);
     std::int64_t before_s = 0;
