@@ -103,6 +103,9 @@ def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
         cluster.start(node)
     verdict = "on node 1 contradicts its leader, and is set aside for the catalog; 24 of 24 result groups; partition 0"
     eventually(lambda: verdict in str(cluster.status(2)["problems"]), "node 1 alone to be set aside")
+    # After a reboot the others need an answer from its disk, which may come later than its own verdict.
+    leaderless = "No leader|cannot prove their disks whole"
+    eventually(lambda: not re.search(leaderless, str(cluster.status(2)["problems"])), "the others to go on beside it")
     cluster.stop(1)
     cluster.wipe(1)
     cluster.start(1)
