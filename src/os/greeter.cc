@@ -31,18 +31,18 @@ void Greeter::resolve(const std::string& address, Done<Endpoints> done) {
   done(known->second.endpoints);
 }
 
-void Greeter::dial(const std::string& address, Hello self, Done<Greeted> done) {
-  resolve(address,
-          [this, address, self = std::move(self), done = std::move(done)](const Result<Endpoints>& all) mutable {
-            if (!all) return refuse(all.error(), std::move(done));
-            if (all->size() == 1) return connect(all->front(), std::move(self), std::move(done));
-            const std::size_t turn = turns_[address];
-            connect((*all)[turn % all->size()], std::move(self),
-                    [this, address, turn, done = std::move(done)](Result<Greeted> greeted) mutable {
-                      if (!greeted && turns_[address] == turn) ++turns_[address];
-                      done(std::move(greeted));
-                    });
-          });
+void Greeter::dial(const std::string& address, Hello self, NodeId wanted, Done<Greeted> done) {
+  resolve(address, [this, address, wanted, self = std::move(self),
+                    done = std::move(done)](const Result<Endpoints>& all) mutable {
+    if (!all) return refuse(all.error(), std::move(done));
+    if (all->size() == 1) return connect(all->front(), std::move(self), wanted, std::move(done));
+    const std::size_t turn = turns_[address];
+    connect((*all)[turn % all->size()], std::move(self), wanted,
+            [this, address, turn, done = std::move(done)](Result<Greeted> greeted) mutable {
+              if (!greeted && turns_[address] == turn) ++turns_[address];
+              done(std::move(greeted));
+            });
+  });
 }
 
 void Greeter::look_up(const Address& name, Done<Endpoints> done) {
@@ -54,10 +54,10 @@ void Greeter::look_up(const Address& name, Done<Endpoints> done) {
   });
 }
 
-void Greeter::connect(const Endpoint& endpoint, Hello self, Done<Greeted> done) {
+void Greeter::connect(const Endpoint& endpoint, Hello self, NodeId wanted, Done<Greeted> done) {
   Result<Descriptor> socket = start_connecting(endpoint);
   if (!socket) return refuse(socket.error(), std::move(done));
-  greet(*std::move(socket), Handshake::Side::dialling, std::move(self), std::move(done));
+  greet(*std::move(socket), Handshake::Side::dialling, std::move(self), wanted, std::move(done));
 }
 
 void Greeter::accept(Descriptor socket, Hello self, Done<Greeted> done) {
@@ -65,7 +65,7 @@ void Greeter::accept(Descriptor socket, Hello self, Done<Greeted> done) {
     return refuse({Code::failed, "overloaded", "too many handshakes are running"}, std::move(done));
   }
   ++strangers_;
-  greet(std::move(socket), Handshake::Side::accepting, std::move(self),
+  greet(std::move(socket), Handshake::Side::accepting, std::move(self), NodeId(),
         [this, done = std::move(done)](Result<Greeted> greeted) mutable {
           --strangers_;
           done(std::move(greeted));
@@ -76,7 +76,7 @@ void Greeter::refuse(Error error, Done<Greeted> done) {
   io_.main().post([error = std::move(error), done = std::move(done)]() mutable { done(std::unexpected(error)); });
 }
 
-void Greeter::greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done) {
+void Greeter::greet(Descriptor socket, Handshake::Side side, Hello self, NodeId wanted, Done<Greeted> done) {
   limit_silence(socket.get(), limits_.peer_silence);
   const std::uint64_t number = ++started_;
   auto& [loop, running] = desks_[number % desks_.size()];
@@ -88,7 +88,7 @@ void Greeter::greet(Descriptor socket, Handshake::Side side, Hello self, Done<Gr
   io_.main().hand_to(loop, [=, this, &loop, &running, socket = std::move(socket), self = std::move(self),
                             finished = std::move(finished)]() mutable {
     running[number] = std::make_unique<Handshake>(loop, limits_, credentials_, std::move(socket), side, std::move(self),
-                                                  std::move(finished));
+                                                  wanted, std::move(finished));
   });
 }
 

@@ -20,7 +20,8 @@ class Greeter {
   // Only the first call for a name waits for DNS. Later ones get the last answer at once, and renew it if it is old.
   void resolve(const std::string& address, Done<Endpoints> done);
   // Both call `done` once, never from inside the call. After a failure, the next dial of a name takes its next address.
-  void dial(const std::string& address, Hello self, Done<Greeted> done);
+  // `wanted` is as for a Handshake, or none.
+  void dial(const std::string& address, Hello self, NodeId wanted, Done<Greeted> done);
   void accept(Descriptor socket, Hello self, Done<Greeted> done);
 
  private:
@@ -35,8 +36,8 @@ class Greeter {
   };
 
   void look_up(const Address& name, Done<Endpoints> done);
-  void connect(const Endpoint& endpoint, Hello self, Done<Greeted> done);
-  void greet(Descriptor socket, Handshake::Side side, Hello self, Done<Greeted> done);
+  void connect(const Endpoint& endpoint, Hello self, NodeId wanted, Done<Greeted> done);
+  void greet(Descriptor socket, Handshake::Side side, Hello self, NodeId wanted, Done<Greeted> done);
   void refuse(Error error, Done<Greeted> done);
 
   IoThreads& io_;

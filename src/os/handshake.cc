@@ -27,10 +27,11 @@ std::unexpected<Error> not_a_node() {
 }  // namespace
 
 Handshake::Handshake(EventLoop& loop, const Limits& limits, const Credentials& credentials, Descriptor socket,
-                     Side side, Hello self, Done<Greeted> done)
+                     Side side, Hello self, NodeId wanted, Done<Greeted> done)
     : loop_(loop),
       credentials_(credentials),
       side_(side),
+      wanted_(wanted),
       stream_(std::make_unique<Stream>(
           std::move(socket), credentials.tls ? std::make_unique<TlsSession>(*credentials.tls, side) : nullptr)),
       timer_(loop),
@@ -89,7 +90,7 @@ Result<> Handshake::hear_proof(std::string_view frame) {
   if (frame.size() != expected.size() || CRYPTO_memcmp(frame.data(), expected.data(), frame.size()) != 0) {
     return fail(Code::failed, "secret", "it does not have this node's secret");
   }
-  if (side_ == Side::dialling) send({proof_of(side_)});
+  if (side_ == Side::dialling && (!wanted_ || peer_.node == wanted_)) send({proof_of(side_)});
   return {};
 }
 

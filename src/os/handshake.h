@@ -38,8 +38,10 @@ class Handshake final : Stream::Owner {
   using Side = TlsSession::Side;
 
   // Calls `done` once, from a task of its own. A refusal is Code::failed; other errors are the network's.
+  // A side that dials the node `wanted` and reaches another learns who that is, but withholds its own proof. The other
+  // would take the connection in place of its sound one.
   Handshake(EventLoop& loop, const Limits& limits, const Credentials& credentials, Descriptor socket, Side side,
-            Hello self, Done<Greeted> done);
+            Hello self, NodeId wanted, Done<Greeted> done);
 
  private:
   std::size_t on_input(std::string_view bytes) override;
@@ -54,6 +56,7 @@ class Handshake final : Stream::Owner {
   EventLoop& loop_;
   const Credentials& credentials_;
   const Side side_;
+  const NodeId wanted_;
   std::unique_ptr<Stream> stream_;
   Timer timer_;
   Done<Greeted> done_;

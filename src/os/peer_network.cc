@@ -189,7 +189,7 @@ void PeerNetwork::dial(Channel& channel) {
   const Peer& known = peer(channel.peer);
   const std::string address =
       channel.failures % 2 == 1 && !known.told_address.empty() ? known.told_address : known.address;
-  greeter_.dial(address, hello(channel.lane), [this, &channel, address](Result<Greeted> greeted) {
+  greeter_.dial(address, hello(channel.lane), channel.peer, [this, &channel, address](Result<Greeted> greeted) {
     channel.dialling = false;
     const Result<> admitted = admit(greeted, channel.peer, address);
     if (admitted) return adopt(channel, *std::move(greeted), /*dialled=*/true);
@@ -211,7 +211,7 @@ void PeerNetwork::dial(Channel& channel) {
 // Dials again and again, for as long as that fails while the peer's own connections stay open.
 void PeerNetwork::probe(NodeId node) {
   loop_.start_timer(kProbeGap, [this, node] {
-    greeter_.dial(peer(node).address, hello(std::nullopt), [this, node](const Result<Greeted>& greeted) {
+    greeter_.dial(peer(node).address, hello(std::nullopt), node, [this, node](const Result<Greeted>& greeted) {
       Peer& known = peer(node);
       const bool reached = greeted && greeted->peer.node == node;
       known.probing = known.undialable = !reached && known.any_link() != nullptr;
@@ -253,16 +253,18 @@ void PeerNetwork::resolve(const std::string& address, Fn<void(std::vector<std::s
 }
 
 void PeerNetwork::identify(const std::string& address, Fn<void(NodeId)> done) {
-  greeter_.dial(address, hello(std::nullopt), [this, address, done = std::move(done)](Result<Greeted> greeted) mutable {
-    done(admit(greeted, NodeId(), address) ? greeted->peer.node : NodeId());
-  });
+  greeter_.dial(address, hello(std::nullopt), NodeId(),
+                [this, address, done = std::move(done)](Result<Greeted> greeted) mutable {
+                  done(admit(greeted, NodeId(), address) ? greeted->peer.node : NodeId());
+                });
 }
 
 void PeerNetwork::find_twin(const std::string& address, Fn<void(bool)> done) {
-  greeter_.dial(address, hello(std::nullopt), [this, done = std::move(done)](const Result<Greeted>& greeted) mutable {
-    const bool foreign = greeted && cluster_ && greeted->peer.cluster && greeted->peer.cluster != cluster_;
-    done(greeted && !foreign && greeted->peer.node == self_ && greeted->peer.run != run_);
-  });
+  greeter_.dial(
+      address, hello(std::nullopt), NodeId(), [this, done = std::move(done)](const Result<Greeted>& greeted) mutable {
+        const bool foreign = greeted && cluster_ && greeted->peer.cluster && greeted->peer.cluster != cluster_;
+        done(greeted && !foreign && greeted->peer.node == self_ && greeted->peer.run != run_);
+      });
 }
 
 Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
