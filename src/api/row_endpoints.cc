@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include "api/endpoints.h"
 #include "api/json.h"
 
@@ -54,6 +56,9 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
     return std::unexpected(clocks_us.error());
   request.clocks_us = clocks_us.value_or(0);
   request.options = TH_TRY(exchange.options());
+  if (const auto id = exchange.request.header("tallyhost-table-id");
+      id && !absl::SimpleAtoi(std::string(*id), &request.table_id.emplace().value))
+    return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Id must be as it came with the table's schema");
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
   if (!request.idempotency_key) {
     TH_TRY(exchange.check_unread(kLongestUnkeyedWait));

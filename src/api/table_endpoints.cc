@@ -28,6 +28,7 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   if (table == exchange.caller.catalog->tables.end()) return no_such_table(name);
   HttpResponse response = json_response(Json::parse(schema_to_json(table->second.schema)));
   response.headers.emplace_back("Tallyhost-Table-Version", std::to_string(table->second.version));
+  response.headers.emplace_back("Tallyhost-Table-Id", std::to_string(table->second.id.value));
   exchange.respond(std::move(response));
   return {};
 }

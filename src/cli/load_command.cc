@@ -122,7 +122,7 @@ Result<> run_load(const LoadOptions& options) {
     TH_TRY(file.check_old_readings(clients[0], options.table));
     pieces_after_gaps.push_back(TH_TRY(file.piece_after_gap(clients[0], options.table)));
   }
-  load::Uploader uploader(std::move(clients));
+  load::Uploader uploader(std::move(clients), header_value(table.headers, "tallyhost-table-id"));
   const load::Destination destination{options.table, options.on_conflict, numbered, schema.version_by != ColumnId()};
   const Result<> sent = send_files(options, files, pieces_after_gaps, destination, uploader);
   const load::Totals totals = uploader.totals();

@@ -177,7 +177,9 @@ void Ingest::look_up(const JobPtr& job) {
   job->write.go_by(*job->catalog);
   const std::string& name = job->write.request().table;
   const auto table = job->catalog->tables.find(name);
-  if (table == job->catalog->tables.end()) return finish_if_current(job, no_such_table(name));
+  if (table == job->catalog->tables.end() ||
+      table->second.id != job->write.request().table_id.value_or(table->second.id))
+    return finish_if_current(job, no_such_table(name));
   if (job->catalog->is_closing(name)) {
     return finish(job, fail(Code::unavailable, "table_closing",
                             "table {} is about to be dropped or to get a shorter retention", name));
@@ -365,7 +367,11 @@ void Ingest::end_holds(const JobPtr& job, Result<WriteOutcome> outcome) {
 // catalog has another table under the name, or another version.
 void Ingest::finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome) {
   const std::string& name = job->write.request().table;
-  if (!outcome && outcome.error().code == Code::not_found) outcome = no_such_table(name);
+  if (!outcome && outcome.error().code == Code::not_found) {
+    outcome = job->write.request().table_id
+                  ? fail(Code::not_found, "unknown_table", "table {} has been dropped since its schema was read", name)
+                  : no_such_table(name);
+  }
   const bool rests_on_copy =
       outcome || contains(std::array{Code::not_found, Code::bad_request, Code::too_large}, outcome.error().code);
   if (!rests_on_copy || job->confirmed) return finish(job, std::move(outcome));

@@ -34,6 +34,7 @@ struct WriteRequest {
   std::shared_ptr<const std::atomic<bool>> given_up;  // As in Proposer::submit().
   std::uint32_t principal_ordinal = 0;                // See PrincipalInfo.
   std::int64_t clocks_us = 0;  // See Cluster::clocks_us(). Unlike the catalog's time, it counts a stop of the cluster.
+  std::optional<TableId> table_id;  // If set, no other table of that name takes the rows.
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.

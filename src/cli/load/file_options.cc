@@ -71,7 +71,9 @@ std::unexpected<Error> explain(const std::string& path, bool parquet, Error erro
     for (const char* name : {"on_conflict", "folders", "last_line"}) spell(name);
     for (const ReadOptionName& option : read_option_names()) spell(option.name);
     detail.replace(set, std::string::npos,
-                   absl::StrReplaceAll(advice, {{"--null= ", "--null '' "}, {R"(--null="")", R"(--null='""')"}}));
+                   absl::StrReplaceAll(advice, {{"--null= ", "--null '' "},
+                                                {R"(--null="")", R"(--null='""')"},
+                                                {R"(--null=\N)", R"(--null='\N')"}}));
   }
   if (parquet && detail.starts_with("line ")) detail.replace(0, 4, "row");
   return fail(error.code, error.reason, "{}: {}", path == "-" ? "standard input" : path, detail);

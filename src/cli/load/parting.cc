@@ -1,6 +1,5 @@
 #include "cli/load/parting.h"
 
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "cli/load/file_sender.h"
@@ -21,10 +20,8 @@ Result<Sighting> look_for(Client& client, const std::string& table, const Placed
   if (!answer && answer.error().reason == "same_start") return Sighting{.refusal = answer.error().detail};
   if (!answer && (answer.error().code == Code::bad_request || answer.error().code == Code::too_large))
     return Sighting();  // No such row can be stored.
-  const auto counts = nlohmann::json::parse(TH_TRY(answer).body, nullptr, /*allow_exceptions=*/false);
-  if (!counts.is_object()) return not_from_a_node();
-  const auto has = [&counts](const char* count) { return counts.contains(count) && counts.at(count) != 0; };
-  return Sighting{has("duplicates") || has("skipped"), has("duplicates")};
+  Counts counts = TH_TRY(parse_counts(TH_TRY(answer)));
+  return Sighting{counts["duplicates"] + counts["skipped"] > 0, counts["duplicates"] > 0};
 }
 
 std::unexpected<Error> stored_so(const Parting& parting) {

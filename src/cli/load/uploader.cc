@@ -10,19 +10,25 @@ namespace {
 
 constexpr Duration kPatience = 3min;
 
-Result<std::map<std::string, std::uint64_t>> send(Client& client, HttpRequest request) {
+Result<Counts> send(Client& client, HttpRequest request) {
   const Settling settling;
-  const HttpResponse response = TH_TRY(client.send_retrying(std::move(request), kPatience));
-  try {
-    return nlohmann::json::parse(response.body).get<std::map<std::string, std::uint64_t>>();
-  } catch (const nlohmann::json::exception&) {
-    return fail(Code::failed, "bad_answer", "{} did not answer with counts of rows", client.url());
-  }
+  return parse_counts(TH_TRY(client.send_retrying(std::move(request), kPatience)));
 }
 
 }  // namespace
 
-Uploader::Uploader(std::vector<Client> clients) : clients_(std::move(clients)) {
+Result<Counts> parse_counts(const HttpResponse& success) {
+  try {
+    Counts counts = nlohmann::json::parse(success.body).get<Counts>();
+    if (!counts.contains("inserted") || !counts.contains("duplicates")) return not_from_a_node();
+    return counts;
+  } catch (const nlohmann::json::exception&) {
+    return not_from_a_node();
+  }
+}
+
+Uploader::Uploader(std::vector<Client> clients, std::optional<std::string_view> table_id)
+    : clients_(std::move(clients)), table_id_(table_id) {
   for (Client& client : clients_) {
     client.outlast_restarts();
     threads_.emplace_back([this, &client] { work(client); });
@@ -79,6 +85,7 @@ void Uploader::work(Client& client) {
     const std::uint64_t number = taken_++;
     changed_.notify_all();
     lock.unlock();
+    if (table_id_) upload.request.headers.emplace_back("tallyhost-table-id", *table_id_);
     const auto counts = send(client, std::move(upload.request));
     lock.lock();
     if (!counts) {
@@ -87,7 +94,7 @@ void Uploader::work(Client& client) {
       continue;
     }
     if (upload.only_look) {
-      totals_.seen_stored += counts->contains("duplicates") ? counts->at("duplicates") : 0;
+      totals_.seen_stored += counts->at("duplicates");
     } else if (!upload.skipped_before) {
       for (const auto& [name, count] : *counts) totals_.counts[name] += count;
     } else {

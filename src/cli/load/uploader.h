@@ -10,6 +10,12 @@
 
 namespace th::load {
 
+// As the cluster names them: inserted, duplicates and so on.
+using Counts = std::map<std::string, std::uint64_t>;
+
+// Refuses a success that is not a node's answer to an insert.
+Result<Counts> parse_counts(const HttpResponse& success);
+
 struct Upload {
   std::string file;  // For messages.
   bool parquet = false;
@@ -21,7 +27,7 @@ struct Upload {
 };
 
 struct Totals {
-  std::map<std::string, std::uint64_t> counts;  // As the cluster names them: inserted, duplicates and so on.
+  Counts counts;
   double share = 0;
   std::uint64_t seen_stored = 0;  // The rows that looks have counted as stored.
 };
@@ -36,7 +42,8 @@ struct Failure {
 // Sends requests from one thread for each client, retrying, and stops at the first that fails. At most one waits.
 class Uploader {
  public:
-  explicit Uploader(std::vector<Client> clients);
+  // `table_id` came with the schema by which the rows were read. No other table of that name takes them.
+  Uploader(std::vector<Client> clients, std::optional<std::string_view> table_id);
   ~Uploader() { finish(); }
 
   // Waits for room. False once a request has failed.
@@ -54,6 +61,7 @@ class Uploader {
   void work(Client& client);
 
   std::vector<Client> clients_;
+  const std::optional<std::string> table_id_;
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<Upload> waiting_;
