@@ -29,11 +29,16 @@ bool has_spaces_after_delimiters(std::span<const CsvField> fields) {
 
 CsvShapes::CsvShapes(const Schema& schema, const ReadOptions& options, const CsvHeader& header)
     : schema_(schema), options_(options), header_(header), names_(schema) {
-  for (const std::optional<std::size_t> column : header.columns) {
-    if (!column) continue;
+  bool has_text = false;
+  bool names_fit = true;
+  for (const std::optional<std::size_t> position : header.columns) {
+    if (!position) continue;
     ++named_;
-    only_text_ = only_text_ && schema.columns[*column].type == ColumnType::string;
+    const Column& column = schema.columns[*position];
+    has_text = has_text || column.type == ColumnType::string;
+    names_fit = names_fit && (column.type == ColumnType::string || looks_like_value(column, column.name, options));
   }
+  header_could_be_row_ = has_text && names_fit;
 }
 
 CsvShapes::Fit CsvShapes::fit_of(std::span<const CsvField> fields) const {
@@ -124,9 +129,9 @@ Result<> CsvShapes::check_lines(std::string_view record, std::uint64_t line) con
   return has_row && ends_as_wide ? Result<>(swallowed_rows(line, lines.line())) : Result<>();
 }
 
-// With other types, a name is no value and is refused as such.
+// A name that is no value of its column is refused as such. A row without text may equal names such as 0, 1 and 2.
 bool CsvShapes::is_header(const CsvRecords& records) const {
-  if (!only_text_) return false;
+  if (!header_could_be_row_) return false;
   if (header_.columns.size() > 1) return named_ > 1 && count_names(records.fields()) >= named_;
   const std::optional<std::size_t> column = header_.columns.front();
   return column && !records.fields().front().quoted && records.fields().front().text == schema_.columns[*column].name;

@@ -36,7 +36,7 @@ class CsvShapes {
   const CsvHeader& header_;
   ColumnNames names_;
   std::size_t named_ = 0;  // Of the header's fields, those that are columns.
-  bool only_text_ = true;
+  bool header_could_be_row_ = false;
 };
 
 }  // namespace th

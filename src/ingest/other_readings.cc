@@ -53,6 +53,12 @@ std::vector<OtherReading> other_readings(const Schema& schema, Format format, co
       [](ReadOptions& old) { old.backslashes = Backslashes::text; });
   add(numbered && csv && options.space_rows == SpaceRows::keep, "space_rows=skip",
       [](ReadOptions& old) { old.space_rows = SpaceRows::skip; });
+  // A file that has grown may need these for its new rows alone. Without them, the reading ends at such a row.
+  add(numbered && options.timezone.value_or(absl::UTCTimeZone()) != absl::UTCTimeZone(), "timezone=UTC",
+      [](ReadOptions& old) { old.timezone.reset(); });
+  add(numbered && csv && options.quotes == Quotes::text, "quotes=enclose",
+      [](ReadOptions& old) { old.quotes = Quotes::enclose; });
+  add(numbered && options.decimal_mark == ',', "decimal_mark=point", [](ReadOptions& old) { old.decimal_mark = '.'; });
   add(csv && options.spaces == Spaces::keep &&
           (numbered ? is_padded(schema, options, start) : trims_a_key_anew(schema, options, start)),
       "spaces=untrimmed", [](ReadOptions& old) { old.spaces = Spaces::untrimmed; });

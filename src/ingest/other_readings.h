@@ -4,7 +4,7 @@
 
 namespace th {
 
-// A way in which an earlier release may have read a text unasked, and so stored other values from it.
+// A way in which an earlier load or release may have read a text unasked, and so stored other values from it.
 struct OtherReading {
   ReadOptions options;
   std::string advice;  // The options that read it so.

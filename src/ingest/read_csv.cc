@@ -163,6 +163,8 @@ Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std:
   for (const std::optional<std::size_t> column : header.columns) {
     if (column) given[*column] = 1;
   }
+  const bool may_be_text_format =
+      options.backslashes == Backslashes::escape && header.delimiter == '\t' && options.quotes == Quotes::unknown;
   for (std::size_t start = 0; TH_TRY(records.next()); start = records.offset()) {
     if (records.blank()) {
       if (options.space_rows == SpaceRows::skip || !rows.holds_spaces(records)) continue;
@@ -171,6 +173,11 @@ Result<Spelling> read_csv(const Schema& schema, const ReadOptions& options, std:
                         ambiguous("it has only spaces, and could be a row or a blank line; set space_rows=keep, or "
                                   "space_rows=skip, as earlier releases read it"));
       }
+    }
+    if (may_be_text_format && std::ranges::any_of(records.fields(), &CsvField::quoted)) {
+      return at_place(records.line(), "",
+                      ambiguous("a value starts with a quote, which a database's text format takes for an ordinary "
+                                "character; set quotes=text if it is one, or quotes=enclose"));
     }
     if (records.spans_lines()) TH_TRY(shapes.check_lines(text.substr(start, records.offset() - start), records.line()));
     if (!options.keep_headers && shapes.is_header(records))

@@ -215,7 +215,9 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
     offset_s = TH_TRY(offset_in(*options.timezone, local_s, whole_day));
   } else if (!whole_day) {
     return ambiguous(
-        "has no offset from UTC; set timezone=UTC, or the zone that it is in, such as timezone=Europe/Paris");
+        "has no offset from UTC; set timezone=UTC, or the zone that it is in, such as timezone=Europe/Paris. A zone "
+        "also moves the "
+        "midnight of each date without a time, so first delete any such rows that were loaded without it");
   }
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }

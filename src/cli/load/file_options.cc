@@ -31,6 +31,13 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   const bool only_floats = input.parquet && nan_is_null() && !old_parquet;
   if (only_floats) query.erase("null");
   const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(path);
+  std::error_code ignored;
+  if (folders == "columns" && values.empty() && path != "-" &&
+      !folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string()).empty()) {
+    return fail(Code::bad_request, "ambiguous",
+                "only the folders in its path count, and it has none such as country=DE/, though it lies in one; give "
+                "its whole path, or set folders=ignore");
+  }
   if (!values.empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
   const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };
   if (only_floats && std::ranges::any_of(values, is_nan) && query["null_folders"] != "keep")
