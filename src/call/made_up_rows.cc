@@ -171,8 +171,9 @@ void MadeUpRows::select(std::vector<std::uint32_t>& rows, const std::string& tab
   std::visit(erase_failing, filter.values);
 }
 
-Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
-  auto& [reads, rows] = inputs_[input];
+Result<std::uint32_t> MadeUpPartitions::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
+  if (begun_ == 0 || begun_ > partitions_.size()) return 0;
+  auto& [reads, rows] = partitions_[begun_ - 1][input];
   const std::size_t count = std::min(rows.size(), kChunkRows);
   if (count == 0) return 0;
   ChunkWriter out(buffer, reads->columns.size());

@@ -61,23 +61,26 @@ class MadeUpRows {
   std::optional<std::uint32_t> unusual_table_;
 };
 
-// Some of those rows, as one partition.
-class MadeUpPartition final : public RowSource {
+// Some of those rows, as the partitions of one run.
+class MadeUpPartitions final : public RowSource {
  public:
   struct Input {
     const abi::Input* reads = nullptr;
     std::vector<std::uint32_t> rows;  // By ascending keys, if the input is grouped.
   };
 
-  MadeUpPartition(const MadeUpRows& all, std::vector<Input> inputs) : all_(all), inputs_(std::move(inputs)) {}
+  using Partition = std::vector<Input>;
 
-  Result<bool> next_partition() override { return !std::exchange(taken_, true); }
+  MadeUpPartitions(const MadeUpRows& all, std::vector<Partition> partitions)
+      : all_(all), partitions_(std::move(partitions)) {}
+
+  Result<bool> next_partition() override { return ++begun_ <= partitions_.size(); }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
 
  private:
   const MadeUpRows& all_;
-  std::vector<Input> inputs_;
-  bool taken_ = false;
+  std::vector<Partition> partitions_;
+  std::size_t begun_ = 0;
 };
 
 }  // namespace th
