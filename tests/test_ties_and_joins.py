@@ -63,7 +63,8 @@ def pairs(test: str, tables: int = 2) -> str:
 
 
 def pairs_by(column: str, order: str) -> str:
-    return f"""static void partition(Rows<pay_card, pay_{column}> pay, Rows<back_card, back_{column}> back, Partial& out) {{
+    inputs = f"Rows<pay_card, pay_{column}> pay, Rows<back_card, back_{column}> back"
+    return f"""static void partition({inputs}, Partial& out) {{
           std::multimap<decltype(Item::{"at" if column == "ts" else column}), int64_t> cards;
           for (auto [c, value] : pay) cards.emplace(value, c);
           for (auto [c, value] : back) {{

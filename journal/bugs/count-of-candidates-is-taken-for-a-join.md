@@ -8,7 +8,7 @@
 
 **Cause:** Plans that differ are now followed to their answers, which differ in that count. The control that should excuse it gives rows to one input alone, and does not show it, as two-passes-are-taken-for-a-self-join.md tells.
 
-**Fix:** None was tried. The later rounds stay in the trial, since without them a wrong join of a table with itself is published, which is worse than a refusal.
+**Fix:** None was built, since no trial can tell this stage from a wrong one. One that publishes "the number of shops with over a tenth of the total", from the same `partition` and the same count, is a wrong join of each shop with the total. The two differ only in what the number means to the reader, and a refusal is the lesser harm.
 
 **Test:** `tests/test_count_of_candidates.py`, whose case `True` is expected to fail.
 

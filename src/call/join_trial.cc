@@ -27,7 +27,8 @@ constexpr std::size_t kMostPartialBytes = 2 << 20;
 constexpr std::size_t kMostLaterRounds = 3;
 // So many copies of the best rows fill a list of the first few, whichever rows tie at its end.
 constexpr std::size_t kCopies = 32;
-constexpr std::size_t kMostDeals = 6;  // All orders of three tables.
+constexpr Duration kLongestRun = 200ms;  // Of many partitions, since the cap on CPU starts again with each.
+constexpr std::size_t kMostDeals = 6;    // All orders of three tables.
 // By side. No simple weights make these cancel out.
 constexpr std::array<std::size_t, 4> kRowsLeftOut{0, 7, 3, 11};
 
@@ -91,7 +92,7 @@ bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 std::unexpected<Error> undecided() { return fail(Code::failed, "undecided", "made-up rows show nothing"); }
 
 enum class Constants : std::uint8_t {
-  small,    // The first set.
+  small,    // None is unusual, so later rounds are followed.
   modest,   // They may be negative.
   extreme,  // They may be so large that the rounding of their sums outweighs the other rows.
 };
@@ -102,11 +103,19 @@ struct Cuts {
   bool early = false;      // It drops rows even of a partition that has only as many as there are tables.
 };
 
+// The bounds of a run, which are cut if the call's own function has yet to get its whole allowance.
+struct Caps : Allowance {
+  bool is_cut = false;
+
+  // Made-up rows may well pass a cap, which shows nothing. After these errors, though, the trial must be repeated.
+  bool must_repeat(const Error& error) const { return error.retryable() || (is_cut && deserves_more(error)); }
+};
+
 class Trial {
  public:
   // `sides` are the tables that the rows are dealt to. One table twice stands for its join with itself.
   Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> sides,
-        std::span<const Constant> constants, Constants kind, const Allowance& allowance)
+        std::span<const Constant> constants, Constants kind, const Caps& allowance)
       : scope_(scope),
         plan_(plan),
         stage_(scope.program->manifest().stages[plan.stage]),
@@ -128,7 +137,6 @@ class Trial {
   }
 
   // A join that compares the keys of its sides shows in some deals only. So does a tie, which is ruled out first.
-  // The search ends when the thread's CPU time reaches `until`, but what it has found by then is checked in full.
   Result<bool> shows_join_in_one_deal(Duration until) {
     std::optional<Cuts> cuts;
     std::ranges::sort(sides_);
@@ -145,6 +153,27 @@ class Trial {
     return false;
   }
 
+  // A first pass may mark keys by a constant. Each half marks them for itself, unless only one has the constants.
+  Result<bool> shows_join_by_a_mark(Duration until) {
+    rows_.confine_constants(0);
+    return shows_join_of_one_table(until);
+  }
+
+  // It lets through whatever might be a tie, since there are no other table's rows to tell one from a join.
+  Result<bool> shows_join_of_one_table(Duration until) {
+    for (const bool backwards : {false, true}) {
+      backwards_ = backwards;
+      until_ = until;
+      if (!TH_TRY(differs_apart(kNowhere)) || TH_TRY(grows_apart()) || TH_TRY(is_hidden_by_copies())) return false;
+    }
+    until_.reset();
+    for (const bool backwards : {false, true}) {
+      backwards_ = backwards;
+      if (!TH_TRY(depends_on_meeting())) return false;
+    }
+    return true;
+  }
+
   // Whether a difference was put down to something else than a join.
   bool has_excused() const { return has_excused_; }
 
@@ -153,7 +182,7 @@ class Trial {
     std::vector<std::vector<std::uint32_t>> partitions;  // The rows of each.
     const abi::Input* only = nullptr;                    // If it is set, the other inputs get no rows.
     const std::string* all_of = nullptr;                 // If it is set, all rows belong to this table.
-    bool in_one_run = false;  // Otherwise each partition has a run, and a run's caps, to itself.
+    bool in_one_run = false;                             // Otherwise each partition has a run to itself.
   };
   using Outcome = std::optional<abi::Decision>;  // Empty for a trap.
   static constexpr std::size_t kNowhere = SIZE_MAX;
@@ -191,7 +220,7 @@ class Trial {
       }
       return ties;
     }();
-    return is_tie || is_tie.error().retryable() ? is_tie : false;
+    return is_tie || allowance_.must_repeat(is_tie.error()) ? is_tie : false;
   }
 
   // All rows are given to one table at a time, so that no join finds a match.
@@ -384,7 +413,7 @@ class Trial {
     std::vector<Bytes> partials;
     for (std::vector<MadeUpPartitions::Partition>& run : runs) {
       if (until_ && Watch::thread_cpu() >= *until_) return undecided();
-      MadeUpPartitions source(rows_, std::move(run));
+      MadeUpPartitions source(rows_, std::move(run), until_.value_or(Watch::thread_cpu() + kLongestRun));
       Bytes partial = TH_TRY(scope_.program->run_partitions(plan.stage, plan.args, source, allowance_));
       if (partial.size() > kMostPartialBytes) return fail(Code::budget, "partial_bytes", "too large for a trial");
       partials.push_back(std::move(partial));
@@ -424,7 +453,7 @@ class Trial {
   std::vector<std::string> sides_;
   std::span<const Constant> constants_;
   Constants kind_;
-  Allowance allowance_;
+  Caps allowance_;
   MadeUpRows rows_;
   std::optional<std::size_t> unusual_side_;  // Its place in the first deal.
   std::optional<Duration> until_;            // No run starts once the thread has used so much CPU.
@@ -434,7 +463,7 @@ class Trial {
 
 // Any rounding excuses a difference on extreme constants. It is then looked for again without the large ones.
 Result<bool> shows_join(const CallScope& scope, const abi::Plan& plan, const std::vector<std::string>& sides,
-                        std::span<const Constant> constants, bool further, const Allowance& allowance) {
+                        std::span<const Constant> constants, bool further, const Caps& allowance) {
   Trial trial(scope, plan, sides, constants, further ? Constants::extreme : Constants::small, allowance);
   if (TH_TRY(trial.shows_join())) return true;
   if (!further || !trial.has_excused()) return false;
@@ -445,15 +474,17 @@ Result<bool> shows_join(const CallScope& scope, const abi::Plan& plan, const std
   return Trial(scope, plan, sides, modest, Constants::modest, allowance).shows_join();
 }
 
-// Unusual numbers are left out, since they may make the packed keys of a right join equal.
-Result<bool> shows_join_in_one_deal(const CallScope& scope, const abi::Plan& plan,
-                                    const std::vector<std::string>& sides, std::span<const Constant> constants,
-                                    bool further, const Allowance& allowance, Duration until) {
+// Unusual numbers are left out, since they may make the packed keys of a right join equal, or mislead a right choice of
+// candidates. A search ends when the thread's CPU time reaches `until`, but what it has found is checked in full.
+Result<bool> shows_rare_join(const CallScope& scope, const abi::Plan& plan, const std::vector<std::string>& sides,
+                             std::span<const Constant> constants, bool further, const Caps& allowance, Duration until) {
   std::vector<Constant> usual;
   std::ranges::remove_copy_if(constants, std::back_inserter(usual), is_unusual);
-  if (sides[0] == sides[1] || usual.empty()) return false;
-  return Trial(scope, plan, sides, usual, further ? Constants::modest : Constants::small, allowance)
-      .shows_join_in_one_deal(until);
+  if (usual.empty()) return false;
+  const auto trial = [&](Constants kind) { return Trial(scope, plan, sides, usual, kind, allowance); };
+  if (sides[0] != sides[1]) return trial(Constants::modest).shows_join_in_one_deal(until);
+  if (further && TH_TRY(trial(Constants::small).shows_join_of_one_table(until))) return true;
+  return trial(Constants::modest).shows_join_by_a_mark(until);
 }
 
 // Whether the filters leave only one partition key, so that all rows meet.
@@ -506,28 +537,24 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
                    const Allowance& allowance) {
   const std::vector<std::vector<std::string>> trials = sides_to_try(scope, plan);
   if (trials.empty()) return {};
-  Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
+  Caps allowed{{.budget = budget, .time_left = allowance.time_left, .logs = false}};
   const std::uint64_t share_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
   const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
   const std::vector<std::vector<Constant>> sets = trial_values(*scope.program, stage, plan.args);
   const Duration enough = Watch::thread_cpu() + share_ms * 1ms;
-  // Joins that show in one deal only are rarer, so they are looked for last, with a share of their own.
-  for (const bool in_one_deal : {false, true}) {
-    const Duration until = enough + (in_one_deal ? share_ms : 0) * 1ms;
+  // Rare joins are looked for last, with a share of their own.
+  for (const bool rare : {false, true}) {
+    const Duration until = enough + (rare ? share_ms : 0) * 1ms;
     bool further = false;
     for (const std::vector<Constant>& constants : sets) {
       allowed.budget.cpu_ms = further ? std::min(share_ms, kFurtherCpuMs) : share_ms;
-      const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
-      if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
+      allowed.is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
+      if (allowed.is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
       for (const std::vector<std::string>& sides : trials) {
-        const Result<bool> joins = in_one_deal
-                                       ? shows_join_in_one_deal(scope, plan, sides, constants, further, allowed, until)
-                                       : shows_join(scope, plan, sides, constants, further, allowed);
+        const Result<bool> joins = rare ? shows_rare_join(scope, plan, sides, constants, further, allowed, until)
+                                        : shows_join(scope, plan, sides, constants, further, allowed);
         if (joins && *joins) return wrong_join(stage, sides);
-        if (joins) continue;
-        // Made-up rows may well pass a cap, which shows nothing.
-        if (joins.error().retryable() || (is_cut && deserves_more(joins.error())))
-          return std::unexpected(joins.error());
+        if (!joins && allowed.must_repeat(joins.error())) return std::unexpected(joins.error());
       }
       if (Watch::thread_cpu() >= until) break;
       further = true;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "sandbox/literals.h"
+#include "sandbox/watch.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -139,7 +140,7 @@ Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std
   if (column == names.size()) return {.number = key(row)};
   const std::uint32_t turn = row / tables_;
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
-  if (turn >= kTurnsBeforeConstants) {
+  if (turn >= kTurnsBeforeConstants && table_of_constants_.value_or(row % tables_) == row % tables_) {
     const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
     Constant constant = constants_[round % constants_.size()];
     if (constant.time_us) *constant.time_us += constant.gap_us * (row % tables_);
@@ -169,6 +170,12 @@ void MadeUpRows::select(std::vector<std::uint32_t>& rows, const std::string& tab
     });
   };
   std::visit(erase_failing, filter.values);
+}
+
+Result<bool> MadeUpPartitions::next_partition() {
+  if (++begun_ > partitions_.size()) return false;
+  if (begun_ > 1 && Watch::thread_cpu() >= until_) return fail(Code::failed, "undecided", "made-up rows take too long");
+  return true;
 }
 
 Result<std::uint32_t> MadeUpPartitions::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
