@@ -49,3 +49,14 @@ def test_a_table_that_was_never_altered_takes_a_file_with_one_more_column(cluste
     table, file = create(cluster, schema("till", "note")), export(tmp_path / "a.csv", 2200)
     cluster.cli("load", table, write(tmp_path / "b.csv", file.read_text().replace(",hot,", ",,")))
     assert "2200 inserted" in cluster.cli("load", table, file).stdout
+
+
+def test_a_fork_is_seen_if_a_columns_name_has_a_quote(cluster: Cluster, tmp_path: Path) -> None:
+    def in_inches(path: Path) -> Path:
+        return write(path, path.read_text().replace("note", '"size ("")"', 1))
+
+    table = create(cluster, schema("till", 'size (")'))
+    cluster.cli("load", table, in_inches(export(tmp_path / "a.csv", 4300)))
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=2").ok()
+    assert "its first 4250 rows" in refusal(cluster, table, in_inches(export(tmp_path / "b.csv", 4310, 4250)))
+    assert stored(cluster, table, key=2) == []

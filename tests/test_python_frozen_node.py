@@ -3,6 +3,7 @@
 import pytest
 import tallyhost as python
 from conftest import StartCluster
+from harness import RISK_SERVICE, ROOT
 from small_tables import create_with
 
 
@@ -22,3 +23,16 @@ def test_python_tries_another_node_within_its_patience(start_cluster: StartClust
         finally:
             if fault == "pause":
                 cluster.resume(node)
+
+
+def test_a_deploy_moves_on_from_a_frozen_node(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    cluster.cli("table", "put", "activity", ROOT / "examples/risk/activity.json")
+    cluster.deploy("risk", RISK_SERVICE)
+    with python.Client([cluster.url(node) for node in cluster.ids], cluster.token, patience_s=40) as client:
+        node = cluster.ids[client._node]
+        cluster.pause(node)
+        try:
+            assert client.deploy("other", RISK_SERVICE.read_bytes()) == 1
+        finally:
+            cluster.resume(node)

@@ -447,7 +447,8 @@ class Client:
         untrusted = attempts = 0
         stays = False
         # A frozen node must leave time for another. A write that was only slow goes on there, under its key.
-        hurried = len(self._urls) > 1 and 2 * _GRACE_S <= self._patience_s <= timeout_s == _WRITE_TIMEOUT_S
+        has_no_deadline = timeout_s in (_WRITE_TIMEOUT_S, _DEPLOY_TIMEOUT_S)
+        hurried = has_no_deadline and len(self._urls) > 1 and 2 * _GRACE_S <= self._patience_s <= timeout_s
         while True:
             asked_s = 0.0
             attempts += 1

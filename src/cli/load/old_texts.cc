@@ -1,5 +1,7 @@
 #include "cli/load/old_texts.h"
 
+#include <nlohmann/json.hpp>
+
 #include "ingest/row_search.h"
 
 namespace th::load {
@@ -37,7 +39,8 @@ Result<Survey> survey_to_end(const Schema& schema, Format format, const ReadOpti
   for (std::size_t at = 0; at < values.size(); ++at) {
     const bool filled_in = numbering && (at == numbering->row || at == numbering->digest) && given[at] == 0;
     if (values[at] != Value() && !filled_in)
-      fields.push_back(fmt::format("\"{}\":{}", schema.columns[at].name, cell_to_json(schema.columns[at], values[at])));
+      fields.push_back(fmt::format("{}:{}", nlohmann::json(schema.columns[at].name).dump(),
+                                   cell_to_json(schema.columns[at], values[at])));
   }
   if (!values.empty()) {
     last.line = fmt::format("{{{}}}\n", fmt::join(fields, ","));
