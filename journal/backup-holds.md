@@ -27,7 +27,7 @@ harmless, since the later catalog covers it. The first attempt also starts anew 
 ## What is left
 
 A write between the command's start and the holds is in the backup, with its key if it had one. Sent again, it replays if it has a key
-and runs again if it has none. That time is one round of the logs, or an election.
+and runs again if it has none. That time is one round of the logs, or an election. [A mix of both kinds](bugs/first-moment-of-seconds.md) needs the operator's care.
 
 ## Costs
 

@@ -86,3 +86,44 @@ def test_the_start_that_restore_prints_follows_several_replacements(start_cluste
     with relay(cluster, admit) as url:
         tallyhost("backup", tmp_path / "backup", "--url", url, "--token", cluster.token)
     assert printed_start(tmp_path / "backup") > ended[-1]
+
+
+def test_the_start_that_restore_prints_follows_the_search_for_a_node(start_cluster, tmp_path):
+    """Each of the command's clients waits two seconds for the first URL, whose node is frozen."""
+
+    def admit(_verb, path, _body):
+        if "/holds/" in path:
+            held.append(datetime.datetime.now(datetime.UTC))
+        elif not held:
+            asked.append(datetime.datetime.now(datetime.UTC))
+        return True
+
+    cluster, frozen, asked, held = start_cluster(nodes=1, partitions=2), start_cluster(nodes=1, partitions=1), [], []
+    frozen.pause(1)
+    with relay(cluster, admit) as url:
+        tallyhost("backup", tmp_path / "backup", "--url", f"{frozen.url(1)},{url}", "--token", cluster.token)
+    frozen.resume(1)
+    assert asked[0] + datetime.timedelta(seconds=1.5) < printed_start(tmp_path / "backup") < held[0]
+
+
+@pytest.mark.xfail(reason="only the write without a key applies again", raises=AssertionError, strict=True)
+def test_a_keyed_write_that_follows_one_without_a_key_stays_in_force(start_cluster, tmp_path):
+    def delete_and_insert(cluster):
+        cluster.retrying("DELETE", "/v1/tables/prices/rows?key=1").ok()
+        cluster.insert("prices", [{"shop": 1, "item": "kept"}], headers={"Idempotency-Key": "insert"})
+
+    def admit(_verb, path, _body):
+        while "/holds/" in path and due:
+            due.pop()(old)
+        return True
+
+    old, due = start_cluster(nodes=1, partitions=2), [delete_and_insert]
+    old.create_table("prices", PRICES)
+    with relay(old, admit) as url:
+        tallyhost("backup", tmp_path / "backup", "--url", url, "--token", old.token)
+    old.down()
+
+    new = start_cluster(nodes=1, partitions=2)
+    new.cli("restore", tmp_path / "backup")
+    delete_and_insert(new)
+    assert items(new) == ["kept"]

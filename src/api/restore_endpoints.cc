@@ -62,6 +62,7 @@ Result<> check_no_rescue(const ApiParts& parts) {
 Result<> hold_to_clocks(const ApiParts& parts, FinishRestore& finish) {
   if (!parts.cluster.catalog()->restoring) return {};
   const std::int64_t clocks_us = TH_TRY(parts.cluster.clocks_us());
+  finish.hold_until_us += std::max<std::int64_t>(clocks_us - finish.now_us, 0);
   finish.now_us = std::min(finish.now_us, clocks_us);
   return {};
 }

@@ -80,7 +80,7 @@ Result<> back_up(const Arguments& arguments) {
   PosixFiles disk(arguments.folder);
 
   backup::Holds holds(TH_TRY(Client::open(arguments.client)));
-  const backup::Holds::Start start = TH_TRY(holds.take(first));
+  const backup::Holds::Start start = TH_TRY(holds.take());
   TH_TRY(check_same_life(first, start.catalog));
   backup::Index index{make_secret().substr(0, 16), start.began_us, start.catalog};
   index.groups.resize(index.catalog.placement.size());

@@ -75,8 +75,7 @@ Holds::~Holds() {
 
 std::string Holds::target() const { return fmt::format("/v1/backup/holds/{}", start_.backup); }
 
-Result<Holds::Start> Holds::take(Catalog earlier) {
-  earlier_ = std::move(earlier);
+Result<Holds::Start> Holds::take() {
   TH_TRY(persist([this] { return attempt(); }));
   renewer_ = std::jthread([this](const std::stop_token& stop) { renew_until(stop); });
   return start_;
@@ -90,7 +89,11 @@ Result<> Holds::attempt() {
   if (!before_) TH_TRY(begin_anew());
   const HttpRequest request{.method = "POST", .target = fmt::format("{}?lease_s={}", target(), kLease.count())};
   HeldCluster held = TH_TRY(decode_sealed<HeldCluster>("holds", client_.send(request, kTakeTimeout)));
-  if (!before_) before_ = std::move(held.before);
+  if (!before_) {
+    before_ = std::move(held.before);
+    // A start that is too late would lose writes, so both clocks must have reached it.
+    start_.began_us = std::min(start_.began_us, held.asked_us);
+  }
   if (held.after.cluster != before_->cluster)
     return fail(Code::conflict, "other_cluster", "the URLs name two clusters");
   std::optional<std::string> changed = find_changed_table(*before_, held.after);
@@ -120,7 +123,8 @@ Result<> Holds::attempt() {
 
 Result<> Holds::begin_anew() {
   release_all();
-  if (start_.backup != 0) earlier_ = TH_TRY(ask_catalog(client_));
+  // This also finds a node that answers, so the search for one does not lie between the start and the holds.
+  earlier_ = TH_TRY(ask_catalog(client_));
   start_ = {checksum(make_secret()) | 1, std::chrono::system_clock::now().time_since_epoch() / 1us};
   return {};
 }

@@ -22,8 +22,8 @@ class Holds {
   explicit Holds(Client client) : client_(std::move(client)) {}
   ~Holds();
 
-  // Call it once, with a catalog that was just read. A thread then renews the holds.
-  Result<Start> take(Catalog earlier);
+  // Call it once. A thread then renews the holds.
+  Result<Start> take();
   // For a partition that has been copied. Safe from any thread.
   void release(Client& client, PartitionId partition) const;
 
