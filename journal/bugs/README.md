@@ -6,37 +6,37 @@ models, and none had written the code that it tested. A tester is named by the p
 ## Open
 
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
+- [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
+- [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
-- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
-- [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
-- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 
 ## Fixed in part
 
-- [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
+- [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
+- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
@@ -46,15 +46,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
-- [The Python client still reports a stored write as refused, and a refused `HEAD` call as open](repeat-is-still-reported-as-refused.md)
-- [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
+- [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
-- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
+- [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
 - [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
@@ -69,6 +67,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
+- [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
@@ -93,6 +92,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
 - [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
+- [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
@@ -169,9 +169,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
 - [An old copy of an only node takes the partitions that have left it](fork-takes-moved-partitions.md)
 - [An only node that ran on an old copy takes the catalog from the cluster that has grown](fork-takes-the-catalog.md)
+- [The test of a fork wipes its disk before the others have heard from it](fork-test-wipes-a-disk-too-early.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
+- [A full node that has missed a move keeps a dropped table for good](full-node-keeps-a-dropped-table-after-a-move.md)
 - [A full node asks the voters that it last knew, so after a move it keeps deleted rows, or deletes its replica while another is down](full-node-polls-voters-that-have-left.md)
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
@@ -220,7 +222,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
+- [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
+- [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
@@ -237,12 +242,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
+- [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
+- [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)
 - [A null turns a filter off through std::max of a list, std::clamp and std::minmax](null-is-lost-among-several.md)
 - [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
 - [The option null did not apply to the value of a folder](null-text-in-a-folder.md)
@@ -287,6 +294,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
 - [The Python client changes a doubtful number, and cannot pass a `Decimal`](python-client-changes-numbers.md)
 - [A shared Python client returns another call's answer](python-client-mixes-answers.md)
+- [The Python client's `deploy` waited three minutes for a frozen node](python-deploy-stays-with-a-frozen-node.md)
 - [One refusal hangs a Python process pool](python-errors-hang-a-pool.md)
 - [The Python client could not give the read of a stored result more time](python-reads-results-without-a-deadline.md)
 - [Repeating a Python insert under the key of its `Unknown` stores nothing](python-repeat-of-an-iterator.md)
@@ -294,6 +302,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The Python client waited for a frozen node beyond its patience](python-stays-with-a-frozen-node.md)
 - [The Python client spent its patience on connections that the node had closed](python-tries-every-dead-connection.md)
 - [Quantiles, `TH_FIELDS` and JSON names lost values](quantiles-and-json-lose-values.md)
+- [A quote in a column's name turned off the looks for a long file's later pieces](quote-in-a-name-hides-a-fork.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
@@ -301,6 +310,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
+- [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
 - [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
 - [A `declare-lost` that was refused under a key could apply when repeated](refused-declaration-is-forgotten.md)
 - [A file that was refused with `same_start` first overwrote the other file's updated rows](refused-file-replaces-rows.md)
@@ -314,6 +324,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
+- [The Python client still reports a stored write as refused, and a refused `HEAD` call as open](repeat-is-still-reported-as-refused.md)
 - [The repeat of a keyed write of 0.3.0 got a final `400`](repeat-of-0.3.0-meets-new-doubts.md)
 - [The repeat of a keyed write of b4b186c still gets a final `400` for three kinds of body](repeat-of-an-old-key-meets-three-refusals.md)
 - [The repeat of a keyed `PUT` got `400` after the upgrade, though it had been carried out](repeated-change-is-refused-after-the-upgrade.md)
@@ -334,6 +345,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rescue waits for disks of healthy nodes that were replaced long before the loss](rescue-waits-for-long-replaced-disks.md)
 - [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
 - [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
+- [Right after a rescue, a read gets a final `404` and a call a final `500` for a table that the last disk had missed](rescued-partition-denies-a-table-to-reads.md)
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
@@ -345,6 +357,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An update that is sent again is refused if one of its rows was due at the backup, but not yet dropped](resent-update-misses-a-row-that-was-due-at-the-backup.md)
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
+- [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [The repair of old backups ran on those of this release too](restore-invents-claims.md)
@@ -354,6 +367,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
+- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
@@ -361,6 +375,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
 - [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
+- [After a machine came back under a new id at its old address, every purge failed](reused-address-stops-purges.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
 - [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
 - [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
@@ -376,6 +391,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A job that keeps dropping a scratch table makes every backup fail](scratch-table-stops-backups.md)
 - [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
+- [A second header was stored if the numeric columns had numbers as names](second-header-of-years.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [A second run of `restore` let the first finish after a rescue](second-restore-hides-a-rescue.md)
 - [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
@@ -424,6 +440,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
+- [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
 - [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
@@ -431,12 +448,15 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
+- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join is published if it counts only nulls, or amounts in some ratio](trial-misses-joins-on-nulls-and-shares.md)
 - [A wrong join with an everyday condition on times is published](trial-misses-joins-on-times.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [The join trial of a stage with a tie takes the call's whole deadline](trial-of-a-tie-passes-the-deadline.md)
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
 - [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
+- [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
@@ -444,6 +464,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
 - [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
+- [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)

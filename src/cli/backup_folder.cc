@@ -11,7 +11,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::uint32_t kFormat = 6;
+constexpr std::uint32_t kFormat = 7;
 constexpr const char* kIndexPath = "index";
 // As many snapshots as a node lends to backups at a time.
 constexpr std::size_t kThreads = 4;

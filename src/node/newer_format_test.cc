@@ -93,8 +93,8 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer{7}));
-  expect_refusal("the catalog has format 7, and this release reads up to 6");
+  store(kCatalogGroup, "", encode(Newer{8}));
+  expect_refusal("the catalog has format 8, and this release reads up to 7");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
