@@ -1,6 +1,6 @@
 # If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the operator tester, at d0bcc98.
 
@@ -9,8 +9,8 @@ It breaks loading.md ("A grown file with a row that has been updated stores noth
 
 **Cause:** Since 0eb9251, `show_later_pieces` stops at the first piece that has no stored row, and takes it for the end of what is stored. The claim says how far that reaches.
 
-**Fix:** None was tried. The checks could go on for as far as the claim reaches.
+**Fix:** The checks go on for as far as the claim reaches, which the command knows from the mark that the node asked for. A file without a claim has no such bound, and its checks [end as before](fork-at-an-updated-row.md).
 
-**Test:** `tests/test_piece_without_stored_rows.py`, whose case `4300` is expected to fail.
+**Test:** `tests/test_piece_without_stored_rows.py`.
 
-**Cost:** None.
+**Cost:** The pieces that have gone are sent twice.

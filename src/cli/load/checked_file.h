@@ -46,6 +46,7 @@ class CheckedFile {
   bool parquet() const { return parquet_; }
   Format format() const { return format_; }
   std::size_t pieces() const { return pieces_.size(); }
+  std::uint64_t rows_before(std::size_t piece) const { return pieces_[piece].before.rows; }
   std::uint64_t title_lines() const { return whole_.spelling.title_lines; }
 
  private:

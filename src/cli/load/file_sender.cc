@@ -67,12 +67,14 @@ Result<> FileSender::send_first(const Bytes& body, Query query) {
     }
     std::uint64_t row = 0;
     if (!absl::SimpleAtoi(asked->detail.substr(asked->detail.rfind(' ') + 1), &row)) return not_from_a_node();
+    claimed_rows_ = std::max(claimed_rows_, row);
     query["file_marks"] += "," + spell_mark(TH_TRY(file_.mark_at(row)));
   }
   return fail(Code::conflict, "same_start", "other loads of files that start like it are under way; load it again");
 }
 
-// Up to the first that has no stored row. One that only ends without any may have had those deleted.
+// Up to the first that has no stored row, but as far as the file's own claim reaches. One that only ends without any
+// may have had those deleted.
 Result<> FileSender::show_later_pieces(std::size_t from, bool same_file) {
   std::size_t piece = 0;
   bool enough = false;
@@ -86,7 +88,8 @@ Result<> FileSender::show_later_pieces(std::size_t from, bool same_file) {
             {.file = file_.path(), .parquet = file_.parquet(), .request = std::move(request), .only_look = true}) ||
         !uploader_.settle())
       return stopped();
-    enough = uploader_.totals().seen_stored == stored_before;
+    const bool claim_goes_on = same_file && piece < file_.pieces() && file_.rows_before(piece) < claimed_rows_;
+    enough = uploader_.totals().seen_stored == stored_before && !claim_goes_on;
     return enough ? stopped() : Result<>();
   });
   return enough ? Result<>() : shown;

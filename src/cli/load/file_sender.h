@@ -45,6 +45,7 @@ class FileSender {
   bool checking_;
   bool only_stored_ = false;
   std::size_t sent_ = 0;
+  std::uint64_t claimed_rows_ = 0;                // How far a claim reaches, if that is beyond the first piece.
   std::map<std::size_t, std::uint64_t> skipped_;  // By piece, the rows that are still to be replaced.
 };
 
