@@ -99,6 +99,16 @@ MISSED = {
     "keys_of_unmatched": stage(2, f"{unmatched(f'a.kind == 3 && {ORDERED}')} ++out.cards[a.card];", "all.cards.keys()"),
     "within_a_list": listing(2, f"{everything(2)} {unmatched('a.kind == b.card')} items.push_back(a);", "smaller"),
 }
+TWICE = {
+    "twice": """static void partition(const Args& args, Rows<pay_card, pay_amount, pay_ts, pay_kind> once,
+                                      Rows<pay_card, pay_amount, pay_ts, pay_kind> again, Partial& out) {
+          out.n += read(once).size();
+          for (const Item& item : first(read(again), args.k, smaller)) out.items.push_back(item);
+        }
+        static Response reduce(const Args& args, const Partial& all) {
+          return json(std::tuple(first(all.items.value(), args.k, smaller), all.n.value()));
+        }"""
+}
 
 
 @pytest.fixture(scope="module")
@@ -106,7 +116,7 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     folder = tmp_path_factory.mktemp("ties")
     routes = (
         f'struct {name} : Base {{ {body} }};\nTH_ROUTE("POST /{name}", {name});\n'
-        for name, body in (LISTS | WRONG | MISSED).items()
+        for name, body in (LISTS | WRONG | MISSED | TWICE).items()
     )
     (folder / "service.cc").write_text(HEAD + "".join(routes))
     tallyhost("build", folder, "--output", folder / "s.wasm")
@@ -123,6 +133,12 @@ def test_the_first_rows_of_several_tables_are_answered(served: Cluster, route: s
     cards = [n for n in range(150) if n % 3 < int(route[-1])]
     for k in (*range(1, 41), 64, 100):
         assert [item["card"] for item in served.call(f"s/{route}", {"k": k}).ok()[0]] == cards[:k], k
+
+
+@pytest.mark.xfail(reason="a sort that is not stable breaks ties otherwise apart", raises=AssertionError, strict=True)
+def test_the_first_rows_of_a_table_that_is_read_twice_are_answered(served: Cluster) -> None:
+    for k in range(1, 41):
+        assert [item["card"] for item in served.call("s/twice", {"k": k}).ok()[0]] == list(range(0, 3 * k, 3)), k
 
 
 @pytest.mark.parametrize("route", WRONG)

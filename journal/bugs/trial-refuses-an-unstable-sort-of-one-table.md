@@ -1,0 +1,15 @@
+# The join trial refuses the first rows of a table that is read twice, if the sort is not stable
+
+**Status:** Open.
+
+**Found by:** the author of the trial's last change, in a corpus of right stages. 0.5.0 has it too.
+
+**How it showed:** 57 of 1,656 right calls got `wrong_join`. Each was of a stage that reads one table twice, and keeps the first k rows by `std::sort`. None with `std::stable_sort` did.
+
+**Cause:** Made-up rows tie. Such a sort keeps other rows of a tie when they lie apart, in either order of the rows, and the trial takes that for a join.
+
+**Fix:** None was tried. With one table there are no other table's rows by which to [tell a tie from a join](../join-trial.md).
+
+**Test:** `test_the_first_rows_of_a_table_that_is_read_twice_are_answered` in `tests/test_ties_and_joins.py` is expected to fail.
+
+**Cost:** None.
