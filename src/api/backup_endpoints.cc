@@ -125,7 +125,7 @@ Result<> take_holds(ApiParts& parts, Exchange& exchange) {
   const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::take));
   auto done = exchange.answer<HeldCluster>(
       [](const HeldCluster& cluster) { return binary(seal_body("holds", encode(cluster))); });
-  const std::int64_t asked_us = std::max(parts.env.loop.wall_us(), parts.cluster.clocks_us().value_or(0));
+  const std::int64_t asked_us = parts.cluster.checked_wall_us();
   with_latest_catalog(parts, [&parts, command, asked_us, done = std::move(done)](Result<Catalog> before) mutable {
     if (!before) return done(std::unexpected(before.error()));
     auto conclude = [&parts, held = HeldCluster{.before = *std::move(before), .asked_us = asked_us},

@@ -28,7 +28,7 @@ struct HeldCluster {
   Catalog before;
   std::vector<LogIndex> held_at;  // By GroupId. Zero for a partition that did not answer, and for other groups.
   Catalog after;
-  // When the request came, and so before any of its holds. By the node's clock, or by most nodes' if that is later.
+  // When the request came, and so before any of its holds. See Cluster::checked_wall_us().
   std::int64_t asked_us = 0;
 };
 

@@ -90,6 +90,8 @@ Result<std::int64_t> Cluster::clocks_us() const {
   return fail(Code::unavailable, "time_unknown", "more than half of the nodes have yet to tell their time");
 }
 
+std::int64_t Cluster::checked_wall_us() const { return parts_->steward.checked_wall_us(); }
+
 bool Cluster::holds_lease() const { return parts_->lease.held(); }
 void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }
 void Cluster::consult(Fn<void(bool)> done) { parts_->lease.consult(std::move(done)); }
