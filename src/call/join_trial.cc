@@ -25,10 +25,6 @@ constexpr std::uint64_t kLeastCpuMs = 50;
 constexpr std::uint64_t kFurtherCpuMs = 10;
 constexpr std::size_t kMostPartialBytes = 2 << 20;
 constexpr std::size_t kMostLaterRounds = 3;
-// So many copies of the best rows fill a list of the first few, whichever rows tie at its end.
-constexpr std::size_t kCopies = 32;
-constexpr Duration kLongestRun = 200ms;  // Of many partitions, since the cap on CPU starts again with each.
-constexpr std::size_t kMostDeals = 6;    // All orders of three tables.
 // By side. No simple weights make these cancel out.
 constexpr std::array<std::size_t, 4> kRowsLeftOut{0, 7, 3, 11};
 
@@ -92,30 +88,16 @@ bool is_trap(const Error& error) { return error.reason == "function_trapped"; }
 std::unexpected<Error> undecided() { return fail(Code::failed, "undecided", "made-up rows show nothing"); }
 
 enum class Constants : std::uint8_t {
-  small,    // None is unusual, so later rounds are followed.
+  small,    // The first set.
   modest,   // They may be negative.
   extreme,  // They may be so large that the rounding of their sums outweighs the other rows.
-};
-
-// How a stage cuts the lists that it makes of a partition's rows.
-struct Cuts {
-  std::size_t tables = 0;  // Whose rows it cuts.
-  bool early = false;      // It drops rows even of a partition that has only as many as there are tables.
-};
-
-// The bounds of a run, which are cut if the call's own function has yet to get its whole allowance.
-struct Caps : Allowance {
-  bool is_cut = false;
-
-  // Made-up rows may well pass a cap, which shows nothing. After these errors, though, the trial must be repeated.
-  bool must_repeat(const Error& error) const { return error.retryable() || (is_cut && deserves_more(error)); }
 };
 
 class Trial {
  public:
   // `sides` are the tables that the rows are dealt to. One table twice stands for its join with itself.
   Trial(const CallScope& scope, const abi::Plan& plan, std::vector<std::string> sides,
-        std::span<const Constant> constants, Constants kind, const Caps& allowance)
+        std::span<const Constant> constants, Constants kind, const Allowance& allowance)
       : scope_(scope),
         plan_(plan),
         stage_(scope.program->manifest().stages[plan.stage]),
@@ -128,50 +110,12 @@ class Trial {
   // Unusual numbers on both sides may cancel out in a sum, or make the packed keys of a right join equal. So a join
   // must also show with them on one side alone.
   Result<bool> shows_join() {
-    if (!TH_TRY(shows_in_every_deal()) || TH_TRY(is_a_tie_in_a_list())) return false;
+    if (!TH_TRY(shows_in_every_deal())) return false;
     if (std::ranges::none_of(constants_, is_unusual)) return true;
     for (unusual_side_ = 0; *unusual_side_ < sides_.size(); ++*unusual_side_) {
       if (TH_TRY(shows_in_every_deal())) return true;
     }
     return false;
-  }
-
-  // A join that compares the keys of its sides shows in some deals only. So does a tie, which is ruled out first.
-  Result<bool> shows_join_in_one_deal(Duration until) {
-    std::optional<Cuts> cuts;
-    std::ranges::sort(sides_);
-    for (std::size_t deal = 0; deal < kMostDeals; ++deal) {
-      if (deal != 0 && !std::ranges::next_permutation(sides_).found) break;
-      until_ = until;
-      if (!TH_TRY(differs_apart(kNowhere))) continue;
-      if (!cuts) cuts = TH_TRY(find_cuts());
-      if (cuts->early) break;
-      const bool may_tie = cuts->tables != 0 ? !TH_TRY(differs_within_turns()) : TH_TRY(is_hidden_by_copies());
-      until_.reset();
-      if (!may_tie && TH_TRY(depends_on_meeting())) return true;
-    }
-    return false;
-  }
-
-  // A first pass may mark keys by a constant. Each half marks them for itself, unless only one has the constants.
-  Result<bool> shows_join_by_a_mark(Duration until) {
-    rows_.confine_constants(0);
-    return shows_join_of_one_table(until);
-  }
-
-  // It lets through whatever might be a tie, since there are no other table's rows to tell one from a join.
-  Result<bool> shows_join_of_one_table(Duration until) {
-    for (const bool backwards : {false, true}) {
-      backwards_ = backwards;
-      until_ = until;
-      if (!TH_TRY(differs_apart(kNowhere)) || TH_TRY(grows_apart()) || TH_TRY(is_hidden_by_copies())) return false;
-    }
-    until_.reset();
-    for (const bool backwards : {false, true}) {
-      backwards_ = backwards;
-      if (!TH_TRY(depends_on_meeting())) return false;
-    }
-    return true;
   }
 
   // Whether a difference was put down to something else than a join.
@@ -181,8 +125,6 @@ class Trial {
   struct Placement {
     std::vector<std::vector<std::uint32_t>> partitions;  // The rows of each.
     const abi::Input* only = nullptr;                    // If it is set, the other inputs get no rows.
-    const std::string* all_of = nullptr;                 // If it is set, all rows belong to this table.
-    bool in_one_run = false;                             // Otherwise each partition has a run to itself.
   };
   using Outcome = std::optional<abi::Decision>;  // Empty for a trap.
   static constexpr std::size_t kNowhere = SIZE_MAX;
@@ -205,77 +147,6 @@ class Trial {
       std::ranges::rotate(sides_, sides_.begin() + 1);
     }
     return shows;
-  }
-
-  // A stage that lists the first k rows of several tables breaks a tie at the k-th otherwise when they lie apart. If
-  // the question cannot be answered, the difference counts.
-  Result<bool> is_a_tie_in_a_list() {
-    if (is_of_one_table()) return false;
-    const Result<bool> is_tie = [&]() -> Result<bool> {
-      const Cuts cuts = TH_TRY(find_cuts());
-      bool ties = cuts.tables > 1 && TH_TRY(grows_apart());
-      for (std::size_t deal = 0; deal < sides_.size(); ++deal) {
-        if (ties) ties = cuts.early ? TH_TRY(is_hidden_by_copies()) : !TH_TRY(differs_within_turns());
-        std::ranges::rotate(sides_, sides_.begin() + 1);
-      }
-      return ties;
-    }();
-    return is_tie || allowance_.must_repeat(is_tie.error()) ? is_tie : false;
-  }
-
-  // All rows are given to one table at a time, so that no join finds a match.
-  Result<Cuts> find_cuts() const {
-    Cuts cuts;
-    for (const std::string& table : sides_) {
-      if (!TH_TRY(grows_apart(&table))) continue;
-      ++cuts.tables;
-      if (!cuts.early) cuts.early = TH_TRY(differs_within_turns(&table));
-    }
-    return cuts;
-  }
-
-  Result<bool> grows_apart(const std::string* all_of = nullptr) const {
-    return TH_TRY(merged(plan_, dealt_to(sides_.size(), all_of))).size() >
-           TH_TRY(merged(plan_, dealt_to(1, all_of))).size();
-  }
-
-  // Whether it matters that the rows of a turn, one of each side, share a partition. A join finds matches among them.
-  Result<bool> differs_within_turns(const std::string* all_of = nullptr) const {
-    const Bytes in_turns = TH_TRY(merged(plan_, in_groups_of(sides_.size(), all_of)));
-    const Bytes alone = TH_TRY(merged(plan_, in_groups_of(1, all_of)));
-    return in_turns != alone && (in_turns.size() != alone.size() || !TH_TRY(answer_alike(in_turns, alone)));
-  }
-
-  // Whether the rows give one answer together and apart if many other partitions hold copies of them. Whichever of two
-  // tied rows a partition keeps, the reducer then prefers a copy. The matches of a join still count, since copies that
-  // lie apart have none. A sort that is not stable may keep any row, so the copies are also tried one to a partition.
-  Result<bool> is_hidden_by_copies() const {
-    const Bytes together = TH_TRY(merged(plan_, dealt_to(1)));
-    const Bytes apart = TH_TRY(merged(plan_, dealt_to(sides_.size())));
-    const auto hides = [&](const Bytes& copied) -> Result<bool> {
-      if (copied.size() * kCopies > kMostPartialBytes) return undecided();
-      const Bytes copies = TH_TRY(sum_of(std::vector(kCopies, copied)));
-      return answer_alike(TH_TRY(sum_of({copies, together})), TH_TRY(sum_of({copies, apart})));
-    };
-    return TH_TRY(hides(apart)) || TH_TRY(hides(TH_TRY(merged(plan_, in_groups_of(1)))));
-  }
-
-  Result<bool> answer_alike(const Bytes& partial, const Bytes& other) const {
-    return nearly_equal(spelled(TH_TRY(outcome(plan_, partial))), spelled(TH_TRY(outcome(plan_, other))),
-                        Rounded::fractions);
-  }
-
-  Placement dealt_to(std::size_t partitions, const std::string* all_of = nullptr) const {
-    Placement placement = place(partitions, [partitions](auto row) { return row % partitions; });
-    placement.all_of = all_of;
-    return placement;
-  }
-
-  Placement in_groups_of(std::size_t rows, const std::string* all_of = nullptr) const {
-    Placement placement = place(rows_.count() / rows, [rows](auto row) { return row / rows; });
-    placement.all_of = all_of;
-    placement.in_one_run = true;
-    return placement;
   }
 
   // Each side lacks some of its rows, from that with the number `first_left_out` on.
@@ -405,46 +276,31 @@ class Trial {
   }
 
   Result<Bytes> merged(const abi::Plan& plan, const Placement& placement) const {
-    std::vector<std::vector<MadeUpPartitions::Partition>> runs;
+    Partial all;
     for (const std::vector<std::uint32_t>& rows : placement.partitions) {
-      if (runs.empty() || !placement.in_one_run) runs.emplace_back();
-      runs.back().push_back(partition_of(scope_.program->manifest().stages[plan.stage], rows, placement));
-    }
-    std::vector<Bytes> partials;
-    for (std::vector<MadeUpPartitions::Partition>& run : runs) {
-      if (until_ && Watch::thread_cpu() >= *until_) return undecided();
-      MadeUpPartitions source(rows_, std::move(run), until_.value_or(Watch::thread_cpu() + kLongestRun));
+      MadeUpPartition source = partition_of(scope_.program->manifest().stages[plan.stage], rows, placement.only);
       Bytes partial = TH_TRY(scope_.program->run_partitions(plan.stage, plan.args, source, allowance_));
       if (partial.size() > kMostPartialBytes) return fail(Code::budget, "partial_bytes", "too large for a trial");
-      partials.push_back(std::move(partial));
+      TH_TRY(all.add(std::move(partial), allowance_.budget));
     }
-    return sum_of(std::move(partials));
-  }
-
-  Result<Bytes> sum_of(std::vector<Bytes> partials) const {
-    Partial all;
-    for (Bytes& partial : partials) TH_TRY(all.add(std::move(partial), allowance_.budget));
     const Disclosure host = TH_TRY(std::move(all).disclose(1, allowance_.budget));
     return TH_TRY(settle({&host, 1}, allowance_.budget)).partial;
   }
 
   // A table that is only looked up has a row for every key.
-  MadeUpPartitions::Partition partition_of(const abi::Stage& stage, const std::vector<std::uint32_t>& rows,
-                                           const Placement& placement) const {
-    const auto table_of = [&](std::uint32_t row) -> const std::string& {
-      return placement.all_of != nullptr ? *placement.all_of : sides_[row % sides_.size()];
-    };
-    MadeUpPartitions::Partition inputs;
+  MadeUpPartition partition_of(const abi::Stage& stage, const std::vector<std::uint32_t>& rows,
+                               const abi::Input* only) const {
+    std::vector<MadeUpPartition::Input> inputs;
     for (const abi::Input& input : stage.inputs) {
       std::vector<std::uint32_t>& own = inputs.emplace_back(&input).rows;
-      if (placement.only != nullptr && placement.only != &input && !input.looked_up) continue;
+      if (only != nullptr && only != &input && !input.looked_up) continue;
       const bool has_all = input.looked_up && std::ranges::count(sides_, input.table) == 0;
       std::ranges::copy_if(rows, std::back_inserter(own),
-                           [&](std::uint32_t row) { return has_all || table_of(row) == input.table; });
+                           [&](std::uint32_t row) { return has_all || sides_[row % sides_.size()] == input.table; });
       std::ranges::sort(own, {}, [&](std::uint32_t row) { return rows_.key(row); });
       if (backwards_ && !input.grouped) std::ranges::reverse(own);
     }
-    return inputs;
+    return {rows_, std::move(inputs)};
   }
 
   const CallScope& scope_;
@@ -453,17 +309,16 @@ class Trial {
   std::vector<std::string> sides_;
   std::span<const Constant> constants_;
   Constants kind_;
-  Caps allowance_;
+  Allowance allowance_;
   MadeUpRows rows_;
   std::optional<std::size_t> unusual_side_;  // Its place in the first deal.
-  std::optional<Duration> until_;            // No run starts once the thread has used so much CPU.
   bool backwards_ = false;
   bool has_excused_ = false;
 };
 
 // Any rounding excuses a difference on extreme constants. It is then looked for again without the large ones.
 Result<bool> shows_join(const CallScope& scope, const abi::Plan& plan, const std::vector<std::string>& sides,
-                        std::span<const Constant> constants, bool further, const Caps& allowance) {
+                        std::span<const Constant> constants, bool further, const Allowance& allowance) {
   Trial trial(scope, plan, sides, constants, further ? Constants::extreme : Constants::small, allowance);
   if (TH_TRY(trial.shows_join())) return true;
   if (!further || !trial.has_excused()) return false;
@@ -472,19 +327,6 @@ Result<bool> shows_join(const CallScope& scope, const abi::Plan& plan, const std
     return constant.number >= -kLargestModest && constant.number <= kLargestModest;
   });
   return Trial(scope, plan, sides, modest, Constants::modest, allowance).shows_join();
-}
-
-// Unusual numbers are left out, since they may make the packed keys of a right join equal, or mislead a right choice of
-// candidates. A search ends when the thread's CPU time reaches `until`, but what it has found is checked in full.
-Result<bool> shows_rare_join(const CallScope& scope, const abi::Plan& plan, const std::vector<std::string>& sides,
-                             std::span<const Constant> constants, bool further, const Caps& allowance, Duration until) {
-  std::vector<Constant> usual;
-  std::ranges::remove_copy_if(constants, std::back_inserter(usual), is_unusual);
-  if (usual.empty()) return false;
-  const auto trial = [&](Constants kind) { return Trial(scope, plan, sides, usual, kind, allowance); };
-  if (sides[0] != sides[1]) return trial(Constants::modest).shows_join_in_one_deal(until);
-  if (further && TH_TRY(trial(Constants::small).shows_join_of_one_table(until))) return true;
-  return trial(Constants::modest).shows_join_by_a_mark(until);
 }
 
 // Whether the filters leave only one partition key, so that all rows meet.
@@ -537,28 +379,24 @@ Result<> try_joins(const CallScope& scope, const abi::Plan& plan, const abi::Bud
                    const Allowance& allowance) {
   const std::vector<std::vector<std::string>> trials = sides_to_try(scope, plan);
   if (trials.empty()) return {};
-  Caps allowed{{.budget = budget, .time_left = allowance.time_left, .logs = false}};
+  Allowance allowed{.budget = budget, .time_left = allowance.time_left, .logs = false};
   const std::uint64_t share_ms = std::clamp(kLeastCpuMs, budget.cpu_ms / kCpuShare, budget.cpu_ms);
-  const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
-  const std::vector<std::vector<Constant>> sets = trial_values(*scope.program, stage, plan.args);
   const Duration enough = Watch::thread_cpu() + share_ms * 1ms;
-  // Rare joins are looked for last, with a share of their own.
-  for (const bool rare : {false, true}) {
-    const Duration until = enough + (rare ? share_ms : 0) * 1ms;
-    bool further = false;
-    for (const std::vector<Constant>& constants : sets) {
-      allowed.budget.cpu_ms = further ? std::min(share_ms, kFurtherCpuMs) : share_ms;
-      allowed.is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
-      if (allowed.is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
-      for (const std::vector<std::string>& sides : trials) {
-        const Result<bool> joins = rare ? shows_rare_join(scope, plan, sides, constants, further, allowed, until)
-                                        : shows_join(scope, plan, sides, constants, further, allowed);
-        if (joins && *joins) return wrong_join(stage, sides);
-        if (!joins && allowed.must_repeat(joins.error())) return std::unexpected(joins.error());
-      }
-      if (Watch::thread_cpu() >= until) break;
-      further = true;
+  bool further = false;
+  const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
+  for (const std::vector<Constant>& constants : trial_values(*scope.program, stage, plan.args)) {
+    allowed.budget.cpu_ms = further ? std::min(share_ms, kFurtherCpuMs) : share_ms;
+    const bool is_cut = allowance.budget.cpu_ms < std::min(scope.budget.cpu_ms, allowed.budget.cpu_ms);
+    if (is_cut) allowed.budget.cpu_ms = allowance.budget.cpu_ms;
+    for (const std::vector<std::string>& sides : trials) {
+      const Result<bool> joins = shows_join(scope, plan, sides, constants, further, allowed);
+      if (joins && *joins) return wrong_join(stage, sides);
+      if (joins) continue;
+      // Made-up rows may well pass a cap, which shows nothing.
+      if (joins.error().retryable() || (is_cut && deserves_more(joins.error()))) return std::unexpected(joins.error());
     }
+    if (Watch::thread_cpu() >= enough) break;
+    further = true;
   }
   return {};
 }

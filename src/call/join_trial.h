@@ -10,8 +10,6 @@
 // A table that two inputs read is tried likewise, with its rows together and in two halves. If its reducer returns a
 // plan, the later rounds run on those rows too.
 //
-// A tie between rows of two tables also changes the answer, and journal/join-trial.md tells how the two are told apart.
-//
 // A trial can miss a join that needs other values than those of trial_values.h.
 
 #include "call/bound_plan.h"

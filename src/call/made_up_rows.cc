@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "sandbox/literals.h"
-#include "sandbox/watch.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -140,7 +139,7 @@ Constant MadeUpRows::cell(std::uint32_t row, const std::string& table, const std
   if (column == names.size()) return {.number = key(row)};
   const std::uint32_t turn = row / tables_;
   const std::uint32_t owners_key = key(turn * tables_ + turn % tables_);
-  if (turn >= kTurnsBeforeConstants && table_of_constants_.value_or(row % tables_) == row % tables_) {
+  if (turn >= kTurnsBeforeConstants) {
     const std::uint32_t round = (turn - kTurnsBeforeConstants) / tables_;
     Constant constant = constants_[round % constants_.size()];
     if (constant.time_us) *constant.time_us += constant.gap_us * (row % tables_);
@@ -172,15 +171,8 @@ void MadeUpRows::select(std::vector<std::uint32_t>& rows, const std::string& tab
   std::visit(erase_failing, filter.values);
 }
 
-Result<bool> MadeUpPartitions::next_partition() {
-  if (++begun_ > partitions_.size()) return false;
-  if (begun_ > 1 && Watch::thread_cpu() >= until_) return fail(Code::failed, "undecided", "made-up rows take too long");
-  return true;
-}
-
-Result<std::uint32_t> MadeUpPartitions::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
-  if (begun_ == 0 || begun_ > partitions_.size()) return 0;
-  auto& [reads, rows] = partitions_[begun_ - 1][input];
+Result<std::uint32_t> MadeUpPartition::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
+  auto& [reads, rows] = inputs_[input];
   const std::size_t count = std::min(rows.size(), kChunkRows);
   if (count == 0) return 0;
   ChunkWriter out(buffer, reads->columns.size());

@@ -45,9 +45,6 @@ class MadeUpRows {
   // From now on only this table has unusual numbers. In their place, the others hold the key that matches its row.
   void confine_unusual(std::uint32_t table) { unusual_table_ = table; }
 
-  // From now on only this table has constants, and all cells of the others hold the key that matches its row.
-  void confine_constants(std::uint32_t table) { table_of_constants_ = table; }
-
   std::uint32_t count() const { return turns_ * tables_; }
   std::uint32_t key(std::uint32_t row) const;
   Constant cell(std::uint32_t row, const std::string& table, const std::string& name) const;
@@ -62,31 +59,25 @@ class MadeUpRows {
   std::uint32_t range_;  // The turns that hold constants.
   std::uint32_t turns_;
   std::optional<std::uint32_t> unusual_table_;
-  std::optional<std::uint32_t> table_of_constants_;
 };
 
-// Some of those rows, as the partitions of one run.
-class MadeUpPartitions final : public RowSource {
+// Some of those rows, as one partition.
+class MadeUpPartition final : public RowSource {
  public:
   struct Input {
     const abi::Input* reads = nullptr;
     std::vector<std::uint32_t> rows;  // By ascending keys, if the input is grouped.
   };
 
-  using Partition = std::vector<Input>;
+  MadeUpPartition(const MadeUpRows& all, std::vector<Input> inputs) : all_(all), inputs_(std::move(inputs)) {}
 
-  // The run fails if the thread's CPU time has reached `until` between two partitions.
-  MadeUpPartitions(const MadeUpRows& all, std::vector<Partition> partitions, Duration until)
-      : all_(all), partitions_(std::move(partitions)), until_(until) {}
-
-  Result<bool> next_partition() override;
+  Result<bool> next_partition() override { return !std::exchange(taken_, true); }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
 
  private:
   const MadeUpRows& all_;
-  std::vector<Partition> partitions_;
-  Duration until_;
-  std::size_t begun_ = 0;
+  std::vector<Input> inputs_;
+  bool taken_ = false;
 };
 
 }  // namespace th
