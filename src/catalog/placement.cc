@@ -145,9 +145,14 @@ Nodes plan_results(const Catalog& catalog, const PlanOptions& options, Nodes dat
   return coordinators;
 }
 
+// A group that has gone on from a rescue no longer counts the disks that were declared lost.
 bool has_quorum(const Catalog& catalog, const Nodes& group) {
   const std::size_t up = std::ranges::count_if(group, [&](NodeId id) { return catalog.nodes.at(id).up(); });
-  return up * 2 > group.size();
+  const std::size_t given_up = std::ranges::count_if(group, [&](NodeId id) {
+    const NodeInfo& node = catalog.nodes.at(id);
+    return !node.up() && contains(catalog.lost, Member{id, node.incarnation});
+  });
+  return up * 2 > group.size() - given_up;
 }
 
 // Whether a replica that is sent there would never arrive, or have to leave again.
