@@ -7,24 +7,31 @@ models, and none had written the code that it tested. A tester is named by the p
 
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
+- [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
+- [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
-- [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
+- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
+- [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
+- [The join trial refuses the first rows of a table that is read twice, if the sort is not stable](trial-refuses-an-unstable-sort-of-one-table.md)
+- [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 
 ## Fixed in part
 
 - [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
+- [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
@@ -52,7 +59,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
-- [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
 - [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
@@ -92,7 +99,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
 - [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
-- [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
@@ -124,6 +130,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
 - [A deletion took a line of totals or a blank line for the empty key](deletion-takes-a-total-for-a-key.md)
 - [`table delete --rows` took half a line for a key](deletion-takes-half-a-line.md)
+- [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
 - [After a burst, a slow cluster worked only on writes that would time out](doomed-writes-keep-a-burst-going.md)
@@ -187,6 +194,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
 - [The clients repeat a `HEAD` call whose function has failed](head-call-repeats-a-final-failure.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
+- [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
@@ -247,6 +255,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
+- [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
 - [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)
@@ -283,6 +292,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
+- [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
@@ -395,6 +405,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [A second run of `restore` let the first finish after a rescue](second-restore-hides-a-rescue.md)
 - [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
+- [A right list of two tables with a large `cpu_ms` always got `504`](second-search-passes-the-deadline.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
@@ -412,6 +423,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Over a line of 10 Mbit/s, `load` never stores a row](slow-line-loads-nothing.md)
 - [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
 - [Small updates of wide rows, and small writes to many tables, took a node past its memory at every start](small-entries-outgrow-memory.md)
+- [A right join by `card * 24 + hour` got `wrong_join`](small-packed-key-is-refused.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
@@ -442,21 +454,19 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
 - [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
+- [The best cards of two tables through a `Top` got `wrong_join`](tie-through-a-top-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
-- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join is published if it counts only nulls, or amounts in some ratio](trial-misses-joins-on-nulls-and-shares.md)
 - [A wrong join with an everyday condition on times is published](trial-misses-joins-on-times.md)
-- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [The join trial of a stage with a tie takes the call's whole deadline](trial-of-a-tie-passes-the-deadline.md)
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
 - [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
-- [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
@@ -489,9 +499,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write applied twice when its node had a longer deadline than the leader's memory](write-outlives-its-id.md)
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
+- [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
 
 ## No bug
 
+- [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [A repair waits while the only zone that may take it is full](repair-waits-for-a-full-zone.md)

@@ -11,8 +11,8 @@
 **Fix:** The rows also hold the texts within the stage's arguments. A table that two inputs read is tried whole and in halves. An answer that also changes when only one input gets the rows is meant to depend on the partitions, and is let through.
 A reducer's plan [may rightly depend on them](two-passes-are-taken-for-a-self-join.md). So if the two plans differ, up to three later rounds are run on the made-up rows that their filters and keys select, and the answers are compared.
 
-**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`, `test_a_wrong_join_of_a_table_with_itself_is_refused`, and the cases `one_table_*` in `tests/test_trial_values.py`. `test_a_wrong_join_of_one_table_before_a_further_round_is_refused` and the right stages beside it in `tests/test_right_stages_in_the_trial.py`, where `test_a_wrong_join_of_one_table_by_a_negative_code_before_a_further_round_is_refused` is expected to fail.
+**Test:** `test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused`, `test_a_wrong_join_of_a_table_with_itself_is_refused`, and the cases `one_table_*` in `tests/test_trial_values.py`. `test_a_wrong_join_of_one_table_before_a_further_round_is_refused` and the right stages beside it in `tests/test_right_stages_in_the_trial.py`, where `test_a_wrong_join_of_one_table_by_a_code_before_a_further_round_is_refused` is expected to fail.
 
 **Cost:** A stage that joins a table with itself by an id alone, because related rows share a partition key, must add that key when it is built again. Modules of earlier SDKs are not tried so. A right stage that chooses candidates in two passes pays for its later rounds on made-up rows at each call, which was not measured.
 
-**What is left:** The second search follows later rounds on the further sets too, but without negative numbers and those above 100,000, on which a right choice of candidates may fail, and only if the partial does not grow when the rows lie apart. Nor are rounds followed if they read another table, or add a condition on a column that the first plan filters by: made-up rows only stand for rows that pass the first plan, and are not made to pass it. [No finite trial finds every join](joins-through-standard-containers.md).
+**What is left:** Later rounds are followed only on the first set of rows, since a right choice of candidates, as by their share of a partition's total, may rest on there being no negative amounts. Nor are they followed if they read another table, or add a condition on a column that the first plan filters by: made-up rows only stand for rows that pass the first plan, and are not made to pass it. [No finite trial finds every join](joins-through-standard-containers.md).

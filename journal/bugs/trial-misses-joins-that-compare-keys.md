@@ -1,6 +1,6 @@
 # A wrong join that compares the partition keys of its two sides is published
 
-**Status:** Fixed
+**Status:** Fixed in part
 
 **Found by:** the tester of the SDK fixes, at 57feff9. The fix 64c4e15 caused it: 0.4.0 refuses these calls with `wrong_join`.
 
@@ -8,11 +8,11 @@
 
 **Cause:** The made-up keys of the tables used to alternate. Now all keys of one table lie below those of the next, so a test of their order fails for every pair in one of the two deals. `shows_join` needs a difference in every deal.
 
-**Fix:** The keys of the plain rows alternate again. The rows with the module's constants keep a range of keys for each table, and [a second search](trial-misses-ordered-joins-of-equal-values.md) finds a join that shows in one deal of them only.
+**Fix:** The keys of the plain rows alternate again. The rows with the module's constants tie with each other, so they keep a range of keys for each table, and a join that needs such a constant and compares the keys too is still missed.
 
 **What failed:** 794e7fc tried all deals again with a second copy of those rows, whose keys lay in the opposite order. It caught these joins, but [refused the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
-and [took a call's whole deadline](trial-of-a-tie-passes-the-deadline.md), so it was undone.
+and [took a call's whole deadline](trial-of-a-tie-passes-the-deadline.md), so it was undone. [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone.
 
-**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`.
+**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`, whose cases with a code are expected to fail.
 
-**Cost:** That of the second search, whose limits hold here too.
+**Cost:** None.

@@ -1,15 +1,17 @@
 # The join trial refuses the first k rows of several tables for many k
 
-**Status:** Fixed
+**Status:** Open.
 
 **Found by:** the tester of the join trial, at e23e0e2. 0.4.0 did it for fewer and other values of `k`.
 
-**How it showed:** "The `k` smallest amounts of two or three tables" and "the latest `k` of three tables" join nothing, and got `500 wrong_join`, also as modules that 0.4.0 built.
+**How it showed:** "The `k` smallest amounts of two or three tables" and "the latest `k` of three tables" join nothing, and get `500 wrong_join`, also as modules that 0.4.0 built.
 
-**Cause:** Made-up rows tie at the `k`-th place. The trial counted on one deal breaking that tie alike together and apart. None does if the sort is not stable, if the reducer breaks ties by another column, or if three tables are read in an order that no rotation gives.
+**Cause:** Made-up rows tie at the `k`-th place. The trial counts on one deal breaking that tie alike together and apart. None does if the sort is not stable, if the reducer breaks ties by another column, or if three tables are read in an order that no rotation gives.
 
-**Fix:** The trial [tests whether the difference comes from a list that is cut](../join-trial.md#ties-and-joins).
+**Fix:** None is in the code.
 
-**Test:** `test_the_first_rows_of_several_tables_are_answered` in `tests/test_ties_and_joins.py`.
+**What failed:** [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone.
 
-**Cost:** Such a call takes longer. A function that needs over 200 ms for some hundred tiny partitions is judged as before. The test needs two tables, so a stage that reads one table twice and cuts a list with a sort that is not stable is still refused for some `k`, as in 0.5.0.
+**Test:** `test_the_first_rows_of_several_tables_are_answered` in `tests/test_ties_and_joins.py` is expected to fail.
+
+**Cost:** None.

@@ -10,6 +10,7 @@ import ipaddress
 import json
 import os
 import random
+import selectors
 import ssl
 import time
 import uuid
@@ -206,6 +207,15 @@ def _asked_wait_s(answer: Answer) -> float:
     overloaded = answer.status == 429 or (_object_in(answer) or {}).get("reason") == "overloaded"
     wait_s = answer.headers.get("retry-after", "")
     return int(wait_s) if overloaded and wait_s.isdecimal() else 0
+
+
+def _has_ended(idle: http.client.HTTPConnection) -> bool:
+    """An idle connection has something to read only once the other side has closed it."""
+    if idle.sock is None:
+        return False
+    with selectors.DefaultSelector() as selector:
+        selector.register(idle.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
 
 
 def _exchange(
@@ -491,7 +501,7 @@ class Client:
         with contextlib.suppress(IndexError):
             while True:
                 process, its_node, connection = self._idle.pop()
-                if (process, its_node) == (os.getpid(), node):
+                if (process, its_node) == (os.getpid(), node) and not _has_ended(connection):
                     return connection
                 connection.close()  # After a fork, only this process's copy of it.
         url = self._urls[node]
