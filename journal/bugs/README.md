@@ -5,6 +5,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
@@ -14,11 +15,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
+- [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
+- [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
+- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
@@ -235,6 +239,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
+- [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
@@ -377,7 +382,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
-- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
@@ -475,6 +479,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
+- [After a restore, two wrong clocks of six overwrote live rows](two-wrong-clocks-of-six.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)

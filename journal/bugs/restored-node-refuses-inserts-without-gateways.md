@@ -1,6 +1,6 @@
 # After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways
 
-**Status:** Fixed.
+**Status:** Open. Nothing is lost.
 
 **Found by:** the tester of the fixes to restores and loads, at 8769dca. It is a regression of 7a0cb4e: d0bcc98 and 0.4.0 pass.
 
@@ -9,9 +9,10 @@ operations.md says only "until a node that has just started has heard that time"
 
 **Cause:** `write()` in `row_endpoints.cc` needs `Cluster::clocks_us()`. `Liveness::judge_time` gives that only if more than half of all nodes that are not dead answer, and counts gateways.
 
-**Fix:** While expiry is held, more than half of the data nodes are enough, if all clocks that answer are within 30 s of each other. The earliest then counts.
-To go by the catalog's time would bring back [the lost insert](resent-insert-is-lost-in-a-stopped-standby.md), and a plain majority of the data nodes would let two wrong clocks of six overwrite live rows.
+**Fix:** None is in the code. To go by the catalog's time meanwhile would bring back [the lost insert](resent-insert-is-lost-in-a-stopped-standby.md), which is worse than a refusal.
 
-**Test:** `tests/test_restore_without_gateways.py`.
+**What failed:** 4e873f1 took the majority among the data nodes, if all clocks of a sweep agreed. That let [two wrong clocks of six overwrite rows](two-wrong-clocks-of-six.md), and was undone.
 
-**Cost:** If half of the nodes are down and all others have the same wrong time, that time is believed, as it is in a cluster without gateways. It can outlast `accept-time` by a sweep, in which rows expire by the earlier of it and the operator's time.
+**Test:** `tests/test_restore_without_gateways.py`, whose case with three gateways down is expected to fail.
+
+**Cost:** None.

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/contains.h"
-#include "cluster/drift.h"
 
 namespace th::cluster {
 namespace {
@@ -74,15 +73,7 @@ void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats
   }
   std::ranges::sort(clocks_us, std::greater());
   wall_us_.reset();
-  if (clocks_us.size() > nodes.size() / 2) {
-    wall_us_ = clocks_us[nodes.size() / 2];
-    return;
-  }
-  std::erase_if(nodes, [&](NodeId id) { return catalog.nodes.at(id).profile.role != NodeRole::data; });
-  const auto heard = std::ranges::count_if(nodes, [&](NodeId id) { return shown_us.contains(id); });
-  if (catalog.holds_expiry() && 2 * heard > std::ssize(nodes) &&
-      Duration(clocks_us.front() - clocks_us.back()) <= kMostSkew)
-    wall_us_ = clocks_us.back();
+  if (clocks_us.size() > nodes.size() / 2) wall_us_ = clocks_us[nodes.size() / 2];
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {

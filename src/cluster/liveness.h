@@ -21,8 +21,7 @@ class Liveness {
   // Those that the last sweep did not hear.
   std::vector<NodeId> missed() const;
   // The latest time that the clocks of more than half of the nodes have reached. A silent node's has reached
-  // none, and a dead one does not count. While a restore holds expiry back, inserts wait for this time and no row
-  // expires by it. Most of the data nodes are then enough, if all clocks that were heard agree.
+  // none, and a dead one does not count.
   std::optional<std::int64_t> wall_us() const { return wall_us_; }
 
  private:
