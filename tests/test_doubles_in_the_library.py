@@ -87,7 +87,8 @@ def test_a_number_that_is_kept_or_cut_on_purpose_is_answered(service: Path, name
 @pytest.mark.parametrize("narrower", ["int64_t", "float"])
 def test_a_cut_in_a_loop_of_the_service_does_not_compile(tmp_path: Path, narrower: str) -> None:
     loop = stage(f"{FEES} {narrower} total = 0; for (double fee : fees) total += fee; return json(total);")
-    assert "float-conversion" in tallyhost("build", write_service(tmp_path, {"loop": loop}), check=False).stderr
+    done = tallyhost("build", write_service(tmp_path, {"loop": loop}), check=False)
+    assert done.returncode != 0 and "float-conversion" in done.stderr
 
 
 def test_a_file_without_the_sdk_is_checked_too(tmp_path: Path) -> None:
