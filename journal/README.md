@@ -91,9 +91,11 @@ outline that was written before the code.
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
 | [promise-check-0.4.md](promise-check-0.4.md) | the same for 0.4.0 |
 | [promise-check-0.5.md](promise-check-0.5.md) | the same for 0.5.0 |
+| [promise-check-0.6.md](promise-check-0.6.md) | the same for 0.6.0 |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
+| [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |

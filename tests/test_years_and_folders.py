@@ -25,3 +25,11 @@ def test_a_folders_column_is_stored_or_refused_from_within_it(cluster: Cluster, 
     path, cwd = ("part-0.csv", tmp_path / "country=DE") if inside else ("country=DE/part-0.csv", tmp_path)
     done = tallyhost("load", table, path, "--folders=columns", "--dir", cluster.dir, cwd=cwd, check=False)
     assert (done.returncode, values(cluster, table, "country")) == ((1, []) if inside else (0, ["DE"]))
+
+
+@pytest.mark.xfail(reason="the names may stand in any order and case", raises=AssertionError, strict=True)
+def test_a_row_that_has_the_names_in_another_order_is_stored(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [{"name": "r", "type": "string"}, *({"name": name, "type": "int64"} for name in "12")]
+    table = create(cluster, {"columns": columns, "partition_by": "r", "primary_key": ["r"]})
+    (tmp_path / "a.csv").write_text("r,1,2\nR,2,1\n")
+    assert cluster.cli("load", table, tmp_path / "a.csv", check=False).returncode == 0

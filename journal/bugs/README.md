@@ -8,11 +8,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
+- [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
 - [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
 - [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
@@ -27,6 +29,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
+- [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 - [A sort of two doubles by an integer comparator gives a wrong answer](sort-cuts-two-doubles.md)
 - [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
@@ -54,6 +57,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
+- [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
@@ -263,7 +267,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
-- [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
 - [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)

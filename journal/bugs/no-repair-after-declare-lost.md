@@ -1,6 +1,6 @@
 # A group that a rescue had left with half of its nodes or fewer was never repaired
 
-**Status:** Fixed.
+**Status:** Fixed in part. [A lost disk that boots](lost-disk-boots-and-stops-the-repair.md) still stops the repair.
 
 **Found by:** the record tester, at 96f660c.
 

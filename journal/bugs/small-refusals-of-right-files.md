@@ -1,0 +1,15 @@
+# Three new checks of `load` refuse some right files
+
+**Status:** Open.
+
+**Found by:** the tester of the last fixes, at f7a5004. 4be9e00 caused it.
+
+**How it showed:** The row `R,2,1` under the header `r,1,2` is taken for a second header. `--folders=columns` is refused for a bare name inside a folder such as `run=7/` that names no column. A file with `--timezone` needs a `--source` if a file without it has the same first row.
+
+**Cause:** The names of a second header may stand in any order. The check of folders does not know the table. And that first row is stored as it reads without the zone.
+
+**Fix:** None was tried. Each refusal stores nothing, and the bugs that the checks ended were silent.
+
+**Test:** `test_a_row_that_has_the_names_in_another_order_is_stored` in `tests/test_years_and_folders.py` is expected to fail. The other two have none.
+
+**Cost:** None.
