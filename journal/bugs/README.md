@@ -168,6 +168,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One client's erasures made other clients' large answers fail](erasures-starve-large-answers.md)
 - [`--backslashes=escape` was ignored in a file of one column](escapes-in-one-column.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
+- [An expiry that followed a drop counted as a fault of the replica](expiry-after-a-drop-is-a-fault.md)
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)

@@ -14,7 +14,8 @@ namespace {
 // What the proposer is told. It is the same on every replica, unlike the error of a Result<Outcome>.
 using Outcome = Result<WriteOutcome>;
 
-std::unexpected<Error> unknown_table(TableId table) {
+// An Outcome, so that a function which returns a Result<Outcome> cannot take it for a fault of this replica.
+Outcome unknown_table(TableId table) {
   return fail(Code::not_found, "unknown_table", "table {} does not exist on this partition", table);
 }
 
@@ -185,7 +186,7 @@ Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
 }  // namespace
 
 std::unexpected<Error> missing_table(const std::set<TableId>& dropped, TableId table) {
-  if (dropped.contains(table)) return unknown_table(table);
+  if (dropped.contains(table)) return std::unexpected(unknown_table(table).error());
   return fail(Code::unavailable, "table_pending", "the partition has yet to hear of table {}", table);
 }
 

@@ -132,6 +132,13 @@ TEST_F(PartitionTest, AReadTellsATableThatIsYetToComeFromADroppedOne) {
   EXPECT_EQ(read_later().error().code, Code::not_found);
 }
 
+TEST_F(PartitionTest, AnExpiryThatFollowsADropIsNoFaultOfTheReplica) {
+  ASSERT_TRUE(replica->apply(DropTable{kTable}));
+  const auto applied = replica->try_apply(ExpireRows{kTable, 1});
+  ASSERT_TRUE(applied);
+  EXPECT_EQ(applied->error().code, Code::not_found);
+}
+
 TEST_F(PartitionTest, U5_ADroppedTableTakesNoWriteAndNeverReturns) {
   fill(0, 100);
   ASSERT_TRUE(replica->checkpoint());
