@@ -31,7 +31,7 @@ std::string decision_verdict(const abi::Decision& decision) {
 TEST(GuestMessages, NamesWhatIsWrongWithAManifest) {
   EXPECT_EQ(manifest_verdict([](auto&) {}), "fine");
   EXPECT_THAT(read_manifest("").error().detail, HasSubstr("cannot be decoded"));
-  EXPECT_THAT(read_manifest("\x09\x04more fields").error().detail, HasSubstr("guest ABI 4"));
+  EXPECT_THAT(read_manifest("\x09\x05more fields").error().detail, HasSubstr("guest ABI 5"));
   EXPECT_THAT(manifest_verdict([](auto& m) { m.routes.clear(); }), HasSubstr("no routes"));
   EXPECT_THAT(manifest_verdict([](auto& m) { m.routes.resize(257); }), HasSubstr("257 routes"));
   EXPECT_THAT(manifest_verdict([](auto& m) { m.routes.push_back(m.routes[0]); }), HasSubstr("appears twice"));

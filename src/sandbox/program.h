@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "sandbox/columns.h"
 #include "tallyhost/abi/messages.h"
 
 namespace th {
@@ -19,12 +20,17 @@ class RowSource {
   virtual Result<bool> next_partition() = 0;
   // How many times its `keep` a local top is to hold. At least 1.
   virtual std::uint32_t depth() const { return 1; }
-  // `input` is one of the stage's, and `buffer` is aligned, large enough and inside the instance's memory.
+  // `input` is one of the stage's, and `buffer` is aligned and large enough.
   virtual Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) = 0;
   // See abi::Offer. The two are equally long, untrusted, and valid only during the call.
   virtual bool take_rows(std::uint32_t /*tally*/, std::span<const std::int64_t> /*keys*/,
                          std::span<const std::int64_t> /*values*/) {
     return false;
+  }
+  // Whether this value of the input's partition column belongs to the current partition. It is untrusted, and may be of
+  // another type than the column. A source of more than one partition overrides this.
+  virtual bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> /*key*/) const {
+    return true;
   }
 };
 
@@ -74,6 +80,13 @@ class Program {
   Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input, const Allowance& allowance) const;
   Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
                                const Allowance& allowance) const;
+  // Runs a `row` or `key` stage over all that `source` has. `sink` gets everything that a chunk's rows emit before the
+  // source is asked for anything more. The time of both counts as the function's, and neither may run a guest.
+  Result<> run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
+                      const Allowance& allowance) const;
+  // The same, with chunks that `rows` writes into buffers of the sandbox's own.
+  Result<> run_shaped(std::uint32_t stage, std::string_view args, RowSource& rows, EmitSink& sink,
+                      const Allowance& allowance) const;
 
   // Frees the pooled instances that have been idle since the last trim.
   void trim() const;

@@ -14,9 +14,11 @@
 //   next_partition() -> 0 or a depth         moves to the next partition; call it before the first chunk too
 //   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
 //   offer_rows(address) -> taken             offers an Offer (chunk.h) to the runtime; 1 if it took the rows
+//   owns_int_key(input, key: i64) -> 0 or 1  whether that value of the input's partition column is of this partition
+//   owns_text_key(input, address, size)      the same for a string
 //   log(address, size)                       one line for the node's log
 //   fail(Failure, address, size)             ends the invocation, with a message; does not return
-// Every parameter and result is an i32.
+// shapes.h has the export and the imports of `row` and `key`. Every parameter and result is an i32 unless it is marked.
 
 #include <cstdint>
 #include <optional>
@@ -24,14 +26,16 @@
 #include <variant>
 #include <vector>
 
+#include "tallyhost/abi/layout.h"
+
 namespace tallyhost::abi {
 
 // Version 2 added offer_rows. Version 3 added what says which SDK built a guest, and which columns its keys are of.
-// Guests of every earlier version still run.
-inline constexpr std::uint32_t kVersion = 3;
+// Version 4 added the shapes `row` and `key`. Guests of every earlier version still run.
+inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
-inline constexpr std::uint32_t kSdkRevision = 4;
+inline constexpr std::uint32_t kSdkRevision = 5;
 
 enum class Failure : std::uint8_t { trap, memory, overflow, keys };
 
@@ -64,6 +68,14 @@ struct Input {
   // Its rows are only found by the partition keys of another input, so a plan's keys suit it whatever its column's
   // name.
   bool looked_up = false;
+  // It is grouped, and its keys arrive in ascending order. A `key` with several inputs needs this of each.
+  bool keys_ascend = false;
+};
+
+enum class Shape : std::uint8_t {
+  partition,  // th_partition pulls a partition's rows and outputs its partial.
+  row,        // A function of one row, for each input. See shapes.h.
+  key,        // A function of all rows of one partition key. Each input is grouped, and has that key as its column 0.
 };
 
 // One per-partition function and its reducer.
@@ -83,6 +95,11 @@ struct Stage {
   // The function may carry rows of one input over to another in ways that the guest does not check, so its tables must
   // be partitioned alike.
   bool needs_alike_tables = false;
+  Shape shape = Shape::partition;
+  // The rest is for `row` and `key`. Indexes into the module's table: one for each input of a `row`, and one for a
+  // `key`.
+  std::vector<std::uint32_t> functions;
+  std::vector<TallyLayout> tallies;
 };
 
 struct Route {
@@ -153,6 +170,7 @@ struct Plan {
   std::string state;                         // For the reducer; stays on the coordinator.
   std::optional<KeyType> key_type;           // Of the keys.
   std::vector<KeyColumn> key_columns;        // If there are any, the keys are values of these columns and no others.
+  std::vector<Rank> ranks;                   // For each of Stage::tallies, or none to keep every key of all.
 };
 
 using Decision = std::variant<Response, Plan>;

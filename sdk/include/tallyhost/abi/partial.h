@@ -16,15 +16,13 @@
 #include <vector>
 
 #include "tallyhost/abi/codec.h"
+#include "tallyhost/abi/layout.h"
 
 namespace tallyhost::abi {
 
 __extension__ using Int128 = __int128;
 
 inline constexpr std::uint32_t kPartialVersion = 1;
-inline constexpr std::uint32_t kMaxTallies = 256;
-inline constexpr std::uint32_t kMaxTallyColumns = 1024;
-inline constexpr std::uint32_t kKeepAll = UINT32_MAX;
 
 // A depth at which the runtime wants every key of a top, and adds up a key that is repeated in a dense column.
 inline constexpr std::uint32_t kListRows = kKeepAll - 1;
@@ -115,30 +113,11 @@ struct IntPieces {
   std::span<const std::span<const std::int64_t>> pieces;
 };
 
-enum class Merge : std::uint8_t { sum, min, max };
-
-// Byte keys are compared whole and ordered as unsigned bytes.
-enum class KeyKind : std::uint8_t { integer, bytes };
-
-// Whether the reducer wants only the `keep` keys that are highest in the first column, ties going to the smaller key.
-enum class Ranking : std::uint8_t {
-  none,
-  local,     // No key occurs in two partitions, so every merge may drop the rest.
-  spanning,  // The first column is a sum over many partitions.
-};
-
 struct TallyHeader {
   std::string_view name;
   KeyKind key_kind = KeyKind::integer;
   Ranking ranking = Ranking::none;
   std::uint32_t keep = kKeepAll;
-};
-
-struct ColumnHeader {
-  Merge merge = Merge::sum;
-  // A key has a list of (index, value) in ascending order of index, merged index by index, and not just one value.
-  bool sparse = false;
-  bool operator==(const ColumnHeader&) const = default;
 };
 
 struct ColumnView {
