@@ -15,9 +15,10 @@ struct Fuzzed {
   Int<-5, 5> i = 0;
   Keys<std::string, 4> k;
   std::optional<Time> t;
+  std::optional<Instant> at;
   std::optional<std::vector<std::int64_t>> n;
   std::optional<std::vector<Inner>> v;
-  TH_FIELDS(i, k, t, n, v)
+  TH_FIELDS(i, k, t, at, n, v)
 };
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

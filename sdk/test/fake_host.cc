@@ -113,7 +113,7 @@ std::string test::run_partitions(const detail::StageCall& call, const std::vecto
   for (std::size_t host = 0; host < split.hosts; ++host) {
     instance = {.inputs = stage.describe().inputs, .chunk_rows = split.chunk_rows};
     for (std::size_t i = host; i < partitions.size(); i += split.hosts) instance.waiting.push_back(&partitions[i]);
-    stage.partition(call.all_args());
+    stage.partition(call.args);
     th::Partial partial;
     partial.add(instance.output, budget).value();
     hosts.push_back(std::move(partial).disclose(100, budget).value());

@@ -35,7 +35,7 @@ template <class Stage>
 std::string answer(const std::vector<Partition>& partitions, const typename Stage::Args& args = {}, Split split = {}) {
   const detail::StageCall call = detail::call_stage<Stage>(args);
   const std::string merged = run_partitions(call, partitions, split);
-  return std::get<Response>(detail::StageAdapter<Stage>::reduce(call.all_state(), merged)).body;
+  return std::get<Response>(detail::StageAdapter<Stage>::reduce(call.state, merged)).body;
 }
 
 }  // namespace tallyhost::test

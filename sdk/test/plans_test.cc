@@ -14,7 +14,7 @@ constexpr Column<"plans.land", std::optional<std::string>> land;
 
 struct Base {
   struct Args {
-    std::optional<Time> at;
+    std::optional<Instant> at;
     std::optional<std::vector<std::string>> lands;
     TH_FIELDS(at, lands)
   };
@@ -38,19 +38,27 @@ template <auto Decide>
 Filter next_filter() {
   const detail::StageCall call = detail::call_stage<Reducing<Decide>>({});
   const std::string merged = run_partitions(call, {{{{Cell{}}}}}, {});
-  return std::get<Plan>(detail::StageAdapter<Reducing<Decide>>::reduce(call.all_state(), merged)).filter();
+  return std::get<Plan>(detail::StageAdapter<Reducing<Decide>>::reduce(call.state, merged)).filter();
 }
 
 TEST(Plans, OnlyAnAbsentArgumentTurnsAFilterOff) {
-  constexpr auto kEmptyMin = [](auto& args, auto& all) { return scan(ts >= all.first.value(), ts < args.at); };
+  constexpr auto kGiven = [](auto& args, auto&) { return scan(ts < if_given(args.at), land.in(if_given(args.lands))); };
+  constexpr auto kBare = [](auto& args, auto&) { return scan(ts.between(Time(), args.at), ts < if_given(args.at)); };
+  constexpr auto kBareList = [](auto& args, auto&) { return scan(land.in(args.lands)); };
+  constexpr auto kEmptyMin = [](auto& args, auto& all) {
+    return scan(ts >= all.first.value(), ts < if_given(args.at));
+  };
   constexpr auto kCopied = [](auto&, auto& all) { return scan(ts >= std::optional<Time>(all.first.value())); };
   constexpr auto kNullKey = [](auto&, auto& all) { return scan(land == all.lands.keys().at(0)); };
-  const Filter none = next_filter<kEmptyMin>();
-  ASSERT_EQ(none.conditions.size(), 1);
-  EXPECT_EQ(none.conditions[0].second.compare, abi::Compare::in);
-  EXPECT_EQ(none.conditions[0].second.values, abi::Values());
-  EXPECT_THROW(std::ignore = next_filter<kCopied>(), Failed);
-  EXPECT_THROW(std::ignore = next_filter<kNullKey>(), Failed);
+  const auto names = [](const std::string& column) {
+    return testing::ThrowsMessage<Failed>(testing::AllOf(HasSubstr(column), HasSubstr("if_given")));
+  };
+  EXPECT_TRUE(next_filter<kGiven>().conditions.empty());
+  EXPECT_THAT(&next_filter<kBare>, names("plans.ts"));
+  EXPECT_THAT(&next_filter<kBareList>, names("plans.land"));
+  EXPECT_THAT(&next_filter<kEmptyMin>, names("plans.ts"));
+  EXPECT_THAT(&next_filter<kCopied>, names("plans.ts"));
+  EXPECT_THAT(&next_filter<kNullKey>, names("plans.land"));
 }
 
 template <auto Decide>
@@ -68,18 +76,18 @@ std::string ask(const std::string& query) {
   return format_time(detail::from_int<Time>(std::get<0>(values).at(0)));
 }
 
-TEST(Plans, ATimeBetweenTwoMicrosecondsIsTakenOnlyWhereRoundingIsExact) {
+TEST(Plans, ATimeBetweenTwoMicrosecondsIsRoundedAsEachComparisonNeeds) {
   using std::chrono::days;
-  for (const std::string query : {"at=2026-01-31T23:59:59.9999999Z", "at=2026-01-31T23:59:60.5Z"}) {
-    EXPECT_EQ(ask<[](auto& args) { return scan(ts.between(Time(), args.at)); }>(query), "2026-02-01T00:00:00Z");
-    EXPECT_EQ(ask<[](auto& args) { return scan(ts >= *args.at - days(1)); }>(query), "2026-01-31T00:00:00Z");
-    const auto refused = HasSubstr("at most six digits");
-    EXPECT_THAT(ask<[](auto& args) { return scan(ts <= args.at); }>(query), refused);
-    EXPECT_THAT(ask<[](auto& args) { return scan(ts > args.at); }>(query), refused);
-    EXPECT_THAT(ask<[](auto& args) { return scan(ts == args.at); }>(query), refused);
-    EXPECT_THAT(ask<[](auto& args) { return scan(ts >= std::chrono::floor<days>(*args.at)); }>(query), refused);
-    EXPECT_THAT(ask<[](auto&) { return scan(); }>(query), refused);
-  }
+  const std::string query = "at=2026-01-31T23:59:59.9999999Z";
+  EXPECT_EQ(ask<[](auto& args) { return scan(ts.between(Time(), args.at)); }>(query), "2026-02-01T00:00:00Z");
+  EXPECT_EQ(ask<[](auto& args) { return scan(ts >= *args.at - days(1)); }>(query), "2026-01-31T00:00:00Z");
+  EXPECT_EQ(ask<[](auto& args) { return scan(ts <= args.at); }>(query), "2026-01-31T23:59:59.999999Z");
+  EXPECT_EQ(ask<[](auto& args) { return scan(ts > args.at); }>(query), "2026-01-31T23:59:59.999999Z");
+  EXPECT_EQ(ask<[](auto& args) { return scan(ts >= std::chrono::floor<days>(args.at->floor())); }>(query),
+            "2026-01-31T00:00:00Z");
+  EXPECT_EQ(ask<[](auto& args) { return json(args.at); }>(query), R"("2026-01-31T23:59:59.999999900Z")");
+  EXPECT_THAT(ask<[](auto& args) { return scan(ts < args.at); }>("at=2026-01-31T23:59:60.5Z"),
+              HasSubstr("leap second"));
   EXPECT_EQ(ask<[](auto& args) { return scan(ts <= args.at); }>("at=2026-01-31T09:00:00.000000000Z"),
             "2026-01-31T09:00:00Z");
 }

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "tallyhost/detail/empty_optionals.h"
+#include "tallyhost/instant.h"
 #include "tallyhost/values.h"
 
 namespace tallyhost {
@@ -92,16 +92,28 @@ abi::Values to_values(const Range& range) {
   }
 }
 
+template <class T>
+struct IfGiven {
+  std::optional<T> value;
+};
+
 }  // namespace detail
 
-// Conditions that a row must all pass. One made from an absent optional passes every row.
+// Says that an empty optional turns its filter off. A reducer must, since there it may as well be a null key or a
+// measure of no values. In a handler it can only be an absent argument.
+template <class T>
+detail::IfGiven<T> if_given(std::optional<T> value) {
+  return {std::move(value)};
+}
+
+// Conditions that a row must all pass. One made from an empty optional passes every row.
 struct [[nodiscard]] Filter {
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
-  bool unsure = false;  // A comparison was left out for an empty optional which may be a null.
+  const detail::ColumnEntry* left_out = nullptr;  // A column that got an empty optional without if_given().
 
   [[gnu::noinline]] friend Filter operator&&(Filter left, const Filter& right) {
     left.conditions.insert(left.conditions.end(), right.conditions.begin(), right.conditions.end());
-    left.unsure = left.unsure || right.unsure;
+    if (left.left_out == nullptr) left.left_out = right.left_out;
     return left;
   }
 };
@@ -130,12 +142,14 @@ struct Column {
    public:
     template <class Given>
     Bound(const Given& given) {
-      if constexpr (detail::Optional<Given>) {
-        if (given) {
-          *this = Bound(*given);
-        } else {
-          may_be_null_ = detail::empty_optionals.may_be_null(given);
-        }
+      if constexpr (abi::shape::is<Given, detail::IfGiven>) {
+        if (given.value) *this = Bound(*given.value);
+      } else if constexpr (detail::Optional<Given>) {
+        left_out_ = true;
+        if (given) *this = Bound(*given);
+      } else if constexpr (std::is_same_v<Given, Instant> && std::is_same_v<Value, Time>) {
+        values_.push_back(given.floor());
+        if (given != given.floor()) values_.push_back(given.ceil());
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
         static_assert(std::is_convertible_v<Given, Operand>,
@@ -143,22 +157,18 @@ struct Column {
         values_.push_back(detail::exactly<Operand>(given));
       }
     }
-    // Straight from a measure. As in SQL, no row passes a comparison with one that had no values.
-    // `flag ? args.least : std::nullopt` has this type too.
-    template <class Given>
-      requires std::is_const_v<Given> && detail::Optional<std::remove_const_t<Given>>
-    Bound(Given&& measured) : Bound(static_cast<const Given&>(measured)) {
-      passes_none_ = may_be_null_ && detail::is_measured(measured);
-    }
+
     Filter filter(abi::Compare compare) const {
-      if (passes_none_) return make(abi::Compare::in, {});
-      return values_.empty() ? Filter{{}, may_be_null_} : make(compare, values_);
+      using enum abi::Compare;
+      if (values_.empty()) return {{}, left_out_ ? &kEntry : nullptr};
+      if (values_.size() == 1) return make(compare, values_);
+      if (compare == eq || compare == ne) return make(compare == eq ? in : not_null, {});
+      return make(compare, {compare == le || compare == gt ? values_.front() : values_.back()});
     }
 
    private:
-    std::vector<Operand> values_;
-    bool passes_none_ = false;
-    bool may_be_null_ = false;
+    std::vector<Operand> values_;  // None, the value itself, or the two between which it lies.
+    bool left_out_ = false;
   };
 
   Filter operator==(const Bound& value) const { return value.filter(abi::Compare::eq); }
@@ -176,9 +186,22 @@ struct Column {
     for (const Given& value : values) operands.push_back(detail::exactly<Operand>(value));
     return in(operands);
   }
+  template <std::same_as<Instant> Given>
+    requires std::is_same_v<Value, Time>
+  Filter in(const std::vector<Given>& instants) const {
+    std::vector<Time> times;
+    for (const Instant& instant : instants) {
+      if (instant == instant.floor()) times.push_back(instant.floor());
+    }
+    return in(times);
+  }
   template <class List>
   Filter in(const std::optional<List>& values) const {
-    return values ? in(*values) : Filter{};
+    return values ? in(*values) : Filter{{}, &kEntry};
+  }
+  template <class List>
+  Filter in(const detail::IfGiven<List>& values) const {
+    return values.value ? in(*values.value) : Filter{};
   }
   Filter is_null() const { return make(abi::Compare::is_null, {}); }
   Filter not_null() const { return make(abi::Compare::not_null, {}); }

@@ -110,6 +110,8 @@ std::string to_text(const T& value) {
     return std::string(borrow(value));
   } else if constexpr (AnyTime<T>) {
     return format_time(exactly<Time>(value));
+  } else if constexpr (std::is_same_v<T, Instant>) {
+    return format_time(value);
   } else {
     std::string out;
     write_json(out, value);
@@ -167,6 +169,7 @@ void write_composite(std::string& out, const T& value) {
   } else if constexpr (requires { value.value(); }) {
     write_json(out, value.value());
   } else {
+    static_assert(!std::is_same_v<T, Span>, "name the unit, as in std::chrono::floor<std::chrono::seconds>(span)");
     static_assert(requires { value.begin(); }, "this type has no JSON form: does it lack TH_FIELDS(...)?");
     out += '[';
     for (const auto& element : value) write_element(out, element);
@@ -188,7 +191,7 @@ void write_json(std::string& out, const T& value) {
     write_double(out, static_cast<double>(value));
   } else if constexpr (AnyDecimal<T>) {
     write_number(out, exactly<Int128>(count_of(value)), T::kScale);
-  } else if constexpr (Stringy<T> || AnyTime<T>) {
+  } else if constexpr (Stringy<T> || AnyTime<T> || std::is_same_v<T, Instant>) {
     write_string(out, to_text(value));
   } else if constexpr (AnyDuration<T>) {
     write_json(out, value.count());

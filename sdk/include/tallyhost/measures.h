@@ -12,7 +12,6 @@
 #include <ranges>
 
 #include "tallyhost/abi/partial.h"
-#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/slice.h"
 
@@ -172,9 +171,7 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  Measured<T> value() const {
-    return seen_ ? std::optional<T>(from_ordered<T>(best_)) : empty_optionals.measured_null<T>();
-  }
+  std::optional<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : std::nullopt; }
 
   template <Fits<T> Given>
   void add_one(const Given& value) {

@@ -18,18 +18,6 @@ struct StageCall {
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
   std::string state;
-  std::string doubts = {};  // See EmptyOptionals::doubt().
-  // The same for the other ways to round times between two microseconds, as fine_times.h appends them.
-  std::string other_args = {};
-  std::string other_states = {};
-
-  std::string all_args() const { return args + other_args; }
-  [[gnu::noinline]] std::string all_state() const {
-    std::string all;
-    put_sortable<std::string>(all, doubts);
-    put_sortable<std::size_t>(all, state.size());
-    return all.append(state).append(other_states);
-  }
 };
 
 template <class Stage>
@@ -85,15 +73,13 @@ class [[nodiscard]] Plan {
   }
 
   bool has_stage() const { return call_.has_value(); }
-  std::optional<detail::StageCall>& call() { return call_; }
-  const std::optional<detail::StageCall>& call() const { return call_; }
   const Filter& filter() const { return filter_; }
   const std::optional<abi::Values>& selected_keys() const { return keys_; }
 
   abi::Plan finish() && {
     if (!unspent_.value) fail("keys() and run() use up a plan and return a new one: return that instead");
     if (!call_) fail("this plan names no stage: add .run<Stage>(args)");
-    abi::Plan plan{call_->stage, std::move(keys_),       {}, call_->all_args(), call_->all_state(),
+    abi::Plan plan{call_->stage, std::move(keys_),       {}, std::move(call_->args), std::move(call_->state),
                    key_type_,    std::move(key_columns_)};
     plan.filters.resize(call_->tables.size());
     for (const auto& [table, condition] : filter_.conditions) {
@@ -140,5 +126,19 @@ Plan scan(const Filters&... filters) {
 
 // What a handler or reducer returns: the answer, or rows to read first.
 using Decision = std::variant<Response, Plan>;
+
+namespace detail {
+
+// Ends the call if a reducer's plan has lost a filter to an empty optional. See if_given().
+inline Decision checked_reduction(Decision decision) {
+  const Plan* const plan = std::get_if<Plan>(&decision);
+  if (plan == nullptr || plan->filter().left_out == nullptr) return decision;
+  const ColumnEntry& column = *plan->filter().left_out;
+  fail("reduce() filters " + std::string(column.table) + '.' + std::string(column.name) +
+       " by an empty optional. If that is an absent argument, write if_given(x) to pass every row. If it is a null key "
+       "or a measure of no values, test it first, and use is_null() to select nulls");
+}
+
+}  // namespace detail
 
 }  // namespace tallyhost

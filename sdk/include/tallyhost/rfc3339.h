@@ -1,37 +1,17 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 
-#include "tallyhost/values.h"
+#include "tallyhost/instant.h"
 
 namespace tallyhost {
 namespace detail {
-
-// A time with finer digits, or in a leap second, lies between two microseconds. See detail/fine_times.h.
-struct FineTimes {
-  // The first few different remainders below a microsecond are kept, since each costs a run.
-  void note(std::uint64_t remainder) {
-    ++count;
-    const auto end = remainders.begin() + kept;
-    if (kept < remainders.size() && std::find(remainders.begin(), end, remainder) == end)
-      remainders[kept++] = remainder;
-  }
-
-  std::uint64_t least_raised = 0;  // A time with a smaller remainder is rounded down.
-  std::size_t count = 0;           // That have been read.
-  std::array<std::uint64_t, 4> remainders{};
-  std::size_t kept = 0;
-};
-inline FineTimes fine_times;
-
-// Remainders count in parts of a microsecond, of which it has so many. A leap second has the greatest of all.
-inline constexpr std::uint64_t kWholeRemainder = 1'000'000'000'000'000'000;
 
 // Consumes a timestamp from the left. The first mismatch sticks.
 class TimeScanner {
@@ -40,7 +20,6 @@ class TimeScanner {
 
   bool finished() const { return ok_ && text_.empty(); }
   bool dropped_digits() const { return finer_; }
-  std::uint64_t remainder() const { return remainder_; }
 
   bool take(std::string_view any_of) {
     if (text_.empty() || any_of.find(text_.front()) == std::string_view::npos) return false;
@@ -56,17 +35,15 @@ class TimeScanner {
     return value;
   }
 
-  std::chrono::microseconds fraction() {
+  std::chrono::nanoseconds fraction() {
     if (!take(".")) return {};
-    int micros = digit() * 100'000;
-    std::uint64_t part = kWholeRemainder;
-    for (int unit = 10'000; at_digit(); unit /= 10) {
+    int nanos = digit() * 100'000'000;
+    for (int unit = 10'000'000; at_digit(); unit /= 10) {
       const int next = digit();
-      micros += next * unit;
+      nanos += next * unit;
       finer_ = finer_ || (unit == 0 && next != 0);
-      if (unit == 0) remainder_ += static_cast<std::uint64_t>(next) * (part /= 10);
     }
-    return std::chrono::microseconds(micros);
+    return std::chrono::nanoseconds(nanos);
   }
 
   std::chrono::minutes offset() {
@@ -90,7 +67,6 @@ class TimeScanner {
   std::string_view text_;
   bool ok_ = true;
   bool finer_ = false;
-  std::uint64_t remainder_ = 0;
 };
 
 inline void append_padded(std::string& out, std::int64_t value, std::size_t digits) {
@@ -98,33 +74,44 @@ inline void append_padded(std::string& out, std::int64_t value, std::size_t digi
   out.append(digits - std::min(digits, text.size()), '0').append(text);
 }
 
-}  // namespace detail
+enum class TimeFault : std::uint8_t { malformed, leap_second, too_fine };
 
-// Reads RFC 3339. A time between two microseconds rounds up, which keeps `from <= ts < to` exact.
-inline std::optional<Time> parse_time(std::string_view text) {
+inline std::variant<Instant, TimeFault> read_instant(std::string_view text) {
   namespace chrono = std::chrono;
-  detail::TimeScanner in(text);
+  TimeScanner in(text);
   const chrono::year year(in.number(4, 9999, "-"));
   const chrono::month month(static_cast<unsigned>(in.number(2, 12, "-")));
   const chrono::day day(static_cast<unsigned>(in.number(2, 31, "Tt ")));
-  chrono::microseconds clock = chrono::hours(in.number(2, 23, ":"));
+  chrono::nanoseconds clock = chrono::hours(in.number(2, 23, ":"));
   clock += chrono::minutes(in.number(2, 59, ":"));
-  constexpr chrono::microseconds kTick(1);
   const chrono::seconds second(in.number(2, 60));
-  clock += std::min<chrono::microseconds>(second + in.fraction(), chrono::minutes(1) - kTick);
+  clock += second + in.fraction();
   clock -= in.offset();
   const chrono::year_month_day date(year, month, day);
-  if (!in.finished() || !date.ok()) return std::nullopt;
-  if (in.dropped_digits() || second == chrono::minutes(1)) {
-    const std::uint64_t remainder = second == chrono::minutes(1) ? detail::kWholeRemainder : in.remainder();
-    detail::fine_times.note(remainder);
-    if (remainder >= detail::fine_times.least_raised) clock += kTick;
-  }
-  return chrono::sys_days(date) + clock;
+  if (!in.finished() || !date.ok()) return TimeFault::malformed;
+  if (second == chrono::minutes(1)) return TimeFault::leap_second;
+  if (in.dropped_digits()) return TimeFault::too_fine;
+  return Instant(chrono::sys_days(date)) + clock;
 }
 
-// RFC 3339 in UTC, with a fraction only if there is one.
-inline std::string format_time(Time time) {
+}  // namespace detail
+
+// Reads RFC 3339. Empty too for a leap second, and for a time between two nanoseconds.
+inline std::optional<Instant> parse_instant(std::string_view text) {
+  const auto read = detail::read_instant(text);
+  const Instant* const instant = std::get_if<Instant>(&read);
+  return instant != nullptr ? std::optional(*instant) : std::nullopt;
+}
+
+// The same, but empty for a time between two microseconds.
+inline std::optional<Time> parse_time(std::string_view text) {
+  const std::optional<Instant> instant = parse_instant(text);
+  return instant && *instant == instant->floor() ? std::optional(instant->floor()) : std::nullopt;
+}
+
+// RFC 3339 in UTC, with no, six or nine digits after the second.
+inline std::string format_time(const Instant& instant) {
+  const Time time = instant.floor();
   constexpr std::chrono::sys_days kFirst = std::chrono::year::min() / 1 / 1;
   constexpr std::chrono::sys_days kLast = std::chrono::year::max() / 12 / 31;
   if (time < kFirst || time >= kLast) fail("a time is beyond the years that can be printed", abi::Failure::overflow);
@@ -139,7 +126,9 @@ inline std::string format_time(Time time) {
   detail::append_padded(out += 'T', clock.hours().count(), 2);
   detail::append_padded(out += ':', clock.minutes().count(), 2);
   detail::append_padded(out += ':', clock.seconds().count(), 2);
-  if (clock.subseconds().count() != 0) detail::append_padded(out += '.', clock.subseconds().count(), 6);
+  const std::int64_t rest_ns = std::chrono::nanoseconds(instant - time).count();
+  if (clock.subseconds().count() != 0 || rest_ns != 0) detail::append_padded(out += '.', clock.subseconds().count(), 6);
+  if (rest_ns != 0) detail::append_padded(out, rest_ns, 3);
   return out + 'Z';
 }
 

@@ -20,7 +20,6 @@
 #include <string_view>
 
 #include "tallyhost/detail/arguments.h"
-#include "tallyhost/detail/fine_times.h"
 #include "tallyhost/detail/stage.h"
 
 namespace tallyhost {
@@ -40,7 +39,7 @@ struct RouteEntry {
 };
 
 template <class Route>
-[[gnu::noinline]] Decision decide(const Request& request, std::string_view path) {
+Decision handle_route(const Request& request, std::string_view path) {
   typename Route::Args args{};
   if (const Verdict wrong = read_arguments(request, path, args)) return bad_request(wrong->sentence());
   Decision decision = Route::handle(request, args);
@@ -49,11 +48,6 @@ template <class Route>
     if (plan != nullptr && !plan->has_stage()) return std::move(*plan).template run<Route>(args);
   }
   return decision;
-}
-
-template <class Route>
-Decision handle_route(const Request& request, std::string_view path) {
-  return decide_exactly([&](Rounding /*rounding*/) { return decide<Route>(request, path); }, 0, true);
 }
 
 template <class Route>

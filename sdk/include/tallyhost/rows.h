@@ -11,7 +11,6 @@
 #include "tallyhost/column.h"
 #include "tallyhost/detail/join_check.h"
 #include "tallyhost/detail/keyed_values.h"
-#include "tallyhost/detail/tape.h"
 #include "tallyhost/slice.h"
 
 namespace tallyhost {
@@ -114,10 +113,7 @@ class ChunkReader {
     std::array<ColumnState, sizeof...(Columns)> columns;
   };
 
-  std::uint32_t pull() {
-    if (tape == nullptr) return host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
-    return tape->next_chunk(input_, buffer_->bytes, buffer_->columns);
-  }
+  std::uint32_t pull() { return host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes); }
 
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;

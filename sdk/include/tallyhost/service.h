@@ -4,10 +4,14 @@
 
 // The library's templates are checked like the service's own code, since they compute with its types.
 #include <algorithm>
+#include <array>
 #include <chrono>
+#include <memory>
 #include <numeric>
-
-#include "tallyhost/detail/library.h"
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
 
 // The SDK's own loops wrap on purpose or have proved their bounds, and its doors check by exactly().
 #ifdef __wasm__

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "tallyhost/detail/counters.h"
-#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/detail/sortable.h"
 #include "tallyhost/measures.h"
 
@@ -82,9 +81,9 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   }
 
   // About the smallest value that a `fraction` of the values do not exceed, like SQL's percentile_disc.
-  detail::Measured<T> quantile(double fraction) const {
+  std::optional<T> quantile(double fraction) const {
     const std::optional<Bracket> range = bracket(fraction);
-    if (!range) return detail::empty_optionals.measured_null<T>();
+    if (!range) return std::nullopt;
     const std::int64_t lowest = place_of(range->lowest);
     if (lowest == 0) return range->lowest;
     return value_at(lowest + (place_of(range->highest) - lowest) / 2);

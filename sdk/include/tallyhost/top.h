@@ -10,7 +10,6 @@
 #include "tallyhost/detail/int_list.h"
 #include "tallyhost/detail/partition_keys.h"
 #include "tallyhost/detail/partition_sums.h"
-#include "tallyhost/detail/tape.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/tally.h"
 
@@ -145,7 +144,7 @@ class Ranked : public Tally<Key, Value, Front> {
   // The runtime is about to look each row up among a few leading keys, so a tally of them would be wasted.
   template <class K, class V>
   void list_rows(const Cells<K> keys, const Cells<V> values) {
-    const std::size_t taken = tape != nullptr ? 0 : offer(keys, values);
+    const std::size_t taken = offer(keys, values);
     if (const std::size_t rest = keys.size() - taken; rest > 0) {
       encode_rows(keys, values, taken, rest, row_keys_.extend(rest), row_amounts_.extend(rest));
     }

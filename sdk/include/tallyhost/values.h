@@ -16,7 +16,6 @@
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/detail/exactly.h"
 #include "tallyhost/detail/host.h"
-#include "tallyhost/detail/marked_optional.h"
 #include "tallyhost/text.h"
 
 namespace tallyhost {
@@ -43,6 +42,12 @@ class Int {
   Int() = default;
   Int(std::int64_t value) : value_(value), set_(true) {}
   operator std::int64_t() const { return value_; }
+  // A cast keeps the value too, or ends the call. `std::optional<int>::value_or(k)` hides one.
+  template <std::integral Narrower>
+    requires(sizeof(Narrower) < sizeof(std::int64_t) && !std::is_same_v<Narrower, bool>)
+  explicit operator Narrower() const {
+    return detail::exact_number<Narrower>(value_);
+  }
   bool has_value() const { return set_; }
 
  private:
@@ -234,24 +239,3 @@ T own(const Cell& cell) {
 
 }  // namespace detail
 }  // namespace tallyhost
-
-TH_SWAP_MARKS(tallyhost::Decimal<0>)
-TH_SWAP_MARKS(tallyhost::Decimal<1>)
-TH_SWAP_MARKS(tallyhost::Decimal<2>)
-TH_SWAP_MARKS(tallyhost::Decimal<3>)
-TH_SWAP_MARKS(tallyhost::Decimal<4>)
-TH_SWAP_MARKS(tallyhost::Decimal<5>)
-TH_SWAP_MARKS(tallyhost::Decimal<6>)
-TH_SWAP_MARKS(tallyhost::Decimal<7>)
-TH_SWAP_MARKS(tallyhost::Decimal<8>)
-TH_SWAP_MARKS(tallyhost::Decimal<9>)
-TH_SWAP_MARKS(tallyhost::Decimal<10>)
-TH_SWAP_MARKS(tallyhost::Decimal<11>)
-TH_SWAP_MARKS(tallyhost::Decimal<12>)
-TH_SWAP_MARKS(tallyhost::Decimal<13>)
-TH_SWAP_MARKS(tallyhost::Decimal<14>)
-TH_SWAP_MARKS(tallyhost::Decimal<15>)
-TH_SWAP_MARKS(tallyhost::Decimal<16>)
-TH_SWAP_MARKS(tallyhost::Decimal<17>)
-TH_SWAP_MARKS(tallyhost::Decimal<18>)
-#undef TH_SWAP_MARKS

@@ -1,6 +1,7 @@
 #include "cli/develop/definitions.h"
 
 #include <ranges>
+#include <set>
 
 namespace th::develop {
 namespace {
@@ -33,22 +34,26 @@ std::string_view defined_name(std::string_view line) {
 
 Result<> Definitions::add(std::string_view assembly) {
   std::map<std::string_view, fs::path> own_files;  // By their numbers, such as "!7".
+  std::set<std::string_view> local_scopes;
   std::vector<std::string_view> definitions;
   for (const auto part : std::views::split(assembly, '\n')) {
     const std::string_view line(part.begin(), part.end());
     if (!line.starts_with('!')) continue;
+    const std::string_view number = line.substr(0, line.find(' '));
+    if (line.contains("!DISubprogram(") || line.contains("!DILexicalBlock(")) local_scopes.insert(number);
     if (line.contains("!DIFile(")) {
       std::error_code ignored;
       const fs::path file = fs::weakly_canonical(fs::path(field(line, "directory")) / field(line, "filename"), ignored);
       const bool shared = file.parent_path().string().starts_with(sdk_.string()) || file.string().contains("/c++/v1/");
-      if (!shared) own_files.emplace(line.substr(0, line.find(' ')), file);
+      if (!shared) own_files.emplace(number, file);
     } else if (!defined_name(line).empty()) {
       definitions.push_back(line);
     }
   }
   for (const std::string_view line : definitions) {
     const auto file = own_files.find(field(line, "file"));
-    if (file == own_files.end()) continue;
+    // A local static has no mangled name here. It clashes only if its function does.
+    if (file == own_files.end() || local_scopes.contains(field(line, "scope"))) continue;
     const std::string place = fmt::format("{}:{}", file->second.string(), field(line, "line"));
     const auto [earlier, added] = places_.emplace(defined_name(line), place);
     if (added || earlier->second == place) continue;

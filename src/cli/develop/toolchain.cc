@@ -7,7 +7,6 @@
 #include <cstdlib>
 
 #include "cli/develop/definitions.h"
-#include "cli/develop/library_checks.h"
 #include "os/child_process.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
@@ -64,12 +63,13 @@ Result<std::string> translate(const std::string& source, const std::vector<std::
   return read_local_file(scratch_file);
 }
 
-Result<> check_definitions(const std::vector<std::string>& sources, const fs::path& scratch_file,
-                           const std::vector<std::string>& more_flags) {
+Result<> check_definitions(const std::vector<std::string>& sources, const std::vector<std::string>& more_flags) {
+  const fs::path scratch = TH_TRY(make_scratch_folder());
+  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
   Definitions definitions(TH_TRY(sdk_folder()) / "include/tallyhost");
   const std::vector<std::string> steps{"-w", "-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
   for (const std::string& source : sources) {
-    const std::string assembly = TH_TRY(translate(source, steps, scratch_file, more_flags));
+    const std::string assembly = TH_TRY(translate(source, steps, scratch / "definitions.ll", more_flags));
     TH_TRY(definitions.add(assembly));
   }
   return {};
@@ -94,18 +94,11 @@ std::string service_name(const fs::path& folder) { return fs::canonical(folder).
 Result<> build_service(const fs::path& folder, const fs::path& output, const std::vector<std::string>& more_flags) {
   const fs::path sdk = TH_TRY(sdk_folder());
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
-  const fs::path scratch = TH_TRY(make_scratch_folder());
-  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
-  if (sources.size() > 1) TH_TRY(check_definitions(sources, scratch / "definitions.ll", more_flags));
-  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-Qunused-arguments", "-o", output};
+  if (sources.size() > 1) TH_TRY(check_definitions(sources, more_flags));
+  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-isystem", sdk / "include", "-o",
+                                   output};
   command.insert(command.end(), more_flags.begin(), more_flags.end());
-  const std::vector<std::string> unoptimised{"-S", "-emit-llvm", "-Xclang", "-disable-llvm-passes"};
-  for (const std::string& source : sources) {
-    const fs::path assembly = scratch / fmt::format("{}.ll", command.size());
-    TH_TRY(write_private_file(assembly,
-                              with_library_checks(TH_TRY(translate(source, unoptimised, assembly, more_flags)))));
-    command.push_back(assembly);
-  }
+  command.insert(command.end(), sources.begin(), sources.end());
   return run(std::move(command));
 }
 

@@ -159,12 +159,32 @@ inline Verdict accept_text(std::optional<std::string> text, std::string& value) 
   return std::nullopt;
 }
 
-inline Verdict accept_text(const std::optional<std::string>& text, Time& value) {
-  const std::optional<Time> time = text ? parse_time(*text) : std::nullopt;
-  if (!time) return must("be an RFC 3339 time with an offset, such as \"2026-01-31T09:00:00Z\"");
-  value = *time;
+inline Verdict accept_text(const std::optional<std::string>& text, Instant& value) {
+  const auto read = read_instant(text.value_or(""));
+  if (const TimeFault* const fault = std::get_if<TimeFault>(&read)) {
+    switch (*fault) {
+      case TimeFault::malformed:
+        return must("be an RFC 3339 time with an offset, such as \"2026-01-31T09:00:00Z\"");
+      case TimeFault::leap_second:
+        return must("not lie in a leap second: send the start of the next minute");
+      case TimeFault::too_fine:
+        return must("have at most nine digits after the second");
+    }
+  }
+  value = std::get<Instant>(read);
   return std::nullopt;
 }
+
+inline Verdict accept_text(const std::optional<std::string>& text, Time& value) {
+  Instant instant;
+  if (Verdict wrong = accept_text(text, instant)) return wrong;
+  value = instant.floor();
+  if (value == instant) return std::nullopt;
+  return must("have at most six digits after the second, unless the service declares it as an Instant, not a Time");
+}
+
+template <class T>
+concept TimeArgument = std::is_same_v<T, Time> || std::is_same_v<T, Instant>;
 
 template <class T>
 Verdict read_composite(JsonReader& in, T& value) {
@@ -202,7 +222,7 @@ Verdict read_json(JsonReader& in, T& value) {
     return read_decimal(in, value);
   } else if constexpr (std::is_same_v<T, double>) {
     return read_double(in, value);
-  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Time>) {
+  } else if constexpr (std::is_same_v<T, std::string> || TimeArgument<T>) {
     return accept_text(in.string(), value);
   } else {
     return read_composite(in, value);
@@ -236,7 +256,7 @@ template <class T>
 Verdict read_single(std::string text, T& value) {
   if constexpr (std::is_same_v<T, std::string>) {
     return accept_text(std::move(text), value);
-  } else if constexpr (std::is_same_v<T, Time>) {
+  } else if constexpr (TimeArgument<T>) {
     // A bare plus before the offset has become a space.
     if (text.size() > 6 && text[text.size() - 6] == ' ') text[text.size() - 6] = '+';
     return accept_text(text, value);

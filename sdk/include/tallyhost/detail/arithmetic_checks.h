@@ -9,7 +9,6 @@
 #include <string>
 
 #include "tallyhost/detail/exactly.h"
-#include "tallyhost/detail/value_or.h"
 
 #ifdef __wasm__
 
@@ -41,23 +40,8 @@ struct CheckedConversion {
 
 template <Number Whole>
 long checked_long(Whole whole) {
-  if (!fits<long>(whole))
-    fail("a long has 32 bits here: use llround(), llrint(), atoll() or strtoll()", abi::Failure::overflow);
+  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround(), llrint() or atoll()", abi::Failure::overflow);
   return static_cast<long>(whole);
-}
-
-inline void check_whole(bool is_whole) {
-  if (is_whole) return;
-  fail(
-      "a number with a fraction does not fit the integer that a template of the library converts it to, as in "
-      "std::accumulate(first, last, 0) or std::optional<std::int64_t> n = 2.5: start from 0.0, round it, or "
-      "write a cast",
-      abi::Failure::overflow);
-}
-
-// Weak, so that each source file of a service may define it.
-__attribute__((weak)) void fail_value_or() {  // NOLINT(misc-definitions-in-headers)
-  fail("the operand of value_or() does not fit the optional's type; a long has 32 bits here", abi::Failure::overflow);
 }
 
 }  // namespace tallyhost::detail
@@ -94,38 +78,13 @@ TH_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what
 #undef TH_ON_OVERFLOW
 #undef TH_HANDLER
 
-// `tallyhost build` puts calls of these before the conversions in the library's templates.
-extern "C" __attribute__((weak)) void th_check_whole_float(float value) {
-  tallyhost::detail::check_whole(std::trunc(value) == value);
-}
-extern "C" __attribute__((weak)) void th_check_whole_double(double value) {
-  tallyhost::detail::check_whole(std::trunc(value) == value);
-}
-extern "C" __attribute__((weak)) void th_check_whole_fp128(long double value) {
-  tallyhost::detail::check_whole(std::trunc(value) == value);
-}
-extern "C" __attribute__((weak)) void th_check_value_or(std::int64_t value, int bits, int is_signed) {
-  const std::int64_t lowest = is_signed != 0 ? -(std::int64_t{1} << (bits - 1)) : 0;
-  if (value < lowest || value >= lowest + (std::int64_t{1} << bits)) tallyhost::detail::fail_value_or();
-}
-
-// The C library's would give a wrong long for a number that does not fit.
+// C gives these no result for a number that does not fit, so no valid code is refused.
 extern "C" __attribute__((weak)) long lround(double value) { return tallyhost::detail::checked_long(round(value)); }
 extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::detail::checked_long(roundf(value)); }
 extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
 extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
 extern "C" __attribute__((weak)) int atoi(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
-// The library defines these beside strtoll(), so flags.txt has the linker send their callers here.
-extern "C" __attribute__((weak)) long __wrap_strtol(const char* text, char** end, int base) {
-  return tallyhost::detail::checked_long(strtoll(text, end, base));
-}
-// As in the library, a negative number wraps.
-extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, char** end, int base) {
-  const unsigned long long whole = strtoull(text, end, base);
-  if (whole > UINT32_MAX && -whole > UINT32_MAX) tallyhost::detail::checked_long(whole);
-  return static_cast<unsigned long>(whole);
-}
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
 #endif

@@ -101,6 +101,11 @@ extern "C" __attribute__((weak)) void abort_message(const char* format, ...) { t
 extern "C" __attribute__((weak)) void __assert_fail(const char* condition, const char* file, int line, const char*) {
   tallyhost::fail(std::string(file) + ':' + std::to_string(line) + ": assertion failed: " + condition);
 }
+// Debian builds the compiler's runtime with a stack protector, so `%` on an Int128 needs these.
+extern "C" {
+__attribute__((weak)) std::uintptr_t __stack_chk_guard = 0xff0a0d00;
+__attribute__((weak)) void __stack_chk_fail() { __builtin_trap(); }
+}
 // NOLINTEND(misc-definitions-in-headers)
 
 #endif

@@ -54,26 +54,21 @@ inline bool offer_rows([[maybe_unused]] std::uint32_t tally, [[maybe_unused]] co
 class Output {
  public:
   Output() = default;
-  // Appends to `kept` in place of the output.
-  explicit Output(std::string& kept) : kept_(&kept) {}
   Output(const Output&) = delete;
   Output& operator=(const Output&) = delete;
   ~Output() { flush(); }
 
   [[gnu::noinline]] void operator()(std::string_view bytes) {
     if (bytes.size() > held_.size() - size_) flush();
-    if (bytes.size() > held_.size()) return pass_on(bytes);
+    if (bytes.size() > held_.size()) return output(bytes);
     size_ += bytes.copy(held_.data() + size_, bytes.size());
   }
 
   void flush() {
-    if (size_ != 0) pass_on({held_.data(), std::exchange(size_, 0)});
+    if (size_ != 0) output({held_.data(), std::exchange(size_, 0)});
   }
 
  private:
-  void pass_on(std::string_view bytes) const { kept_ != nullptr ? void(kept_->append(bytes)) : output(bytes); }
-
-  std::string* kept_ = nullptr;
   std::size_t size_ = 0;
   std::array<char, 1024> held_;
 };

@@ -11,11 +11,13 @@
 #include <string>
 #include <string_view>
 
-#include "tallyhost/detail/empty_optionals.h"
 #include "tallyhost/fields.h"
+#include "tallyhost/instant.h"
 #include "tallyhost/values.h"
 
 namespace tallyhost::detail {
+
+using InstantParts = std::pair<Time, std::chrono::nanoseconds>;
 
 // Writes `value` as a T, which may be the owning form of its type, as std::string is of Text.
 template <class T, class Given>
@@ -28,6 +30,9 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
     } else {
       put_sortable<typename T::value_type>(out += '\1', value, with_keys);
     }
+  } else if constexpr (std::is_same_v<T, Instant>) {
+    const Instant instant = value;
+    put_sortable<InstantParts>(out, InstantParts(instant.floor(), instant - instant.floor()));
   } else if constexpr (Ordered<T>) {
     const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
     out.append(std::bit_cast<std::array<char, 8>>(bits).data(), 8);
@@ -70,8 +75,11 @@ template <class T>
 void get_sortable(std::string_view& in, T& value) {
   if constexpr (Optional<T>) {
     value.reset();
-    if (take_byte(in) != 0) return get_sortable(in, value.emplace());
-    value = empty_optionals.null<typename T::value_type>();
+    if (take_byte(in) != 0) get_sortable(in, value.emplace());
+  } else if constexpr (std::is_same_v<T, Instant>) {
+    InstantParts parts;
+    get_sortable(in, parts);
+    value = Instant(parts.first) + parts.second;
   } else if constexpr (Ordered<T>) {
     std::uint64_t bits = 0;
     if (in.size() < sizeof bits) fail("a key or argument is cut short");

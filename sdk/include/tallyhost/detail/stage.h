@@ -8,7 +8,6 @@
 
 #include "tallyhost/abi/show.h"
 #include "tallyhost/detail/columns.h"
-#include "tallyhost/detail/fine_times.h"
 #include "tallyhost/detail/show.h"
 #include "tallyhost/detail/sortable.h"
 #include "tallyhost/float_sum.h"
@@ -51,10 +50,8 @@ void write_member_tally(Writer& out, std::string_view name, Member& member) {
   }
 }
 
-// The names of tallies that may follow the members: that of MapUses in a stage with several inputs, and one that has a
-// key if the rounding of a time changed the partial.
+// The name of the tally that follows the members in a stage with several inputs.
 inline constexpr std::string_view kMapUses = "(uses of maps)";
-inline constexpr std::string_view kRounding = "(rounding)";
 
 // A set of integers, as a tally that merges into their union.
 [[gnu::noinline]] inline void write_set(Writer& out, std::string_view name, const IntIndex<>& set) {
@@ -62,37 +59,11 @@ inline constexpr std::string_view kRounding = "(rounding)";
   out.column(abi::Merge::max, set.size(), [](std::size_t /*row*/) { return abi::Wide{1}; });
 }
 
-// The partial of one of several runs, which round times in different ways.
-struct KeptPartial {
-  [[gnu::noinline]] KeptPartial() : into(bytes) {}
-  [[gnu::noinline]] ~KeptPartial() = default;
-
-  [[gnu::noinline]] bool equals(KeptPartial& other) {
-    into.flush();
-    other.into.flush();
-    return bytes == other.bytes;
-  }
-
-  // Outputs what `out` has written, and says whether the runs differ.
-  [[gnu::noinline]] void finish(Writer out, bool runs_differ) {
-    IntIndex<> differ;
-    if (runs_differ) differ.insert(0);
-    write_set(out, kRounding, differ);
-    into.flush();
-    output(bytes);
-  }
-
-  std::string bytes;
-  Output into;
-};
-
-// The caller writes `more` tallies after these.
 template <class Partial>
-Writer write_partial(Output& output, Partial& partial, const IntIndex<>* uses, std::size_t more) {
-  Writer out(Partial::th_names().size() + (uses != nullptr ? 1 : 0) + more, output);
+void write_partial(Output& output, Partial& partial, const IntIndex<>* uses) {
+  Writer out(Partial::th_names().size() + (uses != nullptr ? 1 : 0), output);
   each_field(partial, [&](std::string_view name, auto& member) { write_member_tally(out, name, member); });
   if (uses != nullptr) write_set(out, kMapUses, *uses);
-  return out;
 }
 
 template <class Partial>
@@ -190,7 +161,7 @@ constexpr bool holds_time() {
       return (holds_time<Members>() || ...);
     }(std::type_identity<decltype(std::declval<T&>().th_fields())>{});
   }
-  return AnyTime<T>;
+  return AnyTime<T> || std::is_same_v<T, Instant>;
 }
 
 template <bool Wasted>
@@ -227,12 +198,11 @@ void end_partition(Partial& partial) {
   });
 }
 
-// False if the partial depends on how a time was rounded.
 template <class Partial>
-bool read_partial(std::string_view bytes, Partial& partial) {
+void read_partial(std::string_view bytes, Partial& partial) {
   const auto tallies = abi::PartialReader::read(bytes);
   if (!tallies) fail("the merged partial is malformed");
-  if (tallies->empty()) return true;
+  if (tallies->empty()) return;
   auto tally = tallies->begin();
   each_field(partial, [&](std::string_view name, auto& member) {
     if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
@@ -247,55 +217,7 @@ bool read_partial(std::string_view bytes, Partial& partial) {
     std::vector<MapUse> uses;
     for (std::size_t row = 0; row < tally->size(); ++row) uses.push_back(MapUse::of(tally->keys.narrow(row)));
     check_map_uses(uses);
-    ++tally;
   }
-  return tally == tallies->end() || tally->size() == 0;
-}
-
-using ReduceOnce = Decision(std::string_view args, std::string_view doubts, std::string_view merged);
-
-inline bool is_unsure(const Decision& decision) {
-  const Plan* const plan = std::get_if<Plan>(&decision);
-  return plan != nullptr && plan->filter().unsure;
-}
-
-// Whether a plan is unsure only for ties (marked_optional.h) that chose nothing. In `if (args.least > high) return ...`
-// the other outcome gives an answer, whereas in `if (high > least) least = high` it gives another plan. The reducer may
-// trap on that outcome, so this is asked only where the call would end anyway.
-[[gnu::noinline]] inline bool ties_chose_nothing(Decider decide) {
-  constexpr std::uint32_t kMostTies = 16;
-  for (std::uint32_t tie = 1; tie <= ties.seen && tie <= kMostTies; ++tie) {
-    ties = {.harmless = tie, .reversed = tie};
-    if (std::holds_alternative<Plan>(decide(kUp).first)) return false;
-    ties = {.harmless = tie};
-    if (!is_unsure(decide(kUp).first)) return true;
-  }
-  return false;
-}
-
-// Runs a reducer, and refuses a decision that cannot be trusted. The state is as StageCall::all_state() made it.
-[[gnu::noinline]] inline Decision reduce_exactly(ReduceOnce* once, std::string_view state, std::string_view merged) {
-  std::string doubts;
-  get_sortable(state, doubts);
-  std::vector<std::string_view> args;  // By rounding.
-  do {
-    std::size_t size_bytes = 0;
-    get_sortable(state, size_bytes);
-    args.push_back(state.substr(0, size_bytes));
-    state.remove_prefix(args.back().size());
-  } while (!state.empty());
-  const auto decide = [&](Rounding rounding) {
-    return once(args[rounding < args.size() ? rounding : kUp], doubts, merged);
-  };
-  ties = {};
-  Decision decision = decide_exactly(decide, args.size() - 1, false);
-  if (is_unsure(decision) && !ties_chose_nothing(decide)) {
-    fail(
-        "a filter got an empty optional that may be a null key or a measure of no values, or was ordered against one, "
-        "and would pass every row: test it first, and use is_null() to select nulls. To pass every row, write `x ? "
-        "column >= *x : Filter{}`");
-  }
-  return decision;
 }
 
 template <class Stage, class Inputs = typename ParametersOf<Stage>::Inputs>
@@ -345,16 +267,13 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   // One Partial, and what it takes to fill it.
   class Run {
    public:
-    // Takes its arguments from the front of `encoded`.
-    [[gnu::noinline]] Run(std::string_view& encoded, std::uint32_t depth)
-        : readers_(open_readers(std::index_sequence_for<Inputs...>{})) {
+    Run(std::string_view encoded, std::uint32_t depth) : readers_(open_readers(std::index_sequence_for<Inputs...>{})) {
       get_sortable(encoded, args_);
       set_depth(partial_, depth);
     }
 
     Run(const Run&) = delete;
     Run& operator=(const Run&) = delete;
-    [[gnu::noinline]] ~Run() = default;
 
     [[gnu::noinline]] void add_partition() {
       if (checks_) checks_->start_partition(kAllKeyed);
@@ -371,9 +290,7 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
       end_partition(partial_);
     }
 
-    [[gnu::noinline]] Writer write(Output& output, std::size_t more) {
-      return write_partial(output, partial_, checks_ ? checks_->uses() : nullptr, more);
-    }
+    void write(Output& output) { write_partial(output, partial_, checks_ ? checks_->uses() : nullptr); }
 
    private:
     template <std::size_t... I>
@@ -391,72 +308,22 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
   static void partition(std::string_view encoded) {
     const std::uint32_t depth = host::next_partition();
     if (depth == 0) return;
-    const std::string_view higher = encoded;
     const auto run = std::make_unique<Run>(encoded, depth);  // The stack is small.
-    if constexpr (ParametersOf<Stage>::kReadsArgs) {
-      if (!encoded.empty()) return partition_each_way(*run, higher, encoded, depth);
-    }
     do {
       run->add_partition();
     } while (host::next_partition() != 0);
     Output output;
-    run->write(output, 0);
-  }
-
-  // With times rounded up, and with each set of arguments in `encoded`.
-  static void partition_each_way(Run& up, std::string_view higher, std::string_view encoded, std::uint32_t depth) {
-    std::vector<std::unique_ptr<Run>> others;
-    while (!encoded.empty()) others.push_back(std::make_unique<Run>(encoded, depth));
-    Tape chunks(sizeof...(Inputs));
-    tape = &chunks;
-    const auto comparisons_of = [&chunks](Run& run) {
-      chunks.rewind();
-      time_comparisons.begin();
-      run.add_partition();
-      return time_comparisons.end();
-    };
-    std::unique_ptr<Run> again;
-    bool differ = false;
-    do {
-      const std::uint64_t compared_up = comparisons_of(up);
-      const std::uint64_t compared = comparisons_of(*others.front());
-      if (compared_up != compared && !differ) {
-        if (!again) again = std::make_unique<Run>(higher, depth);
-        differ = comparisons_of(*again) != compared;
-      }
-      for (std::size_t i = 1; i < others.size() && !differ; ++i) differ = comparisons_of(*others[i]) != compared;
-      chunks.erase();
-    } while (host::next_partition() != 0);
-    tape = nullptr;
-    KeptPartial first;
-    const Writer out = up.write(first.into, 1);
-    for (const auto& run : others) {
-      KeptPartial other;
-      run->write(other.into, 1);
-      differ = differ || !first.equals(other);
-    }
-    first.finish(out, differ);
+    run->write(output);
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
-#ifdef TH_SHOW_PARTIALS
-    if (state == abi::kShowPartial) {
-      const auto partial = std::make_unique<Partial>();
-      read_partial(merged, *partial);
-      return json(shown(*partial));
-    }
-#endif
-    return reduce_exactly(reduce_once, state, merged);
-  }
-
-  static Decision reduce_once(std::string_view encoded, std::string_view doubts, std::string_view merged) {
     const auto partial = std::make_unique<Partial>();
-    if (!read_partial(merged, *partial)) return refuse_fine_time();
-    auto args = from_sortable<Args>(encoded);
-    empty_optionals.begin_reducing(args, doubts);
-    Decision decision = Stage::reduce(std::as_const(args), std::as_const(*partial));
-    empty_optionals.end_reducing();
-    return decision;
+    read_partial(merged, *partial);
+#ifdef TH_SHOW_PARTIALS
+    if (state == abi::kShowPartial) return json(shown(*partial));
+#endif
+    const auto args = from_sortable<Args>(state);
+    return checked_reduction(Stage::reduce(args, std::as_const(*partial)));
   }
 
   static inline const Registered<StageEntry> kRegistered{{describe, partition, reduce}};
@@ -467,7 +334,6 @@ StageCall call_stage(const typename Stage::Args& args) {
   StageCall call{StageAdapter<Stage>::kRegistered.index, StageAdapter<Stage>::tables(), {}, {}};
   put_sortable<PartitionArgs<Stage>>(call.args, partition_args<Stage>(args), false);
   put_sortable<typename Stage::Args>(call.state, args);
-  call.doubts = empty_optionals.doubt(args);
   return call;
 }
 
