@@ -41,6 +41,7 @@ class Int {
 
   Int() = default;
   Int(std::int64_t value) : value_(value), set_(true) {}
+  Int(detail::Number auto value) : Int(detail::exact_number<std::int64_t>(value)) {}
   operator std::int64_t() const { return value_; }
   // A cast keeps the value too, or ends the call. `std::optional<int>::value_or(k)` hides one.
   template <std::integral Narrower>

@@ -257,7 +257,9 @@ struct StageAdapter<Stage, std::tuple<Inputs...>> {
                      .additive = kAdditive && !kWhole,
                      .lists_rows = kAdditive,
                      .budget = {},
-                     .needs_alike_tables = kMayJoinUnseen};
+                     .needs_alike_tables = kMayJoinUnseen,
+                     .functions = {},
+                     .tallies = {}};
     if constexpr (requires { Stage::budget; }) stage.budget = Stage::budget;
     return stage;
   }
