@@ -21,8 +21,9 @@ HttpResponse render_inserted(const WriteOutcome& outcome) {
 // See Write::total() for the last two.
 HttpResponse render_deleted(const WriteOutcome& outcome) {
   Json body{{"deleted", outcome.deleted}};
+  if (outcome.stale != 0) body["stale"] = outcome.stale;
   if (outcome.skipped != 0) body["shared"] = outcome.skipped;
-  if (outcome.stale != 0) body["missing"] = outcome.stale;
+  if (outcome.missing != 0) body["missing"] = outcome.missing;
   return json_response(body);
 }
 

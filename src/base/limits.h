@@ -66,6 +66,8 @@ struct Limits {
   Duration scrub_interval = 1h;  // Between the starts of passes that check every block and purge deleted rows.
   std::uint64_t scrub_bytes_per_s = 4_MiB;
   Duration write_id_tick = 20s;  // How often remembered write ids age.
+  Duration deleted_version_retention =
+      30 * 24h;  // Four times the week for which a Kafka topic keeps events by default.
 
   // ---- Results
   Duration result_retention = 24h;

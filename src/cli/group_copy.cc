@@ -88,6 +88,7 @@ Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
     for (BlockRecord& block : table.sources) TH_TRY(copy_live_rows(block, SourceClaims::shape(shapes)));
   }
   for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
+  for (const BlockRecord& block : held.deleted_versions) TH_TRY(copy(file_of(block)));
   TH_TRY(finish_folder());
   return checkpoint_of(held, held_at);
 }

@@ -149,7 +149,9 @@ Result<> erase(const TableOptions& options) {
   const Json answer = TH_TRY(request_json(options.client, std::move(request), "deleted"));
   const auto deleted = answer.at("deleted").get<std::uint64_t>();
   const auto shared = answer.value("shared", std::uint64_t{0});
-  fmt::print("{}: {} deleted{}\n", options.name, deleted,
+  const auto stale = answer.value("stale", std::uint64_t{0});
+  fmt::print("{}: {} deleted{}{}\n", options.name, deleted,
+             stale > 0 ? fmt::format(", {} kept for a greater version", stale) : "",
              shared > 0 ? fmt::format(", {} kept for another file that starts with them", shared) : "");
   std::fflush(stdout);
   if (deleted == 0 && shared > 0) {

@@ -62,11 +62,13 @@ std::string name_row(const Schema& schema, const ReadRow& row) {
   return fmt::format("line {} ({})", row.line, fmt::join(parts, ", "));
 }
 
-// With null in the columns outside the primary key. It lies in `values`.
+// With null in the columns outside the primary key and the version. It lies in `values`.
 ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
   values.clear();
-  for (const Column& column : schema.columns)
-    values.push_back(contains(schema.primary_key, column.id) ? row.values[values.size()] : Value());
+  for (const Column& column : schema.columns) {
+    const bool kept = contains(schema.primary_key, column.id) || column.id == schema.version_by;
+    values.push_back(kept ? row.values[values.size()] : Value());
+  }
   row.values = values;
   return row;
 }
@@ -181,7 +183,7 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
         strong_hash(fmt::format("{} {} {}", request_.principal_ordinal, id_.fingerprint, *request_.idempotency_key));
     if (old_fingerprint_) options_.write_hash.reset();
   }
-  return request_.kind == WriteKind::delete_key ? split_key() : split_rows(limits);
+  return request_.kind == WriteKind::delete_key ? split_key(limits) : split_rows(limits);
 }
 
 Result<> Write::read(const ReadOptions& options, RowSink sink) const {
@@ -374,7 +376,13 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
           id_,          table_->id, on_conflict_, std::move(rows), schema.version_by, known_columns(), catalog_version_,
           std::nullopt, today_us_};
     } else {
-      command = DeleteRows{id_, table_->id, no_keys(schema), std::move(rows), known_columns()};
+      command = DeleteRows{id_,
+                           table_->id,
+                           no_keys(schema),
+                           std::move(rows),
+                           known_columns(),
+                           schema.version_by,
+                           limits.deleted_version_retention.count()};
     }
     proposals.push_back({group_of(targets_[at]), encode(command)});
     // Its leader would refuse it when the other shares are already under way.
@@ -408,11 +416,14 @@ void Write::seek_keys() {
   keys_.search().finish();
 }
 
-Result<std::vector<Proposal>> Write::split_key() {
+Result<std::vector<Proposal>> Write::split_key(const Limits& limits) {
   PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
   targets_.push_back(key.partition);
-  return std::vector<Proposal>{
-      {group_of(key.partition), encode(PartitionCommand(DeleteRows{id_, table_->id, std::move(key.values)}))}};
+  const PartitionCommand command = DeleteRows{.write = id_,
+                                              .table = table_->id,
+                                              .partition_keys = std::move(key.values),
+                                              .keep_us = limits.deleted_version_retention.count()};
+  return std::vector<Proposal>{{group_of(key.partition), encode(command)}};
 }
 
 std::vector<Proposal> Write::claims(bool only_look) const {
@@ -508,11 +519,11 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   }
   if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema)) {
     total.skipped = static_cast<std::uint32_t>(shared_rows_);
-    total.stale = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted));
+    total.missing = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted + total.stale));
   }
   // Rows that a keyed write stored have other numbers, and a client that reads only the count would not notice.
   if (!first_error && request_.kind == WriteKind::delete_rows && by_content_ && !options_.source && !old_fingerprint_ &&
-      total.stale > 0 && total.deleted + total.skipped == 0) {
+      total.missing > 0 && total.deleted + total.skipped + total.stale == 0) {
     return fail(Code::conflict, "row_missing",
                 "none of these rows is stored as it was read. If they were loaded, give the same options, such as "
                 "timezone and source. If they came with an Idempotency-Key, as from the Python client, give them "

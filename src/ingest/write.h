@@ -111,7 +111,7 @@ class Write {
   Result<std::optional<WriteOutcome>> recalled(const std::vector<Result<Bytes>>& outcomes) const;
 
   // Adds up the outcomes of split()'s commands. For a deletion of numbered rows, `skipped` counts those that were left
-  // to another file, and `stale` those that were not found.
+  // to another file, and `missing` those that were not found.
   Result<WriteOutcome> total(const std::vector<Result<Bytes>>& outcomes);
   // For a total with conflicts. Reads the body again, to name the rows.
   Error explain(const WriteOutcome& total) const;
@@ -132,7 +132,7 @@ class Write {
   Result<> check_growth() const;
   void seek_old_readings();
   void seek_keys();
-  Result<std::vector<Proposal>> split_key();
+  Result<std::vector<Proposal>> split_key(const Limits& limits);
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.
   std::optional<std::size_t> needed_version() const;

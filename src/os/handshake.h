@@ -8,7 +8,7 @@
 
 namespace th {
 
-inline constexpr std::uint32_t kWireVersion = 9;
+inline constexpr std::uint32_t kWireVersion = 10;
 
 // What each side of a connection between nodes says of itself.
 struct Hello {

@@ -56,8 +56,10 @@ struct DeleteRows {
   WriteId write;
   TableId table;
   abi::Values partition_keys;       // Every row of these goes,
-  Bytes primary_keys;               // and these rows, from a RowBatchBuilder with null in the other columns.
-  std::uint32_t known_columns = 0;  // As in WriteRows.
+  Bytes primary_keys;               // and these rows, from a RowBatchBuilder. They have a key, and perhaps a version.
+  std::uint32_t known_columns = 0;  // As in WriteRows,
+  std::optional<ColumnId> version_by;  // and so is this.
+  std::int64_t keep_us = 0;  // How long DeletedVersions remembers it. Zero in the entries of earlier releases.
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:

@@ -82,7 +82,8 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
       return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
   }
   if (user.sources && write.on_conflict == OnConflict::replace) TH_TRY(user.sources->prolong(table.shape(), *batch));
-  return Outcome(TH_TRY(table.write(*batch, write.on_conflict, write.today_us)));
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
+  return Outcome(TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated)));
 }
 
 Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes) {
@@ -90,7 +91,7 @@ Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes)
                        [&](const Column& column) { return contains(table.shape().schema.primary_key, column.id); });
 }
 
-Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, const UpdateRows& update) {
+Result<Outcome> change(Contents& contents, Contents::UserTable& user, const UpdateRows& update) {
   rows::Table& table = user.rows;
   const auto current = check_version_by(table, update.version_by);
   if (!current) return Outcome(std::unexpected(current.error()));
@@ -99,18 +100,24 @@ Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, 
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.sources) TH_TRY(user.sources->prolong(table.shape(), *batch));
-  return table.update(*batch, update.given, update.most_bytes, update.today_us);
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
+  return table.update(*batch, update.given, update.most_bytes, update.today_us, outdated);
 }
 
-Result<Outcome> change(const Contents& /*contents*/, Contents::UserTable& user, const DeleteRows& erase) {
+Result<Outcome> change(Contents& contents, Contents::UserTable& user, const DeleteRows& erase) {
   rows::Table& table = user.rows;
   const Schema& schema = table.shape().schema;
+  const auto current = check_version_by(table, erase.version_by);
+  if (!current) return Outcome(std::unexpected(current.error()));
   const auto keys = check_values(*schema.find(schema.partition_by), erase.partition_keys);
   if (!keys) return Outcome(std::unexpected(keys.error()));
   const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (user.sources) TH_TRY(user.sources->erase(table.shape(), erase.partition_keys, *batch));
-  return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
+  if (!schema.version_by || erase.keep_us == 0)
+    return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
+  const std::int64_t until_us = contents.writes.surely_after(erase.keep_us);
+  return Outcome(TH_TRY(contents.deleted.erase(table, erase.partition_keys, *batch, until_us)));
 }
 
 // A refused write changed nothing and is not remembered, so that it can be tried again. But whether an update is too
@@ -229,6 +236,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         },
                         [&](const AgeWrites& step) -> Applied {
                           TH_TRY(writes.age(step));
+                          TH_TRY(deleted.expire(writes.clock_us()));
                           holds.expire(writes.clock_us());
                           return encode(Outcome());
                         },

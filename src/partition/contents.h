@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "partition/deleted_versions.h"
 #include "partition/holds.h"
 #include "partition/source_claims.h"
 #include "partition/write_memory.h"
@@ -47,12 +48,13 @@ struct Contents {
       if (table.sources) visit(table.sources->table());
     }
   }
-  // Those, and then those of the write memory.
+  // Those, and then those of the write memory and of the deleted versions.
   template <class Visit>
   void for_each_table(Visit visit) {
     for_each_erasable_table(std::ref(visit));
     visit(writes.keyed());
     visit(writes.unkeyed());
+    visit(deleted.table());
   }
 
   std::shared_ptr<const rows::BlockHome> home;
@@ -60,6 +62,7 @@ struct Contents {
   std::map<TableId, UserTable> tables;
   std::set<TableId> dropped;
   WriteMemory writes;
+  DeletedVersions deleted;
   Restored restored;
   Holds holds;
 };

@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-constexpr std::uint32_t kFormat = 4;
+constexpr std::uint32_t kFormat = 5;
 constexpr std::size_t kMostInlineBytes = 4_KiB;
 
 // Checkpoint::meta. A manifest that is too large for the log is one of the checkpoint's files instead.
@@ -29,6 +29,7 @@ std::vector<CheckpointFile> files_of(const Manifest& manifest) {
   }
   add(manifest.keyed_writes);
   add(manifest.unkeyed_writes);
+  add(manifest.deleted_versions);
   return files;
 }
 
@@ -92,6 +93,7 @@ class Saver {
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
     if (frozen.unkeyed_writes) manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
+    manifest.deleted_versions = TH_TRY(save_blocks(*frozen.deleted_versions));
     return manifest;
   }
 
@@ -202,6 +204,7 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
   }
   keyed_writes = contents.writes.keyed().version().layout;
   unkeyed_writes = contents.writes.unkeyed().version().layout;
+  deleted_versions = contents.deleted.table().version().layout;
 }
 
 Result<SavedContents> save_contents(const FrozenContents& frozen, std::string_view unique) {
@@ -215,10 +218,13 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
   const auto write_shape = WriteMemory::shape(*shapes);
   rows::Table keyed = TH_TRY(load_table(home, write_shape, std::move(manifest.keyed_writes), present));
   rows::Table unkeyed = TH_TRY(load_table(home, write_shape, std::move(manifest.unkeyed_writes), present));
+  rows::Table deleted =
+      TH_TRY(load_table(home, DeletedVersions::shape(*shapes), std::move(manifest.deleted_versions), present));
   Contents contents{.home = home,
                     .shapes = shapes,
                     .dropped = {manifest.dropped.begin(), manifest.dropped.end()},
                     .writes = {std::move(keyed), std::move(unkeyed), manifest.write_clock_us},
+                    .deleted = DeletedVersions(std::move(deleted)),
                     .restored = std::move(manifest.restored),
                     .holds = Holds(std::move(manifest.holds))};
   for (TableRecord& record : manifest.tables) {

@@ -32,6 +32,7 @@ struct Manifest {
   std::vector<BlockRecord> unkeyed_writes;
   Restored restored;
   std::vector<HoldRecord> holds;
+  std::vector<BlockRecord> deleted_versions;
 };
 
 // Contents at one log entry, with every row in a block.
@@ -55,6 +56,7 @@ struct FrozenContents {
   Restored restored;
   std::shared_ptr<const rows::Layout> keyed_writes;
   std::shared_ptr<const rows::Layout> unkeyed_writes;  // May be null.
+  std::shared_ptr<const rows::Layout> deleted_versions;
   Holds holds;
 };
 

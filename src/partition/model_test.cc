@@ -200,17 +200,17 @@ class Trial {
     const Schema& schema = model_.schema;
     const abi::Values keys = draws_.values(model_, schema.columns[0], random_.one_of<std::uint64_t>({0, 0, 0, 1, 2}));
     Rows rows;
-    std::set<Row> primary_keys;
     for (std::uint64_t left = draws_.list_length(); left > 0 && !model_.rows.empty(); --left) {
       const Row source = random_.chance(0.8) ? draws_.stored_row(model_) : draws_.row(schema);
-      primary_keys.insert(ModelTable::project(source, schema.primary_key));
       Row& row = rows.emplace_back(source.size());
       for (const ColumnId id : schema.primary_key) row[id.value - 1] = ModelTable::cell(source, id);
+      if (!schema.version_by || random_.chance(0.4)) continue;
+      row[schema.version_by.value - 1] = ModelTable::cell(source, schema.version_by);
+      move_version(schema, row);
     }
-    expect_once(DeleteRows{write_id(), kTable, keys, batch_of(schema, rows)}, model_.erase([&](const Row& row) {
-      return ModelTable::passes(row[0], abi::Compare::in, keys) ||
-             primary_keys.contains(ModelTable::project(row, schema.primary_key));
-    }));
+    expect_once(
+        DeleteRows{write_id(), kTable, keys, batch_of(schema, rows), 0, schema.version_by, Duration(24h).count()},
+        model_.erase(keys, rows));
   }
 
   void expire() {

@@ -98,7 +98,7 @@ void Partition::publish() {
     dropped_ = std::make_shared<const std::set<TableId>>(contents_->dropped);
   next->dropped_ = dropped_;
   next->write_id_bytes_ = contents_->writes.size_bytes();
-  next->remembers_writes_ = !contents_->writes.empty();
+  next->remembers_writes_ = !contents_->writes.empty() || !contents_->deleted.empty();
   next->is_held_ = !contents_->holds.empty();
   next->limits_ = &upkeep_->env().limits;
   std::shared_ptr<const PartitionVersion> swapped = std::move(next);

@@ -5,13 +5,16 @@
 namespace th {
 namespace {
 
+// Whose block it is. Earlier releases wrote the first two as a bool.
+enum class Owner : std::uint8_t { table, sources, deleted_versions };
+
 // The next bytes of a block.
 struct BlockPiece {
-  TableId table;  // None for the remembered keys of writes.
+  TableId table;  // None for the remembered keys of writes, and for deleted versions.
   Bytes bytes;
   std::optional<BlockRecord> completes;
   std::optional<std::int64_t> last_place;  // Of the remembered keys to keep.
-  bool sources = false;                    // It is of the table's SourceClaims.
+  Owner owner = Owner::table;
 };
 
 struct Step {
@@ -33,7 +36,7 @@ class Cutter {
       : disk_(disk), folder_(folder), step_(std::move(first)), sink_(sink) {}
 
   Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {},
-               bool sources = false) {
+               Owner owner = Owner::table) {
     // Checked whole before any of it is sent, since a group cannot give back the start of a block.
     const std::string path = folder_ + "/" + record.file_name;
     const Bytes block = TH_TRY(read_file(disk_, path));
@@ -48,7 +51,7 @@ class Cutter {
     }
     step_.pieces.back().completes = record;
     step_.pieces.back().last_place = last_place;
-    step_.pieces.back().sources = sources;
+    step_.pieces.back().owner = owner;
     return {};
   }
 
@@ -76,9 +79,10 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     rows::BlockImage image{std::move(piece.completes->summary), std::exchange(partial, {})};
     const auto found = contents.tables.find(piece.table);
     if (piece.table && found == contents.tables.end()) return refusal();
-    rows::Table& table = !piece.table    ? contents.writes.keyed()
-                         : piece.sources ? contents.sources_of(found->second).table()
-                                         : found->second.rows;
+    rows::Table& table = piece.owner == Owner::deleted_versions ? contents.deleted.table()
+                         : !piece.table                         ? contents.writes.keyed()
+                         : piece.owner == Owner::sources        ? contents.sources_of(found->second).table()
+                                                                : found->second.rows;
     auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
     if (!dead || !is_described(image.bytes, image.summary)) return refusal();
     if (piece.last_place && !piece.table) {
@@ -117,11 +121,13 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
   for (const TableRecord& table : manifest.tables) {
     if (std::ranges::find(tables, table.id, &PutTable::table) == tables.end()) continue;
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
-    for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, /*sources=*/true));
+    for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, Owner::sources));
   }
   // The unkeyed writes guarded only the resends of the old cluster.
   const auto last_place = began.transform([&](LogIndex index) { return manifest.restored.place_of(index); });
   for (const BlockRecord& block : manifest.keyed_writes) TH_TRY(cutter.add(TableId(), block, last_place));
+  for (const BlockRecord& block : manifest.deleted_versions)
+    TH_TRY(cutter.add(TableId(), block, {}, Owner::deleted_versions));
   return cutter.flush();
 }
 

@@ -12,7 +12,8 @@ namespace th::rig {
 // Column ids are positions plus one.
 struct ModelTable {
   Schema schema;
-  std::map<Row, Row> rows;  // By primary key.
+  std::map<Row, Row> rows;                                                  // By primary key.
+  std::map<std::pair<ColumnId, Row>, std::optional<std::int64_t>> deleted;  // By version_by and primary key.
 
   static const Cell& cell(const Row& row, ColumnId column) { return row[column.value - 1]; }
 
@@ -32,7 +33,7 @@ struct ModelTable {
       const Row* old = staged.contains(key) ? &staged[key] : rows.contains(key) ? &rows[key] : nullptr;
       if (old != nullptr && *old == row) {
         ++outcome.duplicates;
-      } else if (old != nullptr && on_conflict == OnConflict::replace && is_stale(row, *old)) {
+      } else if (old == nullptr ? was_deleted(row) : on_conflict == OnConflict::replace && is_stale(row, *old)) {
         ++outcome.stale;
       } else if (old == nullptr || on_conflict == OnConflict::replace) {
         ++(old == nullptr ? outcome.inserted : outcome.replaced);
@@ -61,11 +62,11 @@ struct ModelTable {
       Row row = old != nullptr ? *old : Row(schema.columns.size());
       for (const auto& [position, value] : batch[at]) row[position] = value;
       const auto lacks = [&](const Column& column) { return !column.nullable && cell(row, column.id).index() == 0; };
-      if (std::ranges::any_of(schema.columns, lacks)) {
+      if (std::ranges::any_of(schema.columns, lacks) && !was_deleted(row)) {
         if (++outcome.conflicts <= 10) outcome.conflicting_rows.push_back(at);
       } else if (old != nullptr && *old == row) {
         ++outcome.duplicates;
-      } else if (old != nullptr && is_stale(row, *old)) {
+      } else if (old == nullptr ? was_deleted(row) : is_stale(row, *old)) {
         ++outcome.stale;
       } else {
         ++(old == nullptr ? outcome.inserted : outcome.updated);
@@ -87,6 +88,41 @@ struct ModelTable {
     const auto* version = std::get_if<std::int64_t>(&cell(row, schema.version_by));
     const auto* stored = std::get_if<std::int64_t>(&cell(old, schema.version_by));
     return version == nullptr || (stored != nullptr && *version <= *stored);
+  }
+
+  std::optional<std::int64_t> version_of(const Row& row) const {
+    const auto* version = schema.version_by ? std::get_if<std::int64_t>(&cell(row, schema.version_by)) : nullptr;
+    return version != nullptr ? std::optional(*version) : std::nullopt;
+  }
+
+  bool was_deleted(const Row& row) const {
+    const auto found = deleted.find({schema.version_by, project(row, schema.primary_key)});
+    return found != deleted.end() && version_of(row) <= found->second;
+  }
+
+  void note_delete(const Row& row) {
+    if (schema.version_by && !was_deleted(row))
+      deleted[{schema.version_by, project(row, schema.primary_key)}] = version_of(row);
+  }
+
+  WriteOutcome erase(const abi::Values& keys, const Rows& named) {
+    std::uint32_t stale = 0;
+    std::set<Row> doomed;
+    for (const Row& row : named) {
+      if (version_of(row)) note_delete(row);
+      const auto stored = rows.find(project(row, schema.primary_key));
+      if (stored == rows.end()) continue;
+      if (version_of(row) && version_of(row) < version_of(stored->second)) {
+        ++stale;
+      } else {
+        doomed.insert(stored->first);
+      }
+    }
+    for (const auto& [key, row] : rows) {
+      if (passes(cell(row, schema.partition_by), abi::Compare::in, keys)) doomed.insert(key);
+    }
+    for (const Row& key : doomed) note_delete(rows.extract(key).mapped());
+    return {.deleted = doomed.size(), .stale = stale};
   }
 
   template <class Doomed>

@@ -111,6 +111,10 @@ std::int64_t WriteMemory::end_of_resends(const WriteId& write) const {
   return date_of(write, clock_us_) + kLongestStep.count();
 }
 
+std::int64_t WriteMemory::surely_after(std::int64_t span_us) const {
+  return clock_us_ + kLongestStep.count() + std::clamp<std::int64_t>(span_us, 0, 1LL << 58);
+}
+
 Result<> WriteMemory::age(const AgeWrites& step) {
   clock_us_ += std::clamp(step.elapsed_us, std::int64_t{0}, kLongestStep.count());
   const auto oldest_kept = [&](std::int64_t keep_us) {

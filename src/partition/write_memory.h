@@ -39,6 +39,8 @@ class WriteMemory {
   Result<> put(const WriteId& id, std::string_view note, std::int64_t date_us, std::int64_t place);
   // By then the node of a write that arrives now has stopped sending it.
   std::int64_t end_of_resends(const WriteId& write) const;
+  // The clock passes this no sooner than that long from now.
+  std::int64_t surely_after(std::int64_t span_us) const;
   Result<> age(const AgeWrites& step);
 
   bool empty() const { return keyed_.version().live_rows() + unkeyed_.version().live_rows() == 0; }

@@ -145,9 +145,10 @@ Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
   return EncodedRows::open(shape().schema, bytes, std::size_t{2} * home_->env.limits.block_rows);
 }
 
-Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us) {
+Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us,
+                                  const RowSet& outdated) {
   use();
-  WritePlan plan = TH_TRY(plan_write(state_->version, state_->locators, rows, on_conflict, today_us));
+  WritePlan plan = TH_TRY(plan_write(state_->version, state_->locators, rows, on_conflict, today_us, outdated));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
   auto rows_to_come = static_cast<std::uint32_t>(plan.winners.size());
@@ -159,9 +160,9 @@ Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflic
 }
 
 Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
-                                           std::int64_t today_us) {
+                                           std::int64_t today_us, const RowSet& outdated) {
   use();
-  UpdatePlan plan = TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes, today_us));
+  UpdatePlan plan = TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes, today_us, outdated));
   const EncodedRows whole = TH_TRY(open_rows(plan.rows));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;
@@ -201,19 +202,22 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
   if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes || too_large_to_rest) seal();
 }
 
+Result<std::vector<Place>> Table::find_keys(const abi::Values& partition_keys) const {
+  if (unused_ || std::visit([](const auto& keys) { return keys.empty(); }, partition_keys)) return {};
+  const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
+  const KeyPlaces filed = find_in_key_files(state_->version, partition_keys);
+  const auto unfiled = [&](const Segment& one) {
+    return !filed.searched[&one - state_->version.layout->segments.data()];
+  };
+  std::vector<Place> places = TH_TRY(select_all(state_->version, shape().partition, listed, unfiled));
+  const auto middle = places.insert(places.end(), filed.places.begin(), filed.places.end());
+  std::ranges::inplace_merge(places, middle);
+  return places;
+}
+
 Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const EncodedRows& primary_keys) {
   if (unused_) return 0;
-  std::vector<Place> places;
-  if (std::visit([](const auto& keys) { return !keys.empty(); }, partition_keys)) {
-    const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
-    const KeyPlaces filed = find_in_key_files(state_->version, partition_keys);
-    const auto unfiled = [&](const Segment& one) {
-      return !filed.searched[&one - state_->version.layout->segments.data()];
-    };
-    places = TH_TRY(select_all(state_->version, shape().partition, listed, unfiled));
-    const auto middle = places.insert(places.end(), filed.places.begin(), filed.places.end());
-    std::ranges::inplace_merge(places, middle);
-  }
+  std::vector<Place> places = TH_TRY(find_keys(partition_keys));
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     for (const Match& match : TH_TRY(find_rows(state_->version, state_->locators, slice))) {
       if (match.stored) places.push_back(*match.stored);

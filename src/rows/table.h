@@ -28,17 +28,23 @@ class Table {
 
   // Opens the rows of a write or a delete. A slice has twice Limits::block_rows cells, which is 6 MiB by default.
   Result<EncodedRows> open_rows(std::string_view bytes) const;
-  // Nulls are in nullable columns only. `today_us` is that of Overdue.
-  Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us = 0);
+  // Nulls are in nullable columns only. `today_us` is that of Overdue. An `outdated` row is never inserted, but counted
+  // as stale.
+  Result<WriteOutcome> write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us = 0,
+                             const RowSet& outdated = {});
   // As plan_update() describes it. The inner error is a refusal, which leaves the table as it was too.
   Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
-                                      std::int64_t today_us = 0);
+                                      std::int64_t today_us = 0, const RowSet& outdated = {});
   // Adds a row whose primary key is known to be new.
   void add_new(std::span<const Value> row);
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and
   // `primary_keys` has no null in a column of the key.
   Result<std::uint64_t> erase(const abi::Values& partition_keys, const EncodedRows& primary_keys);
   Result<std::uint64_t> expire(std::int64_t before);
+  // The live rows of these partition keys, in the order of their places.
+  Result<std::vector<Place>> find_keys(const abi::Values& partition_keys) const;
+  // Deletes live rows, which may be listed more than once, and returns their number.
+  std::uint64_t kill(std::vector<Place> places);
   // The new schema extends() the old.
   void reshape(std::shared_ptr<const Shape> shape);
 
@@ -73,8 +79,6 @@ class Table {
   void start_using(std::shared_ptr<const Layout> layout);
   void use();
   void append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come);
-  // Deletes live rows, which may be listed more than once, and returns their number.
-  std::uint64_t kill(std::vector<Place> places);
   // As kill(), for a caller who tells the history itself.
   std::uint64_t mark_dead(std::vector<Place> places);
   void set_segments(std::vector<Segment> segments);

@@ -21,13 +21,14 @@ struct Chain {
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, const GivenColumns& given,
-          std::int64_t today_us)
+          std::int64_t today_us, const RowSet& outdated)
       : version_(version),
         locators_(locators),
         shape_(*version.layout->shape),
         rows_(rows),
         given_(given),
         overdue_(shape_, today_us),
+        outdated_(outdated),
         next_(rows.rows(), kNoRow),
         chains_by_key_(rows.rows()) {}
 
@@ -110,6 +111,10 @@ class Planner {
   }
 
   bool insert(std::uint32_t index, std::span<const Value> row) {
+    if (outdated_.contains(index)) {
+      ++outcome_.stale;
+      return false;
+    }
     if (!is_whole(index, row)) {
       missing_.push_back(index);
       return false;
@@ -144,6 +149,7 @@ class Planner {
   const EncodedRows& rows_;
   const GivenColumns& given_;
   const Overdue overdue_;
+  const RowSet& outdated_;
   RowReader reader_{version_};
   std::vector<Chain> chains_;
   std::vector<std::uint32_t> next_;  // For each row, the next with its key.
@@ -158,9 +164,10 @@ class Planner {
 }  // namespace
 
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                               const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us) {
+                               const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
+                               const RowSet& outdated) {
   TH_CHECK(given.fits(rows.rows()));
-  return Planner(version, locators, rows, given, today_us).run(most_bytes);
+  return Planner(version, locators, rows, given, today_us, outdated).run(most_bytes);
 }
 
 }  // namespace th::rows

@@ -18,8 +18,9 @@ struct UpdatePlan {
 //
 // Every row has a primary key, and `given` fits the rows. A few bytes of an update can name many wide rows, so it is
 // refused if the rows to store would take more than `most_bytes`. For the thread that appends to the table.
-// `today_us` is that of Overdue.
+// The last two are as in Table::write().
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                               const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us);
+                               const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
+                               const RowSet& outdated);
 
 }  // namespace th::rows

@@ -21,7 +21,8 @@ struct WriteOutcome {
   std::uint32_t conflicts = 0;
   std::vector<std::uint32_t> conflicting_rows;
   std::uint32_t updated = 0;
-  std::uint32_t stale = 0;  // Not applied, as their value of Schema::version_by was not above the stored one.
+  std::uint32_t stale = 0;    // Not applied, as their value of Schema::version_by was not above the stored one.
+  std::uint32_t missing = 0;  // Rows of a deletion that a table without a key does not have. No partition counts these.
   bool operator==(const WriteOutcome&) const = default;
 };
 

@@ -21,7 +21,7 @@ struct Rival {
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, OnConflict on_conflict,
-          std::int64_t today_us)
+          std::int64_t today_us, const RowSet& outdated)
       : version_(version),
         shape_(*version.layout->shape),
         locators_(locators),
@@ -29,6 +29,7 @@ class Planner {
         on_conflict_(on_conflict),
         versioned_(on_conflict == OnConflict::replace && shape_.version),
         overdue_(shape_, today_us),
+        outdated_(outdated),
         winners_by_key_(rows.rows()) {}
 
   Result<WritePlan> run() && {
@@ -87,7 +88,9 @@ class Planner {
     const Winner winner =
         winners_by_key_.find(hash, [&](std::uint32_t earlier) { return same_key(shape_, row_of(earlier), row); });
     WriteOutcome& outcome = plan_.outcome;
-    if (!winner && (rival == nullptr || rival->yields)) {
+    if (!winner && rival == nullptr && outdated_.contains(index)) {
+      ++outcome.stale;
+    } else if (!winner && (rival == nullptr || rival->yields)) {
       ++outcome.inserted;
       crown(index, hash, rival, winner);
     } else if (winner ? std::ranges::equal(row_of(*winner), row, same_value) : rival->equal) {
@@ -119,6 +122,7 @@ class Planner {
   const OnConflict on_conflict_;
   const bool versioned_;
   const Overdue overdue_;
+  const RowSet& outdated_;
   std::vector<Rival> rivals_;  // In the order of the write.
   WritePlan plan_;
   HashIndex winners_by_key_;
@@ -129,8 +133,8 @@ class Planner {
 }  // namespace
 
 Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                             OnConflict on_conflict, std::int64_t today_us) {
-  return Planner(version, locators, rows, on_conflict, today_us).run();
+                             OnConflict on_conflict, std::int64_t today_us, const RowSet& outdated) {
+  return Planner(version, locators, rows, on_conflict, today_us, outdated).run();
 }
 
 }  // namespace th::rows

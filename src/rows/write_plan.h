@@ -13,8 +13,8 @@ struct WritePlan {
 };
 
 // Beside one slice of the rows it holds at most 24 bytes a row, however wide they are. For the thread that appends to
-// the table. `today_us` is that of Overdue.
+// the table. The last two are as in Table::write().
 Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
-                             OnConflict on_conflict, std::int64_t today_us);
+                             OnConflict on_conflict, std::int64_t today_us, const RowSet& outdated);
 
 }  // namespace th::rows

@@ -86,8 +86,8 @@ void Writers::send_stale() {
   for (const Ledger::RowId row : take_idle_rows()) {
     const std::optional<Ledger::Version> now = ledger_.written(row);
     const std::optional<Ledger::Version> earlier = ledger_.written(row, 1);
-    (now && earlier ? rows : idle_rows_).push_back(row);
-    if (now && earlier) changes.emplace_back(versions.emplace_back(*earlier), now);
+    (earlier ? rows : idle_rows_).push_back(row);
+    if (earlier) changes.emplace_back(versions.emplace_back(*earlier), now);
   }
   if (rows.empty()) return;
   ++counts_["write.stale"];

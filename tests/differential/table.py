@@ -28,6 +28,7 @@ class Table:
         self._key_of = itemgetter(*schema.primary_key)
         self._written: list[Row] = []  # In order, and also those that have gone since.
         self._version_by: int | None = None
+        self._deleted: dict[tuple[int | None, object], Cell] = {}  # Versions, by their column and the primary key.
         self.put()
 
     def put(self, retention_s: int = 0) -> None:
@@ -63,7 +64,7 @@ class Table:
         self._write([(*row[:AXIS], place(), *row[AXIS + 1 :]) for row in rows], "skip")
 
     def replace(self, count: int) -> None:
-        """Gives rows other cells, or another place on the axis, or the same again. Deleted ones come back."""
+        """Gives rows other cells, or another place on the axis, or the same again. Deleted ones may come back."""
         free = self._free()
         changing = self._random.sample(free, self._random.choice([0, 1, 1, 3, len(free), len(free)]))
         rows = [
@@ -73,7 +74,7 @@ class Table:
         self._write([self._near_version(row) for row in rows], self._random.choice(["replace"] * 7 + ["skip"]))
 
     def update(self, count: int) -> None:
-        """Gives rows some other cells, perhaps twice in one body. Deleted ones are sent whole, and come back."""
+        """Gives rows some other cells, perhaps twice in one body. Deleted ones are sent whole, and may come back."""
         random, free = self._random, self._free()
         usual = random.sample(free, random.choice([0, 1, 1, 3, len(free)]))
         lines, counts = [], Counter(dict.fromkeys(COUNTS, 0))
@@ -100,13 +101,37 @@ class Table:
         if victims:
             body = self.schema.body(list(victims.values()))
             given = self._target.change("POST", f"{PATH}/deletions?decimal_mark=point", body, NDJSON)
-            self._check(given, Counter(deleted=sum(self.rows.pop(key, None) is not None for key in victims)))
+            counts = Counter(deleted=0, stale=0)
+            for key, row in victims.items():
+                at, stored = self._version_by, self.rows.get(key)
+                versioned = at is not None and row[at] is not None
+                if versioned:
+                    self._note_delete(row)
+                if stored is not None and versioned and stored[at] is not None and stored[at] > row[at]:
+                    counts["stale"] += 1
+                elif stored is not None:
+                    self._note_delete(self.rows.pop(key))
+                    counts["deleted"] += 1
+            self._check(given, counts)
 
     def delete_key(self) -> None:
         key = self.sample(KEY)
         given = self._target.change("DELETE", f"{PATH}/rows?key={quote(self.schema.columns[KEY].text(key), safe='')}")
-        before, self.rows = len(self.rows), {name: row for name, row in self.rows.items() if row[KEY] != key}
-        self._check(given, Counter(deleted=before - len(self.rows)))
+        names = [name for name, row in self.rows.items() if row[KEY] == key]
+        for name in names:
+            self._note_delete(self.rows.pop(name))
+        self._check(given, Counter(deleted=len(names)))
+
+    def _note_delete(self, row: Row) -> None:
+        if self._version_by is not None and not self._was_deleted(row):
+            self._deleted[self._version_by, self._key_of(row)] = row[self._version_by]
+
+    def _was_deleted(self, row: Row) -> bool:
+        """Whether a delete of its key had this version or a greater one."""
+        at, key = self._version_by, self._key_of(row)
+        if at is None or (at, key) not in self._deleted:
+            return False
+        return row[at] is None or (self._deleted[at, key] is not None and row[at] <= self._deleted[at, key])
 
     def _free(self) -> list[int]:
         return [at for at in range(SERIAL, len(self.schema.columns)) if at not in self.schema.primary_key]
@@ -127,6 +152,8 @@ class Table:
         if repr(stored) == repr(row):  # Unlike ==, this tells 0.0 from -0.0.
             return "duplicates"
         if stored is not None and at is not None and stored[at] is not None and row[at] <= stored[at]:
+            return "stale"
+        if stored is None and self._was_deleted(row):
             return "stale"
         self.rows[key] = row
         self._written.append(row)

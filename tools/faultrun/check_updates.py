@@ -12,7 +12,7 @@ from .history import by_op
 from .record import OPTIONAL_COLUMNS, VERSIONED, Exchange, Record
 from .verdict import Verdict
 
-Rows = dict[int, dict[str, Any]]  # Of one account, by id.
+Rows = dict[int, dict[str, Any]]  # Of one account, by id. A deleted row of the table with versions has only that.
 MISSING = "row_missing"
 
 
@@ -38,12 +38,20 @@ def applied(rows: Rows, exchange: Exchange) -> tuple[Rows, Any]:
     """The rules of docs/http.md. Gives the rows afterwards, and the outcome that is due."""
     request = exchange.request
     if request.method == "GET":
-        return rows, rows
+        return rows, {id_: row for id_, row in rows.items() if "id" in row}
     after, counts = dict(rows), collections.Counter[str]()
     for row in json.loads(request.body):
-        stored = after.get(row["id"])
+        last = after.get(row["id"])
+        stored = last if last and "id" in last else None
         if request.path.endswith("deletions"):
-            counts["deleted"] += after.pop(row["id"], None) is not None
+            counts["deleted"] += stored is not None
+            if stored and request.path.startswith(VERSIONED):
+                after[row["id"]] = {"version": stored["version"]}
+            elif stored:
+                del after[row["id"]]
+            continue
+        if last and not stored and row["version"] <= last["version"]:
+            counts["stale"] += 1
             continue
         if not stored and not {"mark", "version"} <= set(row):
             return rows, MISSING

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "rows/table.h"
+
+namespace th {
+
+// The versions at which rows of tables with a version_by were deleted. Say that a feed inserts a row at version 1,
+// deletes it at 2, and then delivers the insert again. That insert finds no row, but it finds the 2 here, and is stale.
+//
+// They are the rows of one table of the partition's own: a hash of the primary key, the version, and the time on the
+// clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
+class DeletedVersions {
+ public:
+  static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
+
+  explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}
+
+  // As Table::erase(), for a table with a version_by. A row of `primary_keys` that has a version spares a stored row
+  // with a greater one, and counts as stale. Without one, the stored row's version is kept.
+  Result<WriteOutcome> erase(rows::Table& table, const abi::Values& partition_keys, const EncodedRows& primary_keys,
+                             std::int64_t until_us);
+  // Those of a write's rows that are no newer than a delete of their key.
+  Result<rows::RowSet> outdated(const rows::Shape& shape, const EncodedRows& rows);
+  Result<> expire(std::int64_t clock_us);
+
+  bool empty() const { return versions_.version().live_rows() == 0; }
+  rows::Table& table() { return versions_; }
+
+ private:
+  rows::Table versions_;
+};
+
+}  // namespace th
