@@ -98,8 +98,8 @@ TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
 }
 
 TEST_F(NewerFormat, OfAManifest) {
-  store(kPartition, encode(Newer{5}));
-  expect_refusal("has format 5");
+  store(kPartition, encode(Newer{6}));
+  expect_refusal("has format 6");
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {
