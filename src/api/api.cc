@@ -1,5 +1,7 @@
 #include "api/api.h"
 
+#include <absl/strings/numbers.h>
+
 #include "api/audit.h"
 #include "api/endpoints.h"
 #include "base/contains.h"
@@ -107,6 +109,18 @@ std::optional<Instant> due_time(const Exchange& exchange, const Endpoint& endpoi
   const bool takes_deadline = contains(std::array{Need::call, Need::write, Need::read}, endpoint.need);
   if (!allowed || !takes_deadline) return std::nullopt;
   return *exchange.request.arrived + *allowed;
+}
+
+// A client that sends back the latest epoch it was given has no write in a backup without those that it followed.
+void pass_epochs(EpochClock& epochs, Exchange& exchange) {
+  // Nodes differ by far less, and no client may use up the clock's range.
+  constexpr Duration kLongestJump = 1h;
+  if (Epoch seen; absl::SimpleAtoi(std::string(exchange.request.header("tallyhost-epoch").value_or("")), &seen.value))
+    epochs.witness(std::min(seen, Epoch(epochs.now().value + kLongestJump.count())));
+  exchange.respond = [&epochs, respond = std::move(exchange.respond)](HttpResponse response) mutable {
+    response.headers.emplace_back("Tallyhost-Epoch", std::to_string(epochs.now().value));
+    respond(std::move(response));
+  };
 }
 
 bool lacks_access(const Error& refusal) {
@@ -256,6 +270,7 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   exchange.parameters = std::move(found->parameters);
   exchange.query = std::move(found->query);
   exchange.caller = *std::move(caller);
+  if (endpoint.need == Need::write) pass_epochs(parts.bus.epochs(), exchange);
   const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
   Result<> handled = check_size(request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = check_nothing_ignored(exchange, endpoint);

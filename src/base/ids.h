@@ -34,6 +34,7 @@ using PartitionId = Id<struct PartitionTag, std::uint32_t>;
 using GroupId = Id<struct GroupTag, std::uint32_t>;
 using Term = Id<struct TermTag, std::uint64_t>;
 using LogIndex = Id<struct LogIndexTag, std::uint64_t>;
+using Epoch = Id<struct EpochTag, std::uint64_t>;  // See wire/epoch_clock.h.
 using TableId = Id<struct TableTag, std::uint32_t>;
 using ColumnId = Id<struct ColumnTag, std::uint32_t>;
 using PrincipalId = Id<struct PrincipalTag, std::uint32_t>;

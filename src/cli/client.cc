@@ -1,9 +1,11 @@
 #include "cli/client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -17,6 +19,16 @@ namespace th {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+// Of all this process's writes. With it, a backup that has a source's position has the rows before that position.
+std::atomic<std::uint64_t> latest_epoch;
+
+void note_epoch(const HttpResponse& response) {
+  std::uint64_t epoch = 0;
+  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-epoch").value_or("")), &epoch)) return;
+  for (std::uint64_t known = latest_epoch; known < epoch && !latest_epoch.compare_exchange_weak(known, epoch);) {
+  }
+}
 
 // Nodes that refuse connections for this long are down, not restarting.
 constexpr Duration kUnreachablePatience = 3s;
@@ -154,6 +166,7 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
 
 void Client::authorize(HttpRequest& request) const {
   if (!request.header("authorization")) request.headers.emplace_back("authorization", "Bearer " + token_);
+  if (const std::uint64_t epoch = latest_epoch) request.headers.emplace_back("tallyhost-epoch", std::to_string(epoch));
 }
 
 void Client::move_on() {
@@ -178,6 +191,7 @@ Result<HttpResponse> Client::deliver(const HttpRequest& request, Duration timeou
       continue;
     }
     auto response = node.http.send(request, timeout, [this] { return nodes_.size() > 1 && frozen(kLateProbeTimeout); });
+    if (response) note_epoch(*response);
     if (!response || is_passing_refusal(*response)) move_on();
     if (response || !sent_nothing(response.error())) return response;
     if (!is_down(response.error())) passing = response.error();

@@ -14,6 +14,7 @@ enum class Pool : std::uint8_t {
   request,  // Handlers, reducers, merges on the coordinator, parsing.
   scan,     // Per-partition functions, at low priority.
   spare,    // Dear guests and copies of stored results, in the time that other calls leave.
+  archive,  // Reads and writes the archive, which may hang for good.
 };
 
 // Threads beside the loop. Tasks of a pool start in order and, but for Pool::log, may overlap. Safe from any thread.

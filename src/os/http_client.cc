@@ -151,6 +151,7 @@ class HttpClient::Connection {
     http::response_parser<http::string_body> parser;
     parser.body_limit(kResponseBytes);
     parser.skip(request.method == "HEAD");
+    buffer_.reserve(64_KiB);  // Beast reads as much as the buffer has room for, up to this.
     while (!parser.is_done()) {
       const auto read = [&](auto done) { http::async_read_some(stream, buffer_, parser, done); };
       if (const error_code error = wait_while_moving(patience, read)) return failure(error);

@@ -142,11 +142,13 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::scan, "scan", 2, 10);
   // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
   add(Pool::spare, "spare", cores + 5, 15);
+  add(Pool::archive, "archive", 7, 5);  // Its threads mostly wait for the store.
 }
 
 unsigned ThreadPools::width(Pool pool) const {
   switch (pool) {
     case Pool::log:
+    case Pool::archive:
       return 1;
     case Pool::apply:
     case Pool::storage:

@@ -73,7 +73,7 @@ class ThreadPools final : public Executor {
 
  private:
   unsigned cores_;
-  std::array<std::unique_ptr<WorkerPool>, 6> pools_;
+  std::array<std::unique_ptr<WorkerPool>, 7> pools_;
 };
 
 // The loops that serve sockets. A small node has none of its own: hopping threads would cost more than it saves.

@@ -14,6 +14,7 @@ bool carries(const fake::Packet& packet) {
   abi::Reader reader(packet.bytes);
   reader.get<std::uint16_t>();
   reader.get<Bus::Ticket>();
+  reader.get<Epoch>();
   for (abi::Reader items(reader.get<Batch>().items); !items.rest().empty();) {
     if (std::holds_alternative<Body>(items.get<Item>().body)) return true;
   }

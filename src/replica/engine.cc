@@ -23,7 +23,7 @@ constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
 Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
     : env(node_env),
       groups(env, [this] { end_turn(); }),
-      store(env, groups),
+      store(env, groups, node_bus.epochs()),
       gauge(env, groups, store),
       peers(env, node_bus, groups, store),
       fences(env, groups, peers),

@@ -20,7 +20,7 @@ Result<> ListMachine::restore(const Checkpoint& checkpoint) {
 Result<std::vector<Bytes>> ListMachine::apply(std::span<const Command> commands) {
   if (next_apply_fails) return std::unexpected(*std::exchange(next_apply_fails, std::nullopt));
   std::vector<Bytes> outcomes;
-  for (const auto& [index, bytes] : commands) {
+  for (const auto& [index, bytes, epoch] : commands) {
     EXPECT_EQ(index.value, applied_.value + 1) << "group " << group_.value;
     applied_ = index;
     const Bytes& agreed = history_[group_].try_emplace(index, bytes).first->second;

@@ -8,6 +8,7 @@
 #include "base/stored.h"
 #include "env/disk_faults.h"
 #include "replica/snapshot_files.h"
+#include "replica/stamp.h"
 
 namespace th::replica {
 namespace {
@@ -240,10 +241,10 @@ bool Machines::has_backlog(const Replica& replica) const {
   return replica.applied < replica.raft.commit() && (working || replica.health != Health::ready);
 }
 
-void Machines::propose(Replica& replica, Bytes command, Instant deadline, Done<Bytes> done) {
+void Machines::propose(Replica& replica, std::string_view command, Instant deadline, Done<Bytes> done) {
   const std::uint64_t weight = command.size() + raft::Log::kEntryOverheadBytes;
   proposed_weight_ += weight;
-  const raft::Position position{replica.raft.term(), replica.raft.propose(std::move(command))};
+  const raft::Position position{replica.raft.term(), replica.raft.propose(stamp(store_.epoch(), command))};
   replica.proposals.push_back({position, weight, std::move(done)});
   replica.deadlines.add(position.index, deadline);
   groups_.touch(replica);
@@ -343,7 +344,7 @@ void Machines::run(Job& job) const {
   commands.reserve(job.run.entries.size());
   for (const raft::Entry& entry : job.run.entries) {
     const LogIndex index(job.run.first.value + commands.size());
-    commands.push_back({index, entry.is_membership ? std::string_view() : *entry.payload});
+    commands.push_back(entry.is_membership ? Command{index} : unstamp(index, *entry.payload));
   }
   job.outcomes = job.machine->apply(commands);
   TH_CHECK(!job.outcomes || (!job.outcomes->empty() && job.outcomes->size() <= commands.size()));

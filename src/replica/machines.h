@@ -46,7 +46,7 @@ class Machines {
   // Whether the group, or the node, has as many unapplied proposals as it may.
   bool overloaded(const Replica& replica) const;
   bool has_backlog(const Replica& replica) const;
-  void propose(Replica& replica, Bytes command, Instant deadline, Done<Bytes> done);
+  void propose(Replica& replica, std::string_view command, Instant deadline, Done<Bytes> done);
 
   // Queues what a touched replica can apply, and fails the proposals that it can no longer answer.
   void review(Replica& replica);

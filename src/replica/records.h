@@ -9,7 +9,7 @@
 // What Replicas keeps in the node's log. See docs/formats/replica-records.md.
 namespace th::replica {
 
-inline constexpr std::uint32_t kRecordFormat = 4;
+inline constexpr std::uint32_t kRecordFormat = 5;
 
 // What is left of a replica that was removed. If the group comes back, its promises start from here.
 struct Tombstone {
@@ -24,6 +24,7 @@ struct NodeRecord {
   // The disk has booted without proof, so it may have lost whole replicas, and each new one starts in doubt.
   bool was_unproven = false;
   std::vector<Tombstone> tombstones;
+  Epoch epoch;  // When it was written. It stands for the stamps of the entries that are cut from the log.
 };
 
 struct StateRecord {
@@ -52,6 +53,7 @@ struct BaseRecord {
   raft::HardState state;
   Base base;
   bool keeps_entries = false;
+  Epoch epoch;  // When it was written. It stands for the stamps of the entries in a peer's checkpoint.
 };
 
 // Replaces the generations of the members that it names.

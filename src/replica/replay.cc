@@ -1,6 +1,7 @@
 #include "replica/replay.h"
 
 #include "base/codec.h"
+#include "replica/stamp.h"
 
 namespace th::replica {
 namespace {
@@ -23,6 +24,7 @@ void Replay::take(raft::Place place, std::string_view record) {
 void Replay::take(raft::Place place, NodeRecord record) {
   unreadable_ |= record.format > kRecordFormat;
   for (Tombstone& tombstone : std::exchange(record.tombstones, {})) take(place, std::move(tombstone));
+  epoch = std::max(epoch, record.epoch);
   node = std::move(record);
 }
 
@@ -35,6 +37,7 @@ void Replay::take(raft::Place place, const EntryRecord& record) {
   }
   group.entries.resize(record.index.value - group.first.value);
   const auto& [term, is_membership, bytes] = record.entry;
+  if (!is_membership) epoch = std::max(epoch, unstamp(record.index, bytes).epoch);
   raft::Entry entry{term, is_membership, static_cast<std::uint32_t>(bytes.size()), nullptr, place};
   if (is_membership || bytes.size() <= kKeptPayloadBytes) entry.payload = std::make_shared<const Bytes>(bytes);
   group.entries.push_back(std::move(entry));
@@ -42,6 +45,7 @@ void Replay::take(raft::Place place, const EntryRecord& record) {
 }
 
 void Replay::take(raft::Place place, BaseRecord record) {
+  epoch = std::max(epoch, record.epoch);
   tombstones.erase(record.group);
   RecoveredGroup& group = groups[record.group];
   group.state = record.state;

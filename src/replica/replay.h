@@ -28,6 +28,7 @@ class Replay {
   NodeRecord node;  // Its tombstones are moved to the map below.
   std::map<GroupId, Tombstone> tombstones;
   Generations generations;
+  Epoch epoch;  // The latest in any record.
   std::map<GroupId, RecoveredGroup> groups;
   std::map<std::uint64_t, std::uint64_t> segment_weights;
 

@@ -76,7 +76,7 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
     return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
   }
   parts.gauge.count_entries(kind, command.size());
-  parts.machines.propose(*replica, std::move(command), deadline, std::move(done));
+  parts.machines.propose(*replica, command, deadline, std::move(done));
 }
 
 void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "raft/types.h"
+#include "replica/log_page.h"
 #include "replica/state_machine.h"
 #include "wire/bus.h"
 
@@ -93,6 +94,11 @@ class Replicas {
              Majority majority = Majority::asked_here);
   // This node's KnownTerms, encoded.
   const Bytes& testify();
+
+  // Reads the committed commands up to an epoch: about `most_bytes` in all, and at least one if there is any. Gives a
+  // page for each cursor, or Code::expired if the group's log does not reach the cursor.
+  void read_logs(const std::vector<LogCursor>& cursors, Epoch through, std::uint64_t most_bytes,
+                 Fn<void(std::vector<Result<LogPage>>)> done);
 
   // Succeeds once no file of this node holds what was deleted up to these entries, which are by GroupId.
   void purge(std::vector<LogIndex> through, Done<> done);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "replica/stamp.h"
 
 namespace th::replica {
 namespace {
@@ -115,7 +116,7 @@ bool Shipper::is_stuck_on_large_entry(Replica& replica) const {
   return std::ranges::any_of(raft.followers(), [&](const raft::Follower& follower) {
     const LogIndex lacking = std::max(follower.match, raft.commit()).next();
     for (LogIndex index = lacking; index <= raft.read_index(); index = index.next()) {
-      if (raft.log().at(index).size_bytes > most_command_bytes(env_.limits)) return true;
+      if (raft.log().at(index).size_bytes > most_command_bytes(env_.limits) + kStampBytes) return true;
     }
     return false;
   });
@@ -144,7 +145,8 @@ std::vector<Shipper::Parcel> Shipper::pack(Member to, Dock& dock) {
     raft::Follower* follower = replica ? replica->raft.follower(to) : nullptr;
     if (!follower) continue;
     // The entry may have been logged under a higher limit.
-    raft::Append append = replica->raft.next_append(*follower, most_bytes, most_command_bytes(env_.limits));
+    raft::Append append =
+        replica->raft.next_append(*follower, most_bytes, most_command_bytes(env_.limits) + kStampBytes);
     const LogIndex previous = append.previous.index;
     const LogIndex last(previous.value + append.entries.size());
     weight += replica->raft.log().weight(previous, last);

@@ -33,6 +33,7 @@ inline std::uint64_t size_of(const Checkpoint& checkpoint) {
 struct Command {
   LogIndex index;
   std::string_view bytes;  // Empty for an entry of Raft's own, which only moves the applied index.
+  Epoch epoch;             // When its leader took it. Zero for Raft's own, and in the entries of earlier releases.
 };
 
 // Ends the name of a file that a state machine has made from its others, and can do without.

@@ -30,6 +30,7 @@ Result<> Store::open() {
   if (const std::set<NodeId> owners = replay.owners(); !owners.empty() && !owners.contains(env_.self)) {
     return folder_of_another(*owners.begin(), env_.self);
   }
+  epochs_.witness(replay.epoch);
   node_ = replay.node;
   tombstones_ = std::move(replay.tombstones);
   generations_ = std::move(replay.generations);
@@ -176,13 +177,14 @@ void Store::tick() {
 
 void Store::save_base(Replica& replica, bool carry) {
   save(replica);
-  replica.base_segment = write(BaseRecord{replica.id, replica.raft.state(), replica.base, !carry}).segment;
+  replica.base_segment = write(BaseRecord{replica.id, replica.raft.state(), replica.base, !carry, epoch()}).segment;
   if (carry) write_entries(replica, replica.base.position.index.next());
 }
 
 void Store::save_node() {
   NodeRecord record = node_;
   record.format = kRecordFormat;
+  record.epoch = epoch();
   for (const auto& [id, tombstone] : tombstones_) record.tombstones.push_back(tombstone);
   node_segment_ = write(std::move(record)).segment;
   if (!generations_.empty()) write(GenerationRecord{generations_});

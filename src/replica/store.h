@@ -5,6 +5,7 @@
 #include "replica/groups.h"
 #include "replica/replay.h"
 #include "wal/wal.h"
+#include "wire/epoch_clock.h"
 
 namespace th::replica {
 
@@ -26,12 +27,14 @@ class Store {
   // Keeps the log from being cut while a pool reads from it.
   using Pin = std::multiset<std::uint64_t>::const_iterator;
 
-  Store(Env& env, Groups& groups) : env_(env), groups_(groups) {}
+  Store(Env& env, Groups& groups, EpochClock& epochs) : env_(env), groups_(groups), epochs_(epochs) {}
 
   // Blocks. Adds the stored replicas to the groups: in doubt, unless the disk is proven whole.
   Result<> open();
 
   Member self() const { return {env_.self, node_.incarnation}; }
+  // No earlier than the stamp of any entry that this disk has had.
+  Epoch epoch() const { return epochs_.now(); }
   const Tombstone* tombstone(GroupId group) const;
 
   Generation generation(Member member) const;
@@ -121,6 +124,7 @@ class Store {
 
   Env& env_;
   Groups& groups_;
+  EpochClock& epochs_;
   std::unique_ptr<Wal> wal_;
   NodeRecord node_;
   std::uint64_t node_segment_ = 0;

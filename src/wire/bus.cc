@@ -5,7 +5,7 @@
 
 namespace th {
 
-Bus::Bus(Env& env) : env_(env), last_ticket_(env.loop.random() >> 1) { env.network.listen(*this); }
+Bus::Bus(Env& env) : env_(env), epochs_(env.loop), last_ticket_(env.loop.random() >> 1) { env.network.listen(*this); }
 
 void Bus::add_handler(MessageKind kind, Handler handler) {
   TH_CHECK(handlers_.emplace(kind.number, std::move(handler)).second);
@@ -35,6 +35,8 @@ void Bus::on_message(NodeId from, std::string_view message) {
   abi::Reader reader(message);
   const auto number = reader.get<std::uint16_t>();
   const auto ticket = reader.get<Ticket>();
+  const auto epoch = reader.get<Epoch>();
+  if (reader.ok()) epochs_.witness(epoch);
   if (reader.ok() && number == kReplyNumber) {
     const auto waiting = waiting_.find(ticket);
     if (waiting != waiting_.end() && waiting->second.peer == from) settle(ticket, reader.rest());

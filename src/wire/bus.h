@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "env/env.h"
+#include "wire/epoch_clock.h"
 
 namespace th {
 
@@ -29,6 +30,8 @@ struct MessageKind {
 class Bus final : Network::Receiver {
  public:
   explicit Bus(Env& env);
+
+  EpochClock& epochs() { return epochs_; }
 
   template <class Message>
   void send(NodeId to, const Message& message) {
@@ -96,6 +99,7 @@ class Bus final : Network::Receiver {
     abi::Writer writer(bytes);
     writer.put(number);
     writer.put(ticket);
+    writer.put(epochs_.now());
     writer.put(body);
     env_.network.send(to, lane, std::move(bytes));
   }
@@ -107,6 +111,7 @@ class Bus final : Network::Receiver {
   void on_reset(NodeId peer, Lane lane) override;
 
   Env& env_;
+  EpochClock epochs_;
   Ticket last_ticket_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   std::unordered_map<std::uint16_t, Handler> handlers_;
   std::map<Ticket, Waiting> waiting_;

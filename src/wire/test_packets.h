@@ -17,6 +17,7 @@ std::optional<Message> read(const Packet& packet) {
   abi::Reader reader(packet.bytes);
   reader.get<std::uint16_t>();
   reader.get<Bus::Ticket>();
+  reader.get<Epoch>();
   return abi::decode<Message>(reader.rest());
 }
 

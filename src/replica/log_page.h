@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/types.h"
+
+namespace th {
+
+// Where a reader is in one group's log.
+struct LogCursor {
+  GroupId group;
+  std::optional<LogIndex> after;  // Nothing only asks how far the log is committed.
+};
+
+struct LoggedCommand {
+  LogIndex index;
+  Epoch epoch;
+  Bytes bytes;
+};
+
+// The commands among the committed entries after one index, up to another.
+struct LogPage {
+  GroupId group;
+  LogIndex after;
+  LogIndex through;
+  std::vector<LoggedCommand> commands;
+  bool complete = false;  // No further committed entry is of the epoch that was asked for, or of an earlier one.
+};
+
+}  // namespace th

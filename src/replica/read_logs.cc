@@ -1,0 +1,68 @@
+#include "replica/engine.h"
+#include "replica/stamp.h"
+
+namespace th {
+namespace {
+
+// A page whose entries have yet to be loaded.
+struct Draft {
+  LogPage page;
+  replica::Run run;
+};
+
+Result<Draft> draft(const replica::Replica* replica, const LogCursor& cursor, std::uint64_t& left_bytes) {
+  if (replica == nullptr) return fail(Code::unavailable, "no_copy", "group {} has left this node", cursor.group);
+  const raft::Log& log = replica->raft.log();
+  const LogIndex commit = replica->raft.commit();
+  const LogIndex after = cursor.after.value_or(commit);
+  if (after < log.base().index || after > commit)
+    return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after);
+  LogIndex last = after;
+  while (last < commit && log.weight(after, last) < left_bytes) last = last.next();
+  // A large entry goes alone, or the pages might not fit in a message.
+  if (log.weight(after, last) > left_bytes && last > after.next()) last = raft::before(last);
+  left_bytes -= std::min(left_bytes, log.weight(after, last));
+  return Draft{{cursor.group, after, last, {}, last == commit}, copy_run(*replica, after.next(), last)};
+}
+
+// Stamps never fall within a log, so the first that is too late ends the page.
+Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch through) {
+  auto [page, run] = TH_TRY(std::move(drafted));
+  TH_TRY(store.load(run));
+  LogIndex index = page.after;
+  for (const raft::Entry& entry : run.entries) {
+    index = index.next();
+    if (entry.is_membership) continue;
+    const Command command = replica::unstamp(index, *entry.payload);
+    if (command.epoch > through) {
+      page.through = raft::before(index);
+      page.complete = true;
+      break;
+    }
+    if (!command.bytes.empty()) page.commands.push_back({index, command.epoch, Bytes(command.bytes)});
+  }
+  return std::move(page);
+}
+
+}  // namespace
+
+void Replicas::read_logs(const std::vector<LogCursor>& cursors, Epoch through, std::uint64_t most_bytes,
+                         Fn<void(std::vector<Result<LogPage>>)> done) {
+  std::vector<Result<Draft>> drafts;
+  for (const LogCursor& cursor : cursors)
+    drafts.push_back(draft(parts_->groups.find(cursor.group), cursor, most_bytes));
+  replica::Store& store = parts_->store;
+  offload(
+      parts_->env, Pool::storage,
+      [&store, through, drafts = std::move(drafts)]() mutable {
+        std::vector<Result<LogPage>> pages;
+        for (Result<Draft>& each : drafts) pages.push_back(fill(store, std::move(each), through));
+        return pages;
+      },
+      [&store, pin = store.pin(), done = std::move(done)](std::vector<Result<LogPage>> pages) mutable {
+        store.unpin(pin);
+        done(std::move(pages));
+      });
+}
+
+}  // namespace th
