@@ -19,9 +19,14 @@ function(th_service name source)
     set(wasm ${ARGV2}/${name}.wasm)
   endif()
   cmake_path(ABSOLUTE_PATH source)
+  # Two steps and a relative target, so that ccache serves every checkout.
+  cmake_path(RELATIVE_PATH wasm BASE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} OUTPUT_VARIABLE target)
+  set(guest_compiler ${TH_GUEST_COMPILER} @${sdk}/flags.txt -Qunused-arguments)
   add_custom_command(
     OUTPUT ${wasm}
-    COMMAND ${TH_GUEST_COMPILER} @${sdk}/flags.txt -Wextra -Werror -I${sdk}/include ${source} -o ${wasm} -MMD -MF ${wasm}.d
+    COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} ${guest_compiler} -Wextra -Werror -I${sdk}/include -c ${source} -o ${wasm}.o
+            -MMD -MF ${wasm}.d -MT ${target}
+    COMMAND ${guest_compiler} ${wasm}.o -o ${wasm}
     DEPENDS ${source} ${PROJECT_SOURCE_DIR}/sdk/flags.txt
     DEPFILE ${wasm}.d
     COMMENT "Building the service ${name}"

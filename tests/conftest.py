@@ -9,10 +9,16 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import native_cache
 import pytest
 from harness import Cluster
 
 StartCluster = Callable[..., Cluster]
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    native_cache.use(not item.get_closest_marker("uncached"))
 
 
 @contextlib.contextmanager

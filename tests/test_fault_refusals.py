@@ -13,6 +13,8 @@ from harness import RISK_SERVICE, Cluster, eventually
 from small_tables import create_with
 from traffic import ALL_TIME, Ledger
 
+pytestmark = pytest.mark.uncached
+
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
 def test_a_killed_compiler_is_not_the_modules_fault(cluster: Cluster, number: signal.Signals) -> None:

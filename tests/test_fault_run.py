@@ -5,7 +5,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-ROOT = Path(__file__).parent.parent
+import pytest
+from harness import ROOT
+
+pytestmark = pytest.mark.uncached
 
 
 def test_the_promises_hold_while_nodes_fail(tmp_path):

@@ -7,7 +7,7 @@
 
 namespace th::develop {
 
-// Builds and compiles a service so that it shows its partials. The last few results stay in the user's cache folder, so
+// Builds and compiles a service so that it shows its partials. The results stay in the user's cache folder, so
 // trying another request or other rows on the same source does not wait for the compilers.
 Result<std::shared_ptr<const Program>> build_for_test(const std::filesystem::path& folder);
 

@@ -1,14 +1,13 @@
 #include "cli/develop/toolchain.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
+#include <thread>
 
 #include "cli/develop/definitions.h"
-#include "os/child_process.h"
-#include "os/local_files.h"
 #include "os/posix_files.h"
 
 namespace th::develop {
@@ -16,12 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path install_folder() { return fs::read_symlink("/proc/self/exe").parent_path().parent_path(); }
+// A compiler takes about half a GiB.
+constexpr std::size_t kMostCompilers = 8;
 
-std::string compiler() {
-  const fs::path bundled = install_folder() / "toolchain/bin/clang++-19";
-  return fs::exists(bundled) ? bundled.string() : "clang++-19";
-}
+fs::path install_folder() { return fs::read_symlink("/proc/self/exe").parent_path().parent_path(); }
 
 Result<std::vector<std::string>> sources_in(const fs::path& folder) {
   if (!fs::is_directory(folder)) {
@@ -37,41 +34,35 @@ Result<std::vector<std::string>> sources_in(const fs::path& folder) {
   return sources;
 }
 
-Result<> run(std::vector<std::string> command) {
-  const int status = await_child(TH_TRY(start_child(std::move(command))));
-  if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
+// Calls `step` with each number below `count`, on several threads, and starts no more once one has failed.
+Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& step) {
+  std::vector<Result<>> outcomes(count);
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < count; i = next++) {
+      outcomes[i] = step(i);
+      if (!outcomes[i]) next = count;
+    }
+  };
+  const std::size_t threads = std::min<std::size_t>({count, kMostCompilers, std::thread::hardware_concurrency()});
+  std::vector<std::jthread> others;
+  for (std::size_t i = 1; i < threads; ++i) others.emplace_back(work);
+  work();
+  others.clear();
+  for (Result<>& outcome : outcomes) TH_TRY(std::move(outcome));
   return {};
 }
 
-// What the compiler makes of one file when `steps` stop it before linking.
-Result<std::string> translate(const std::string& source, const std::vector<std::string>& steps,
-                              const fs::path& scratch_file, const std::vector<std::string>& more_flags) {
-  const fs::path sdk = TH_TRY(sdk_folder());
-  const std::string flags = TH_TRY(read_local_file(sdk / "flags.txt"));
-  std::vector<std::string> command = absl::StrSplit(flags, '\n', absl::SkipEmpty());
-  std::erase_if(command, [](const std::string& flag) {
-    return flag.starts_with("-mexec-model") || flag.starts_with("-Wl,");  // Only for linking.
-  });
-  command.insert(command.begin(), {compiler(), "-isystem", sdk / "include", "-o", scratch_file, source});
-  command.insert(command.end(), steps.begin(), steps.end());
-  command.insert(command.end(), more_flags.begin(), more_flags.end());
-  const absl::Cleanup remove = [&] {
-    std::error_code ignored;
-    fs::remove(scratch_file, ignored);
-  };
-  TH_TRY(run(std::move(command)));
-  return read_local_file(scratch_file);
-}
-
-Result<> check_definitions(const std::vector<std::string>& sources, const std::vector<std::string>& more_flags) {
-  const fs::path scratch = TH_TRY(make_scratch_folder());
-  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
+Result<> check_definitions(const std::vector<std::string>& sources, const GuestCompiler& compiler,
+                           const fs::path& scratch) {
+  std::vector<std::string> assemblies(sources.size());
+  TH_TRY(in_parallel(sources.size(), [&](std::size_t i) -> Result<> {
+    const GuestCompiler::Words arguments{sources[i], "-w", "-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
+    assemblies[i] = TH_TRY(compiler.run(arguments, scratch / fmt::format("{}.ll", i))).output;
+    return {};
+  }));
   Definitions definitions(TH_TRY(sdk_folder()) / "include/tallyhost");
-  const std::vector<std::string> steps{"-w", "-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
-  for (const std::string& source : sources) {
-    const std::string assembly = TH_TRY(translate(source, steps, scratch / "definitions.ll", more_flags));
-    TH_TRY(definitions.add(assembly));
-  }
+  for (const std::string& assembly : assemblies) TH_TRY(definitions.add(assembly));
   return {};
 }
 
@@ -91,23 +82,22 @@ Result<fs::path> make_scratch_folder() {
 
 std::string service_name(const fs::path& folder) { return fs::canonical(folder).filename(); }
 
-Result<> build_service(const fs::path& folder, const fs::path& output, const std::vector<std::string>& more_flags) {
-  const fs::path sdk = TH_TRY(sdk_folder());
-  const std::vector<std::string> sources = TH_TRY(sources_in(folder));
-  if (sources.size() > 1) TH_TRY(check_definitions(sources, more_flags));
-  std::vector<std::string> command{compiler(), "@" + (sdk / "flags.txt").string(), "-isystem", sdk / "include", "-o",
-                                   output};
-  command.insert(command.end(), more_flags.begin(), more_flags.end());
-  command.insert(command.end(), sources.begin(), sources.end());
-  return run(std::move(command));
+Result<> build_service(const fs::path& folder, const fs::path& output) {
+  const fs::path scratch = TH_TRY(make_scratch_folder());
+  const absl::Cleanup remove = [&] { fs::remove_all(scratch); };
+  return build_service(folder, output, TH_TRY(GuestCompiler::open(TH_TRY(sdk_folder()), {}, scratch)), scratch);
 }
 
-Result<std::string> preprocess_service(const fs::path& folder, const fs::path& scratch_file,
-                                       const std::vector<std::string>& more_flags) {
+Result<> build_service(const fs::path& folder, const fs::path& output, const GuestCompiler& compiler,
+                       const fs::path& scratch) {
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
-  std::string text;
-  for (const std::string& source : sources) text += TH_TRY(translate(source, {"-w", "-E"}, scratch_file, more_flags));
-  return text;
+  std::vector<std::string> objects(sources.size());
+  TH_TRY(in_parallel(sources.size(), [&](std::size_t i) {
+    objects[i] = scratch / fmt::format("{}.o", i);
+    return compiler.compile(sources[i], objects[i]);
+  }));
+  if (sources.size() > 1) TH_TRY(check_definitions(sources, compiler, scratch));
+  return compiler.link(objects, output);
 }
 
 }  // namespace th::develop

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/develop/guest_compiler.h"
 
 namespace th::develop {
 
@@ -13,15 +14,12 @@ Result<std::filesystem::path> sdk_folder();
 // A service is named after its folder.
 std::string service_name(const std::filesystem::path& folder);
 
-// Compiles the .cc and .cpp files of `folder` with the SDK's flags. The compiler's messages go to standard error.
+// Compiles the .cc and .cpp files of `folder`, several at once. The compiler's messages go to standard error.
+Result<> build_service(const std::filesystem::path& folder, const std::filesystem::path& output);
 Result<> build_service(const std::filesystem::path& folder, const std::filesystem::path& output,
-                       const std::vector<std::string>& more_flags = {});
+                       const GuestCompiler& compiler, const std::filesystem::path& scratch);
 
 // A new folder for temporary files, which the caller removes.
 Result<std::filesystem::path> make_scratch_folder();
-
-// The text that the compiler would see: every source, with all that it includes.
-Result<std::string> preprocess_service(const std::filesystem::path& folder, const std::filesystem::path& scratch_file,
-                                       const std::vector<std::string>& more_flags);
 
 }  // namespace th::develop

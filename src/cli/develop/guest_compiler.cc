@@ -1,0 +1,162 @@
+#include "cli/develop/guest_compiler.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <ranges>
+
+#include "os/child_process.h"
+#include "os/local_files.h"
+#include "os/posix_files.h"
+
+namespace th::develop {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = GuestCompiler::Words;
+
+// Part of every key. Raise it when this file starts to make something else of the same flags and text.
+constexpr std::string_view kRecipe = "1";
+
+Words operator+(Words words, const Words& more) {
+  words.insert(words.end(), more.begin(), more.end());
+  return words;
+}
+
+fs::path beside(const fs::path& file, const char* suffix) { return file.string() + suffix; }
+
+Result<Descriptor> create(const fs::path& file) {
+  Descriptor descriptor(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!descriptor) return system_failure("create", file, errno);
+  return descriptor;
+}
+
+Result<> write_scratch(const fs::path& file, std::string_view content) {
+  if (!(std::ofstream(file, std::ios::binary) << content).flush()) return system_failure("write", file, errno);
+  return {};
+}
+
+Result<> execute(Words command, ChildOptions options = {}) {
+  const int status = await_child(TH_TRY(start_child(std::move(command), std::move(options))));
+  if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
+  return {};
+}
+
+bool reads_more_than_its_text(std::string_view text) {
+  return std::ranges::any_of(std::array{"__DATE__", "__TIME__", "__TIMESTAMP__", ".incbin"},
+                             [&](std::string_view word) { return text.contains(word); });
+}
+
+// `clang -M` leaves out a leading "./".
+std::string_view within(const fs::path& folder, std::string_view file) {
+  std::string prefix = folder / "";
+  while (prefix.starts_with("./")) prefix.erase(0, 2);
+  return file.starts_with(prefix) ? file.substr(prefix.size()) : file;
+}
+
+// Keeps the folder out of __FILE__, and so out of the module.
+std::string hiding(const fs::path& folder) { return fmt::format("-fmacro-prefix-map={}=", (folder / "").string()); }
+
+}  // namespace
+
+bool starts_with_sdk(std::string_view source) {
+  for (const auto part : std::views::split(source, '\n')) {
+    const std::string_view line(part.begin(), part.end());
+    if (line.starts_with("#include <tallyhost/service.h>")) return true;
+    const bool comment = line.starts_with("//") && !line.contains('\\');
+    if (!comment && line.find_first_not_of(" \t\r") != std::string_view::npos) break;
+  }
+  return false;
+}
+
+std::vector<std::string> prerequisites(std::string_view rule) {
+  const std::string lines =
+      absl::StrReplaceAll(std::string(rule), {{"\\\n", "\n"}, {"\\ ", " "}, {"\\#", "#"}, {"$$", "$"}, {" ", "\n"}});
+  Words files = absl::StrSplit(lines, '\n', absl::SkipEmpty());
+  if (!files.empty()) files.erase(files.begin());
+  return files;
+}
+
+Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& more_flags, const fs::path& scratch) {
+  GuestCompiler compiler;
+  compiler.sdk_ = sdk;
+  const fs::path bundled = sdk.parent_path() / "toolchain/bin/clang++-19";
+  compiler.program_ = fs::exists(bundled) ? bundled.string() : "clang++-19";
+
+  const Descriptor version = TH_TRY(create(scratch / "version"));
+  TH_TRY(execute({compiler.program_, "--version"}, {.output = version.get()}));
+  compiler.version_ = TH_TRY(read_local_file(scratch / "version"));
+
+  const std::string lines = TH_TRY(read_local_file(sdk / "flags.txt"));
+  const Words flags = absl::StrSplit(lines, '\n', absl::SkipEmpty());
+  compiler.compile_flags_ = compiler.link_flags_ = flags + more_flags;
+  std::erase_if(compiler.compile_flags_,
+                [](const std::string& flag) { return flag.starts_with("-mexec-model") || flag.starts_with("-Wl,"); });
+  return compiler;
+}
+
+Result<GuestCompiler::Outcome> GuestCompiler::run(const Words& arguments, const fs::path& output) const {
+  Words command = Words{program_, "-isystem", sdk_ / "include", hiding(sdk_), "-o", output} + compile_flags_;
+  if (isatty(STDERR_FILENO) != 0) command.emplace_back("-fcolor-diagnostics");
+  const Descriptor errors = TH_TRY(create(beside(output, ".messages")));
+  const Result<> compiled = execute(command + arguments, {.errors = errors.get()});
+  const std::string messages = TH_TRY(read_local_file(beside(output, ".messages")));
+  fmt::print(stderr, "{}", messages);
+  if (!compiled) return std::unexpected(compiled.error());
+  return Outcome{.output = TH_TRY(read_local_file(output)), .warned = !messages.empty()};
+}
+
+// Nothing, if the files do not tell what the compiler would make.
+std::optional<BuildKey> GuestCompiler::key_of(const Words& files, const fs::path& folder) const {
+  BuildKey key;
+  key.add(kRecipe).add(version_).add(absl::StrJoin(compile_flags_, "\n"));
+  for (const std::string& file : files) {
+    const Result<std::string> text = read_local_file(file);
+    if (!text || reads_more_than_its_text(*text)) return std::nullopt;
+    key.add(folder.empty() ? file : within(folder, within(sdk_, file))).add(*text);
+  }
+  return key;
+}
+
+// The compiler lists the files anew each time, since a new file may hide one that was read before.
+Result<> GuestCompiler::recall_or_make(const BuildCache& cache, const Words& input, const fs::path& folder,
+                                       const fs::path& output, const std::function<Result<Outcome>()>& make) const {
+  const Words files = prerequisites(TH_TRY(run(input + Words{"-w", "-M", "-MT", "x"}, beside(output, ".d"))).output);
+  const std::optional<BuildKey> key = key_of(files, folder);
+  if (const auto kept = key ? cache.recall(*key) : std::nullopt) return write_scratch(output, *kept);
+  const Outcome made = TH_TRY(make());
+  // A warning must be shown by the next build too, and a file may have been edited meanwhile.
+  if (key && !made.warned && key == key_of(files, folder)) cache.keep(*key, made.output);
+  return {};
+}
+
+// A precompiled header names its files by their whole paths, so each copy of the SDK has its own.
+Result<> GuestCompiler::precompile_sdk(const fs::path& output) const {
+  const Words input{"-xc++-header", "/dev/null", "--include=tallyhost/service.h"};
+  return recall_or_make(BuildCache("headers"), input, {}, output, [&] {
+    return run(input + Words{"-fpch-instantiate-templates", "-Xclang=-fno-pch-timestamp"}, output);
+  });
+}
+
+Result<> GuestCompiler::compile(const fs::path& source, const fs::path& output) const {
+  const Words input{source, hiding(source.parent_path())};
+  return recall_or_make(BuildCache("objects"), input, source.parent_path(), output, [&] -> Result<Outcome> {
+    Words header;
+    if (starts_with_sdk(TH_TRY(read_local_file(source)))) {
+      TH_TRY(precompile_sdk(beside(output, ".pch")));
+      header = {"-include-pch", beside(output, ".pch")};
+    }
+    return run(input + header + Words{"-c"}, output);
+  });
+}
+
+Result<> GuestCompiler::link(const Words& objects, const fs::path& output) const {
+  return execute(Words{program_, "-Qunused-arguments", "-o", output} + link_flags_ + objects);
+}
+
+}  // namespace th::develop
