@@ -105,6 +105,18 @@ Result<std::uint32_t> RowList::number_groups(std::size_t key) {
   return number_all(integer_keys_, [&](Entry entry) { return view(entry, key).values[entry.row]; });
 }
 
+void RowList::renumber_by_key(std::size_t key) {
+  std::vector<std::uint32_t> sorted(group_ends_.size());
+  std::iota(sorted.begin(), sorted.end(), 0U);
+  const auto sort_by = [&](auto keys) {
+    std::ranges::sort(sorted, {}, [keys](std::uint32_t group) { return keys[group]; });
+  };
+  views_[key].bounds != nullptr ? sort_by(text_keys_.keys()) : sort_by(integer_keys_.keys());
+  std::vector<std::uint32_t> rank_of(sorted.size());
+  for (std::uint32_t rank = 0; rank < sorted.size(); ++rank) rank_of[sorted[rank]] = rank;
+  for (std::uint32_t& group : group_of_) group = rank_of[group];
+}
+
 bool RowList::before(Entry left, Entry right, std::span<const std::size_t> columns) const {
   for (const std::size_t column : columns) {
     const ColumnView& ours = view(left, column);
@@ -137,9 +149,10 @@ void RowList::scatter(std::optional<std::size_t> leading) {
   entries_.swap(grouped_);
 }
 
-Result<> RowList::group(std::size_t key, std::span<const std::size_t> then_by) {
+Result<> RowList::group(std::size_t key, std::span<const std::size_t> then_by, KeyOrder order) {
   if (entries_.empty()) return {};
   group_ends_.assign(TH_TRY(number_groups(key)), 0);
+  if (order == KeyOrder::ascending) renumber_by_key(key);
   for (const std::uint32_t group : group_of_) ++group_ends_[group];
   std::exclusive_scan(group_ends_.begin(), group_ends_.end(), group_ends_.begin(), 0U);
   const bool by_number = !then_by.empty() && views_[then_by[0]].bounds == nullptr;

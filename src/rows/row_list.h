@@ -25,14 +25,17 @@ class RowList {
   // `column` counts among the selector's columns.
   const ColumnView& view(Entry entry, std::size_t column) const { return views_[entry.first_view + column]; }
 
+  enum class KeyOrder : std::uint8_t { any, ascending };
+
   // Brings together the rows with one value of the column `key`, and sorts each group by the columns `then_by`.
-  Result<> group(std::size_t key, std::span<const std::size_t> then_by);
+  Result<> group(std::size_t key, std::span<const std::size_t> then_by, KeyOrder order);
 
  private:
   void copy_last_source(std::size_t columns);
   ColumnView copy_of(const ColumnView& view, std::span<const std::uint32_t> rows);
   Result<> lease(std::size_t rows, std::size_t groups);
   Result<std::uint32_t> number_groups(std::size_t key);
+  void renumber_by_key(std::size_t key);
   void scatter(std::optional<std::size_t> leading);
   bool before(Entry left, Entry right, std::span<const std::size_t> columns) const;
 

@@ -68,7 +68,7 @@ Result<ScanSpec> bind_scan(TableId table, const Schema& schema, const abi::Input
   if (input.columns.size() > kMaxColumns || filters.size() > kMaxFilters) {
     return mismatch("an input takes at most {} columns and {} filters", kMaxColumns, kMaxFilters);
   }
-  ScanSpec spec{.table = table, .grouped = input.grouped};
+  ScanSpec spec{.table = table, .grouped = input.grouped, .keys_ascend = input.keys_ascend};
   for (const abi::ColumnUse& use : input.columns) {
     TH_TRY(check_column(schema, use));
     spec.columns.push_back(schema.find(use.name)->id);

@@ -20,6 +20,7 @@ struct ScanSpec {
   std::vector<ColumnId> columns;
   std::vector<BoundFilter> filters;
   bool grouped = false;
+  bool keys_ascend = false;
 };
 
 // Whether the table has this column in a form that the guest can read. The error names both sides.

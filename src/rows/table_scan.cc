@@ -41,6 +41,7 @@ TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& s
     : shape_(shape),
       columns_(std::move(columns)),
       grouped_(spec.grouped),
+      key_order_(spec.keys_ascend ? RowList::KeyOrder::ascending : RowList::KeyOrder::any),
       most_grouped_rows_(most_grouped_rows),
       selector_(shape, columns_.positions, spec.filters),
       writer_(*shape, std::span(columns_.positions).first(spec.columns.size())) {}
@@ -123,7 +124,7 @@ Result<> TableScan::list_groups() {
   if (list_.rest().size() > most_grouped_rows_) {
     return fail(Code::budget, "rows", "a grouped input takes at most {} rows of one partition", most_grouped_rows_);
   }
-  return list_.group(columns_.group_key, columns_.group_order);
+  return list_.group(columns_.group_key, columns_.group_order, key_order_);
 }
 
 }  // namespace th::rows

@@ -49,6 +49,7 @@ class TableScan {
   std::shared_ptr<const Shape> shape_;
   Columns columns_;
   bool grouped_;
+  RowList::KeyOrder key_order_;
   std::uint64_t most_grouped_rows_;
   RowSelector selector_;
   Prefetcher prefetcher_{selector_};

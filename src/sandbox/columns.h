@@ -13,7 +13,7 @@ namespace th {
 // One column of up to abi::kChunkRows rows, with the types of abi::ChunkColumn. The guest cannot see this memory.
 struct CellColumn {
   const void* values = nullptr;
-  const std::uint8_t* nulls = nullptr;  // Null if no row is.
+  const std::uint8_t* nulls = nullptr;  // Null if no row is. The value of a null is zero.
   // Strings only: code c is the bytes from text + bounds[c] up to text + bounds[c + 1].
   std::uint32_t codes = 0;
   const std::uint32_t* bounds = nullptr;

@@ -5,13 +5,14 @@
 
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/codec.h"
+#include "tallyhost/abi/shapes.h"
 
 namespace th {
 namespace {
 
 constexpr std::size_t kMaxRoutes = 256;
 constexpr std::size_t kMaxStages = 256;
-constexpr std::size_t kMaxInputs = 16;
+constexpr std::size_t kMaxInputs = abi::kKeyInput;
 constexpr std::size_t kMaxTables = 64;
 constexpr std::size_t kMaxColumns = 1024;
 constexpr std::size_t kMaxFilters = 256;
@@ -74,6 +75,53 @@ Result<> check_tables(const std::vector<abi::TableUse>& tables) {
   return {};
 }
 
+bool is_layout(const abi::TallyLayout& tally) {
+  const bool merges =
+      std::ranges::all_of(tally.columns, [](abi::ColumnHeader each) { return each.merge <= abi::Merge::max; });
+  if (!merges || tally.columns.size() > abi::kMaxTallyColumns || tally.key_kind > abi::KeyKind::bytes) return false;
+  if (tally.scalar) return tally.key_kind == abi::KeyKind::integer && tally.ranking == abi::Ranking::none;
+  if (tally.ranking == abi::Ranking::none) return true;
+  if (tally.ranking > abi::Ranking::spanning || tally.columns.empty() || tally.columns[0].sparse) return false;
+  return tally.ranking == abi::Ranking::local || tally.columns[0].merge == abi::Merge::sum;
+}
+
+abi::KeyType key_type_of(const abi::ColumnUse& column) {
+  return {column.type == abi::ColumnType::int32 ? abi::ColumnType::int64 : column.type, column.scale};
+}
+
+Result<> check_key_inputs(const abi::Stage& stage) {
+  for (const abi::Input& input : stage.inputs) {
+    const auto& assumed = input.assumed_partition_columns;
+    if (!input.grouped || (stage.inputs.size() > 1 && !input.keys_ascend) || input.columns.empty() ||
+        std::ranges::find(assumed, input.columns[0].name) == assumed.end()) {
+      return bad_manifest(R"(the stage "{}" does not read "{}" in groups by its partition column)", stage.name,
+                          input.table);
+    }
+    if (key_type_of(input.columns[0]) != key_type_of(stage.inputs[0].columns[0])) {
+      return bad_manifest(R"(the stage "{}" joins "{}" and "{}", whose partition columns differ in type)", stage.name,
+                          stage.inputs[0].table, input.table);
+    }
+  }
+  return {};
+}
+
+Result<> check_shape(const abi::Stage& stage) {
+  if (stage.shape == abi::Shape::partition && stage.functions.empty()) return {};
+  const bool by_key = stage.shape == abi::Shape::key;
+  if ((!by_key && stage.shape != abi::Shape::row) || stage.functions.size() != (by_key ? 1 : stage.inputs.size())) {
+    return bad_manifest(R"(the functions of the stage "{}" do not fit its shape)", stage.name);
+  }
+  TH_TRY(check_count(stage.tallies.size(), abi::kMaxTallies, "members of one partial"));
+  std::size_t measures = 0;
+  for (const abi::TallyLayout& tally : stage.tallies) {
+    if (!is_layout(tally))
+      return bad_manifest(R"(the tally "{}" of the stage "{}" is malformed)", tally.name, stage.name);
+    measures += tally.columns.size();
+  }
+  TH_TRY(check_count(measures, abi::kMaxMeasures, "measures in one partial"));
+  return by_key ? check_key_inputs(stage) : Result<>();
+}
+
 Result<> check_stage(const abi::Stage& stage, const std::vector<abi::TableUse>& tables) {
   if (stage.inputs.empty()) return bad_manifest(R"(the stage "{}" has no inputs)", stage.name);
   TH_TRY(check_count(stage.inputs.size(), kMaxInputs, "inputs in one stage"));
@@ -86,7 +134,7 @@ Result<> check_stage(const abi::Stage& stage, const std::vector<abi::TableUse>& 
       return bad_manifest(R"(the stage "{}" assumes a partition column with a bad name)", stage.name);
     }
   }
-  return {};
+  return check_shape(stage);
 }
 
 std::unexpected<Error> bad_decision(std::string_view what) {
@@ -115,6 +163,11 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
   if ((plan.key_type && plan.key_type->type > abi::ColumnType::decimal) || plan.key_columns.size() > kMaxTables ||
       !std::ranges::all_of(plan.key_columns, is_well_formed)) {
     return bad_decision("keys of a malformed type or column");
+  }
+  const auto is_rank = [](abi::Rank rank) { return rank.keep != 0 && rank.order <= abi::RankOrder::lowest_first; };
+  if (!plan.ranks.empty() &&
+      (plan.ranks.size() != manifest.stages[plan.stage].tallies.size() || !std::ranges::all_of(plan.ranks, is_rank))) {
+    return bad_decision("a plan whose ranks do not fit its stage's tallies");
   }
   for (const auto& filters : plan.filters) {
     if (filters.size() > kMaxFilters) return bad_decision(fmt::format("more than {} filters on an input", kMaxFilters));

@@ -114,6 +114,8 @@ Result<> Instance::grow_to(std::size_t size_bytes) {
   return {};
 }
 
+void Instance::wipe_past_end() { std::fill(memory_ + size_bytes_, start_ + open_bytes_, std::byte{0}); }
+
 Image Instance::capture(std::size_t globals_bytes, NullGuard guard) const {
   const auto* bytes = reinterpret_cast<const char*>(memory_);
   Image image{
@@ -141,7 +143,7 @@ Result<> Instance::reset(const Image& image) {
     lock_first_pages(open_bytes_);
   } else {
     // The end first, which leaves the busy start of the memory in the cache.
-    std::size_t end = open_bytes_;
+    std::size_t end = std::min(open_bytes_, std::exchange(unwiped_bytes_, SIZE_MAX));
     for (std::uint64_t locked = locked_; end > 0;) {
       const std::size_t begin_page = std::bit_width(locked);
       restore(image, begin_page * kPageBytes, end);

@@ -77,6 +77,10 @@ class Instance {
   // Only before the memory first grows.
   void set_guard(NullGuard guard);
   Result<> grow_to(std::size_t size_bytes);
+  // Zeroes all that is open past the guest's size, where a stray write may not have trapped.
+  void wipe_past_end();
+  // Spares the next reset() the memory from this offset on. It lies past the image, and must be all zeros.
+  void note_zeros_from(std::size_t offset) { unwiped_bytes_ = offset - guard_.size_bytes; }
   // The image's guard may be larger than this instance's. What lies within it is left out.
   Image capture(std::size_t globals_bytes, NullGuard guard) const;
   // Always to the same image.
@@ -98,6 +102,7 @@ class Instance {
   std::size_t size_bytes_ = 0;
   std::byte* start_ = nullptr;  // The end of the guard. The sizes and pages below count from here.
   std::size_t open_bytes_ = 0;
+  std::size_t unwiped_bytes_ = SIZE_MAX;
   std::size_t resident_bytes_ = 0;
   std::size_t huge_bytes_ = 0;
   volatile std::uint64_t locked_ = 0;  // A bit for each of the first pages.

@@ -6,6 +6,7 @@
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/abi/shapes.h"
 
 namespace th {
 namespace {
@@ -19,6 +20,8 @@ constexpr std::size_t kLargestFrameBytes = kReservedGuard.size_bytes / 4;
 constexpr std::uint64_t kListedRowBytes = 16;
 constexpr std::uint64_t kRowsLikeAHeader = 16;
 constexpr std::uint64_t kLongestCpuMs = 3'600'000;
+constexpr std::string_view kStackOverflow =
+    "the stack of 64 KiB overflowed: keep large arrays in a std::vector, and recursion shallow";
 
 std::string_view describe(ThTrap trap) {
   switch (trap) {
@@ -36,8 +39,17 @@ std::string_view describe(ThTrap trap) {
       return "call through a bad function pointer";
     case TH_TRAP_EXHAUSTION:
       return "call stack exhausted";
+    case TH_TRAP_ONLY_IN_TURN:
+      return "a Row, a Group or their Partial was used outside row() and key()";
+    case TH_TRAP_NOT_IN_TURN:
+      return "row() or key() called an import that is for other functions";
+    case TH_TRAP_BAD_CELL:
+      return "a cell was read that the current row does not have, or as another type, or without a current row";
+    case TH_TRAP_BAD_EMIT:
+      return "a key or value was emitted that does not fit the stage's tallies";
+    default:
+      return "unknown trap";
   }
-  return "unknown trap";
 }
 
 std::unexpected<Error> broken() {
@@ -68,6 +80,47 @@ Result<Bytes> Invocation::run(ThEntry entry) {
 }
 
 Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_view input) {
+  std::ignore = TH_TRY(call_with(entry, index, input));
+  return std::move(output_);
+}
+
+Result<> Invocation::prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args, ThTurns& turns,
+                                   TurnHost& host) {
+  turns.word = TH_TRY(call_with(TH_PREPARE, number, args));
+  if (turns.word != 0) {
+    std::memcpy(&turns.frozen_word, TH_TRY(writable_bytes(turns.word, sizeof turns.word)).data(), sizeof turns.word);
+  }
+  stage_ = &stage;
+  turns_ = &turns;
+  turn_host_ = &host;
+  instance_.wipe_past_end();
+  const std::uint64_t scratch = instance_.size_bytes() + abi::kScratchStackBytes;
+  TH_TRY(grow(scratch + abi::kScratchHeapBytes));
+  turns.scratch = static_cast<std::uint32_t>(scratch);
+  return {};
+}
+
+Result<> Invocation::run_loop(std::uint32_t loop) {
+  std::ignore = TH_TRY(call(TH_LOOP, loop, static_cast<std::uint32_t>(instance_.size_bytes() / TH_PAGE_BYTES)));
+  return {};
+}
+
+void Invocation::end_turns() { instance_.note_zeros_from(turns_->scratch - abi::kScratchStackBytes); }
+
+void Invocation::begin_partition() {
+  partition_rows_ = 0;
+  watch_.restart_cpu_limit();
+}
+
+Result<> Invocation::count_rows(std::uint32_t rows) {
+  partition_rows_ += rows;
+  if (partition_rows_ > budget_.rows) {
+    return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
+  }
+  return {};
+}
+
+Result<std::uint32_t> Invocation::call_with(ThEntry entry, std::uint32_t index, std::string_view input) {
   TH_TRY(grow(instance_.size_bytes()));  // The image may already be over this budget.
   if (input.size() > std::min<std::uint64_t>(budget_.memory_bytes, UINT32_MAX)) {
     return fail(Code::budget, "memory", "an input of {} bytes exceeds the memory limit of {} bytes", input.size(),
@@ -76,13 +129,12 @@ Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_vi
   const auto size = static_cast<std::uint32_t>(input.size());
   const std::uint32_t address = TH_TRY(allocate(size));
   std::ranges::copy(std::as_bytes(std::span(input)), TH_TRY(writable_bytes(address, size)).begin());
-  std::ignore = TH_TRY(call(entry, index, address, size));
-  return std::move(output_);
+  return call(entry, index, address, size);
 }
 
 Result<std::uint32_t> Invocation::call(ThEntry entry, std::uint32_t a, std::uint32_t b, std::uint32_t c) {
   ThControl& control = instance_.control();
-  control = {.what = entry, .args = {a, b, c}};
+  control = {.what = entry, .args = {a, b, c}, .turns = turns_};
   code_.module().start(&control);
   while (watch_.stop() == Stop::none) {
     if (control.what == TH_RETURNED) return control.args[0];
@@ -107,6 +159,16 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
       return next_chunk(a, b, c);
     case TH_OFFER_ROWS:
       return TH_TRY(offer_rows(a)) ? 1 : 0;
+    case TH_OWNS_INT_KEY:
+      return owns(a, static_cast<std::int64_t>(std::uint64_t{c} << 32 | b));
+    case TH_OWNS_TEXT_KEY:
+      return owns(a, TH_TRY(guest_text(b, c)));
+    case TH_TAKE_EMITTED:
+      TH_TRY(turn_host_->take_emitted(a, b));
+      return 0;
+    case TH_NEXT_COLUMNS:
+      TH_TRY(turn_host_->next_columns(a, b));
+      return 0;
     case TH_LOG:
       if (const std::string_view line = TH_TRY(guest_text(a, b)); logs_) write_guest_log(line);
       return 0;
@@ -120,7 +182,8 @@ Result<> Invocation::grow(std::uint64_t size_bytes) {
     instance_.set_guard(kReservedGuard);
   }
   const NullGuard& guard = instance_.guard();
-  if (size_bytes - (guard.shares_stack ? 0 : guard.size_bytes) > budget_.memory_bytes) {
+  if (size_bytes - (guard.shares_stack ? 0 : guard.size_bytes) > budget_.memory_bytes ||
+      (turns_ != nullptr && size_bytes > abi::kTurnAddresses)) {
     return fail(Code::budget, "memory", "the function needs more than its {} bytes of memory{}", budget_.memory_bytes,
                 whereabouts());
   }
@@ -148,8 +211,7 @@ Result<bool> Invocation::next_partition() {
     return false;
   }
   position_ = Position::in_partition;
-  partition_rows_ = 0;
-  watch_.restart_cpu_limit();
+  begin_partition();
   return true;
 }
 
@@ -161,10 +223,7 @@ Result<std::uint32_t> Invocation::next_chunk(std::uint32_t input, std::uint32_t 
     return trapped("next_chunk with a misaligned or short buffer");
   }
   const std::uint32_t count = TH_TRY(rows_->next_chunk(input, TH_TRY(writable_bytes(address, size))));
-  partition_rows_ += count;
-  if (partition_rows_ > budget_.rows) {
-    return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
-  }
+  TH_TRY(count_rows(count));
   return count;
 }
 
@@ -183,6 +242,13 @@ Result<bool> Invocation::offer_rows(std::uint32_t address) {
   const bool taken = rows_->take_rows(offer.tally, keys, TH_TRY(numbers(offer.values)));
   if (taken) taken_rows_ += offer.rows;
   return taken;
+}
+
+Result<std::uint32_t> Invocation::owns(std::uint32_t input, std::variant<std::int64_t, std::string_view> key) const {
+  if (position_ != Position::in_partition || input >= stage_->inputs.size()) {
+    return trapped("a key was looked up without a current partition, or in an input that the stage does not have");
+  }
+  return rows_->owns(input, key) ? 1 : 0;
 }
 
 std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::string_view message) const {
@@ -221,12 +287,45 @@ Result<std::string_view> Invocation::guest_text(std::uint32_t address, std::uint
 std::unexpected<Error> Invocation::stopped() const {
   if (instance_.broken()) return broken();
   if (watch_.stop() == Stop::trap) {
+    if (turns_ != nullptr) return trapped_in_turn(watch_.trap());
     return trapped(watch_.trap() == TH_TRAP_OOB ? describe_access(watch_.fault_offset()) : describe(watch_.trap()));
   }
   if (watch_.stop() == Stop::cpu) {
     return fail(Code::budget, "cpu", "the function used more than its {} ms of CPU{}", budget_.cpu_ms, whereabouts());
   }
   return fail(Code::deadline, "slow_function", "the deadline passed while the function ran{}", whereabouts());
+}
+
+std::unexpected<Error> Invocation::trapped_in_turn(ThTrap trap) const {
+  const bool by_key = stage_->shape == abi::Shape::key;
+  const std::string_view unit = by_key ? "key" : "row";
+  const std::string function = fmt::format("{}::{}()", printable_guest_text(stage_->name), unit);
+  switch (trap) {
+    case TH_TRAP_FROZEN:
+      // Only an SDK's module has a guard, and surely a stack pointer.
+      if (instance_.guard().size_bytes != 0 && instance_.stack_pointer() < turns_->scratch - abi::kScratchStackBytes) {
+        return trapped(kStackOverflow);
+      }
+      return trapped(
+          fmt::format("{0} keeps no state from {1} to {1}, but wrote to a static, a global or its arguments: move a "
+                      "static const to namespace scope, and use new in place of malloc; for state, use a local "
+                      "variable, add to the Partial, or write {2}()",
+                      function, unit, by_key ? "partition" : "key"));
+    case TH_TRAP_OOB:
+      if (watch_.fault_offset() < abi::kTurnAddresses) return trapped(describe_access(watch_.fault_offset()));
+      return trapped(fmt::format("{}, as when {} reads, copies or assigns its Partial, but can only add to it",
+                                 describe(trap), function));
+    case TH_TRAP_MANY_EMITS:
+      return fail(Code::budget, "keys", "{} added more than {} keys and values for one row", function,
+                  abi::kMaxRowEmits);
+    case TH_TRAP_LONG_KEY:
+      return fail(Code::budget, "partial_bytes", "{} made a key or an item of more than {} bytes", function,
+                  abi::kMaxEntryKeyBytes);
+    case TH_TRAP_BAD_ROWS:
+      return fail(Code::internal, "bad_rows", "the keys for {} were out of order or too long", function);
+    default:
+      return trapped(describe(trap));
+  }
 }
 
 // Names the likely mistake behind an access to this offset of the memory.
@@ -237,7 +336,7 @@ std::string_view Invocation::describe_access(std::size_t offset) const {
   const bool overflowed = guard.shares_stack
                               ? stack > kSdkStackBytes
                               : offset < guard.size_bytes && offset >= guard.size_bytes - kLargestFrameBytes;
-  if (overflowed) return "the stack of 64 KiB overflowed: keep large arrays in a std::vector, and recursion shallow";
+  if (overflowed) return kStackOverflow;
   if (offset < guard.size_bytes)
     return "a read or write through a null pointer, such as find() gives for an absent key";
   return describe(TH_TRAP_OOB);

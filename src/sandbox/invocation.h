@@ -4,10 +4,19 @@
 
 #include "sandbox/instance.h"
 #include "sandbox/native_code.h"
+#include "sandbox/native_turns.h"
 #include "sandbox/program.h"
 #include "sandbox/watch.h"
 
 namespace th {
+
+// What a compiled loop asks for. `slots` are in use by the turn that is under way.
+class TurnHost {
+ public:
+  virtual ~TurnHost() = default;
+  virtual Result<> take_emitted(std::uint32_t slots, std::uint32_t key_bytes) = 0;
+  virtual Result<> next_columns(std::uint32_t slots, std::uint32_t input) = 0;
+};
 
 // One use of an instance: calls the guest's exports, serves its imports and holds it to its allowance.
 // Nothing that the guest passes is trusted. Lives on one thread, after Watch::prepare_thread().
@@ -23,7 +32,20 @@ class Invocation {
   // Calls th_alloc.
   Result<std::uint32_t> allocate(std::uint32_t size_bytes) { return call(TH_ALLOC, size_bytes); }
 
+  // Calls th_prepare, freezes the memory and opens the scratch. Only loops may run afterwards.
+  Result<> prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args, ThTurns& turns,
+                         TurnHost& host);
+  // `loop` is a place in tallyhost_loops.
+  Result<> run_loop(std::uint32_t loop);
+  // After the last loop, if none failed.
+  void end_turns();
+
+  // Restarts the caps on rows and CPU.
+  void begin_partition();
+  Result<> count_rows(std::uint32_t rows);
+
  private:
+  Result<std::uint32_t> call_with(ThEntry entry, std::uint32_t index, std::string_view input);
   Result<std::uint32_t> call(ThEntry entry, std::uint32_t a = 0, std::uint32_t b = 0, std::uint32_t c = 0);
   Result<std::uint32_t> serve(const ThControl& request);
   Result<> grow(std::uint64_t size_bytes);
@@ -31,12 +53,14 @@ class Invocation {
   Result<bool> next_partition();
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::uint32_t address, std::uint32_t size);
   Result<bool> offer_rows(std::uint32_t address);
+  Result<std::uint32_t> owns(std::uint32_t input, std::variant<std::int64_t, std::string_view> key) const;
   std::unexpected<Error> guest_failure(std::uint32_t failure, std::string_view message) const;
 
   Result<std::span<std::byte>> guest_bytes(std::uint32_t address, std::uint64_t size) const;
   Result<std::span<std::byte>> writable_bytes(std::uint32_t address, std::uint64_t size);
   Result<std::string_view> guest_text(std::uint32_t address, std::uint32_t size) const;
   std::unexpected<Error> stopped() const;
+  std::unexpected<Error> trapped_in_turn(ThTrap trap) const;
   std::string_view describe_access(std::size_t offset) const;
   std::unexpected<Error> trapped(std::string_view cause) const;
   std::string whereabouts() const;
@@ -50,6 +74,8 @@ class Invocation {
   Bytes output_;
   const abi::Stage* stage_ = nullptr;
   RowSource* rows_ = nullptr;
+  ThTurns* turns_ = nullptr;
+  TurnHost* turn_host_ = nullptr;
   enum class Position : std::uint8_t { before_partitions, in_partition, after_partitions };
   Position position_ = Position::before_partitions;
   std::uint64_t partition_rows_ = 0;

@@ -19,10 +19,23 @@ enum {
   TH_PAGE_BYTES = 65536,
 };
 
-enum ThEntry { TH_INITIALIZE, TH_ALLOC, TH_MANIFEST, TH_HANDLE, TH_PARTITION, TH_REDUCE };
+enum ThEntry { TH_INITIALIZE, TH_ALLOC, TH_MANIFEST, TH_HANDLE, TH_PARTITION, TH_REDUCE, TH_PREPARE, TH_LOOP };
 
-// Why a guest switched to the host: it returned, wants more memory, or called an import.
-enum ThRequest { TH_RETURNED, TH_GROW, TH_OUTPUT, TH_NEXT_PARTITION, TH_NEXT_CHUNK, TH_LOG, TH_FAIL, TH_OFFER_ROWS };
+// Why a guest switched to the host: it returned, wants more memory, called an import, or its loop needs the host.
+enum ThRequest {
+  TH_RETURNED,
+  TH_GROW,
+  TH_OUTPUT,
+  TH_NEXT_PARTITION,
+  TH_NEXT_CHUNK,
+  TH_LOG,
+  TH_FAIL,
+  TH_OFFER_ROWS,
+  TH_OWNS_INT_KEY,
+  TH_OWNS_TEXT_KEY,
+  TH_TAKE_EMITTED,
+  TH_NEXT_COLUMNS,
+};
 
 // A guest traps with an undefined instruction, and one of these in eax.
 enum ThTrap {
@@ -33,6 +46,14 @@ enum ThTrap {
   TH_TRAP_UNREACHABLE,
   TH_TRAP_CALL_INDIRECT,
   TH_TRAP_EXHAUSTION,
+  TH_TRAP_FROZEN,        // A turn would have changed something that outlasts it.
+  TH_TRAP_ONLY_IN_TURN,  // These two are of an import that is called in the wrong place.
+  TH_TRAP_NOT_IN_TURN,
+  TH_TRAP_BAD_CELL,
+  TH_TRAP_BAD_EMIT,
+  TH_TRAP_MANY_EMITS,
+  TH_TRAP_LONG_KEY,
+  TH_TRAP_BAD_ROWS,  // The host's own fault: the keys of an input are too long or out of order.
 };
 
 struct ThControl {
@@ -40,6 +61,11 @@ struct ThControl {
   uintptr_t guest_stack;  // Five saved registers, then a frame record.
   uint32_t what;          // A ThEntry on the way in, a ThRequest on the way out.
   uint32_t args[3];       // A result goes in the first.
+  // For TH_LOOP, and the rest for the loop's own use.
+  struct ThTurns* turns;
+  void* shared_turn;
+  uint64_t window_begin;
+  uint64_t window_end;
 };
 
 struct ThFunction {

@@ -46,6 +46,7 @@ Result<std::unique_ptr<NativeCode>> NativeCode::open(std::string_view library) {
   }
   const auto* number = static_cast<const std::int64_t*>(dlsym(code->library_, "tallyhost_numbers"));
   while (number != nullptr && *number != INT64_MIN) code->numbers_.push_back(*number++);
+  code->loops_ = static_cast<const ThLoop*>(dlsym(code->library_, "tallyhost_loops"));
   code->by_address_.assign(code->module_->functions, code->module_->functions + code->module_->function_count);
   std::ranges::sort(code->by_address_, {}, start_of);
   return code;
@@ -54,6 +55,13 @@ Result<std::unique_ptr<NativeCode>> NativeCode::open(std::string_view library) {
 NativeCode::~NativeCode() {
   if (library_ != nullptr) dlclose(library_);
   if (file_ >= 0) close(file_);
+}
+
+std::optional<std::uint32_t> NativeCode::loop_of(std::uint32_t function, bool by_key) const {
+  for (std::uint32_t place = 0; loops_ != nullptr && loops_[place].run != nullptr; ++place) {
+    if (loops_[place].function == function && (loops_[place].by_key != 0) == by_key) return place;
+  }
+  return std::nullopt;
 }
 
 std::string_view NativeCode::function_at(std::uintptr_t address) const {

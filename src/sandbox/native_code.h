@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/result.h"
 #include "sandbox/native_abi.h"
+#include "sandbox/native_turns.h"
 
 namespace th {
 
@@ -24,6 +26,8 @@ class NativeCode {
   std::string_view function_at(std::uintptr_t address) const;
   // The function that the instruction before this address calls directly. Empty if there is no such call.
   std::string_view callee_before(std::uintptr_t address) const;
+  // The place in tallyhost_loops of the loop for this index of the module's table.
+  std::optional<std::uint32_t> loop_of(std::uint32_t function, bool by_key) const;
 
  private:
   NativeCode() = default;
@@ -31,6 +35,7 @@ class NativeCode {
   int file_ = -1;  // Kept open, as the loader would take a reused descriptor's path for this library.
   void* library_ = nullptr;
   const ThModule* module_ = nullptr;
+  const ThLoop* loops_ = nullptr;
   std::vector<std::int64_t> numbers_;
   std::vector<ThFunction> by_address_;
 };

@@ -8,12 +8,15 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/memory_account.h"
+#include "sandbox/chunk_source.h"
 #include "sandbox/earlier_sdks.h"
+#include "sandbox/guest_log.h"
 #include "sandbox/guest_messages.h"
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
 #include "sandbox/literals.h"
 #include "sandbox/meter.h"
+#include "sandbox/turn_run.h"
 #include "tallyhost/abi/partial.h"
 
 namespace th {
@@ -28,6 +31,10 @@ std::unexpected<Error> failed_to_start(const Error& error) {
   return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
 }
 
+std::unexpected<Error> wrong_shape(std::uint32_t stage) {
+  return fail(Code::internal, "no_such_stage", "the service's stage {} is of another shape", stage);
+}
+
 std::string_view open_memory(const Instance& instance) {
   const std::string_view all(reinterpret_cast<const char*>(instance.memory()), instance.size_bytes());
   return all.substr(std::min<std::size_t>(instance.guard().size_bytes, all.size()));
@@ -38,6 +45,20 @@ NullGuard guard_for(const Instance& initialized, bool of_sdk) {
   const bool stack_first =
       initialized.stack_pointer() == kSdkStackBytes && initialized.size_bytes() > kSdkStackBytes && of_sdk;
   return stack_first && initialized.guard().size_bytes == 0 ? kSharedGuard : initialized.guard();
+}
+
+Result<std::vector<std::uint32_t>> find_loops(const NativeCode& code, const abi::Stage& stage) {
+  const bool by_key = stage.shape == abi::Shape::key;
+  std::vector<std::uint32_t> loops;
+  for (const std::uint32_t function : stage.functions) {
+    const auto loop = code.loop_of(function, by_key);
+    if (!loop) {
+      return fail(Code::bad_request, "bad_manifest", R"(the stage "{}" names a function that does not call each_{}())",
+                  printable_guest_text(stage.name), by_key ? "key" : "row");
+    }
+    loops.push_back(*loop);
+  }
+  return loops;
 }
 
 // The programs that are loaded in this process.
@@ -88,6 +109,7 @@ struct Program::Parts {
     InstancePool partition;
     InstancePool listing;  // These stay small, so they are not wiped at the size that a tally has left.
     InstancePool reduce;
+    std::vector<std::uint32_t> loops;  // For each of Stage::functions.
   };
 
   Result<> start() {
@@ -103,6 +125,7 @@ struct Program::Parts {
     manifest = TH_TRY(read_manifest(*output));
     needs_rebuild = manifest.sdk_revision < abi::kSdkRevision && of_sdk;
     stages.resize(manifest.stages.size());
+    for (std::size_t i = 0; i < stages.size(); ++i) stages[i].loops = TH_TRY(find_loops(*code, manifest.stages[i]));
     return start_heap(*TH_TRY(Instance::create()));
   }
 
@@ -122,21 +145,30 @@ struct Program::Parts {
     return {};
   }
 
-  Result<Bytes> invoke(InstancePool& pool, ThEntry entry, std::uint32_t index, std::string_view input,
-                       const Allowance& allowance, RowSource* rows = nullptr) const {
+  // Calls `use` with an Invocation of a fresh instance.
+  template <class Use, class Outcome = std::invoke_result_t<Use, Invocation&>>
+  Outcome with_instance(InstancePool& pool, std::string_view input, bool reads_rows, const Allowance& allowance,
+                        Use use) const {
     if (allowance.time_left <= Duration::zero()) {
       return fail(Code::deadline, "slow_function", "the deadline passed before the function could start");
     }
-    if (guest_meter != nullptr) guest_meter(input, rows != nullptr);
+    if (guest_meter != nullptr) guest_meter(input, reads_rows);
     TH_TRY(Watch::prepare_thread());
     auto instance = TH_TRY(pool.take(image));
-    Result<Bytes> output = [&] {
+    Outcome outcome = [&] {
       Invocation invocation(*code, *instance, allowance);
-      if (rows != nullptr) invocation.feed(manifest.stages[index], *rows);
-      return invocation.run(entry, index, input);
+      return use(invocation);
     }();
     pool.give_back(std::move(instance));
-    return output;
+    return outcome;
+  }
+
+  Result<Bytes> invoke(InstancePool& pool, ThEntry entry, std::uint32_t index, std::string_view input,
+                       const Allowance& allowance, RowSource* rows = nullptr) const {
+    return with_instance(pool, input, rows != nullptr, allowance, [&](Invocation& invocation) {
+      if (rows != nullptr) invocation.feed(manifest.stages[index], *rows);
+      return invocation.run(entry, index, input);
+    });
   }
 
   Result<> check_ranking(std::string_view partial) const {
@@ -204,10 +236,26 @@ Result<abi::Decision> Program::reduce(std::uint32_t stage, const abi::Reduction&
 Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
                                       const Allowance& allowance) const {
   Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+  if (manifest().stages[stage].shape != abi::Shape::partition) return wrong_shape(stage);
   InstancePool& pool = rows.depth() == abi::kListRows ? pools.listing : pools.partition;
   Bytes partial = TH_TRY(parts_->invoke(pool, TH_PARTITION, stage, args, allowance, &rows));
   TH_TRY(parts_->check_ranking(partial));
   return partial;
+}
+
+Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
+                             const Allowance& allowance) const {
+  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+  if (manifest().stages[stage].shape == abi::Shape::partition) return wrong_shape(stage);
+  return parts_->with_instance(pools.partition, args, true, allowance, [&](Invocation& invocation) {
+    return TurnRun(invocation, manifest().stages[stage], pools.loops, source, sink).run(stage, args);
+  });
+}
+
+Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, RowSource& rows, EmitSink& sink,
+                             const Allowance& allowance) const {
+  ChunkSource source(rows);
+  return run_shaped(stage, args, source, sink, allowance);
 }
 
 void Program::trim() const {

@@ -24,6 +24,8 @@ constexpr int kTickSignal = SIGVTALRM;
 constexpr long kTickNs = 4'000'000;
 constexpr std::int64_t kDeadlineGraceUs = Watch::kDeadlineGrace.count();
 constexpr std::size_t kSignalStackBytes = 64_KiB;
+// A loop reads a cell of the wrong type through a null pointer (ThColumn), and no column is longer than this.
+constexpr std::size_t kNullColumnBytes = 16_KiB;
 
 struct ThreadState {
   Watch* volatile watch = nullptr;
@@ -109,13 +111,14 @@ struct SignalHandlers {
     if (signal == SIGSEGV && watch->instance_.unlock(info->si_addr, 1)) return;
     if (signal == SIGILL) {
       const auto code = static_cast<std::uint32_t>(registers[REG_RAX]);
-      watch->trap_ = code < TH_TRAP_EXHAUSTION ? static_cast<ThTrap>(code) : TH_TRAP_UNREACHABLE;
+      watch->trap_ = code <= TH_TRAP_BAD_ROWS ? static_cast<ThTrap>(code) : TH_TRAP_UNREACHABLE;
     } else {
       const std::size_t offset = static_cast<std::byte*>(info->si_addr) - watch->instance_.memory();
       if (offset < watch->instance_.guard().size_bytes && !watch->instance_.guards(offset)) return;
       const bool in_stack = info->si_addr < static_cast<void*>(&watch->control_);
       watch->fault_offset_ = offset;
       watch->trap_ = in_stack ? TH_TRAP_EXHAUSTION : TH_TRAP_OOB;
+      if (reinterpret_cast<std::uintptr_t>(info->si_addr) < kNullColumnBytes) watch->trap_ = TH_TRAP_BAD_CELL;
     }
     watch->stop_ = Stop::trap;
     leave_guest(*watch, registers);
@@ -151,7 +154,7 @@ struct SignalHandlers {
   }
 
   static bool install() {
-    struct sigaction action{};
+    struct sigaction action {};
     sigemptyset(&action.sa_mask);
     sigaddset(&action.sa_mask, kTickSignal);
     action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;

@@ -104,7 +104,8 @@ TEST_F(CompileTest, RefusesForeignImportsByName) {
               HasSubstr("imports wasi_snapshot_preview1.clock_time_get"));
   EXPECT_THAT(refusal(service(R"((import "tallyhost" "system" (func)))")), HasSubstr("imports tallyhost.system"));
   EXPECT_THAT(refusal(service(R"((import "tallyhost" "log" (global i32)))")), HasSubstr("imports tallyhost.log"));
-  EXPECT_THAT(refusal(service(R"((import "tallyhost" "log" (func (param i64))))")), HasSubstr("log must take 2 i32"));
+  EXPECT_THAT(refusal(service(R"((import "tallyhost" "log" (func (param i64))))")),
+              HasSubstr("log must take (i32, i32)"));
 }
 
 TEST_F(CompileTest, RefusesWhatTheSandboxDoesNotOffer) {

@@ -14,36 +14,71 @@ constexpr std::uint64_t kMaxTableEntries = 100'000;
 constexpr std::uint64_t kMaxLocals = 50'000;
 constexpr std::size_t kMaxTextBytes = 200;
 
-// A function whose parameters and results are all i32.
+// Types are spelled with `i` for an i32 and `I` for an i64.
 struct AbiFunction {
   std::string_view name;
-  std::size_t params = 0;
-  std::size_t results = 0;
+  std::string_view params;
+  std::string_view results;
+  ImportUse use = ImportUse::outside_turns;
   std::string_view internal_name;
+  bool optional = false;
 };
 
-constexpr std::array<AbiFunction, 6> kImports{{{"output", 2, 0},
-                                               {"next_partition", 0, 1},
-                                               {"next_chunk", 3, 1},
-                                               {"offer_rows", 1, 1},
-                                               {"log", 2, 0},
-                                               {"fail", 3, 0}}};
+constexpr auto kImports = std::to_array<AbiFunction>({
+    {"output", "ii", ""},
+    {"next_partition", "", "i"},
+    {"next_chunk", "iii", "i"},
+    {"offer_rows", "i", "i"},
+    {"owns_int_key", "iI", "i"},
+    {"owns_text_key", "iii", "i"},
+    {"log", "ii", "", ImportUse::anywhere_in_turns},
+    {"fail", "iii", "", ImportUse::anywhere_in_turns},
+    {"scratch", "", "i", ImportUse::anywhere_in_turns},
+    {"each_row", "", "", ImportUse::anywhere_in_turns},
+    {"each_key", "", "", ImportUse::anywhere_in_turns},
+    {"reserve", "i", "", ImportUse::anywhere_in_turns},
+    {"next_row", "i", "i", ImportUse::cells_and_emits},
+    {"cell_is_null", "ii", "i", ImportUse::cells_and_emits},
+    {"cell_bool", "ii", "i", ImportUse::cells_and_emits},
+    {"cell_i32", "ii", "i", ImportUse::cells_and_emits},
+    {"cell_i64", "ii", "I", ImportUse::cells_and_emits},
+    {"text_size", "ii", "i", ImportUse::cells_and_emits},
+    {"text_copy", "iii", "", ImportUse::cells_and_emits},
+    {"text_equals", "iiii", "i", ImportUse::cells_and_emits},
+    {"entry_int", "iI", "i", ImportUse::cells_and_emits},
+    {"entry_bytes", "iii", "i", ImportUse::cells_and_emits},
+    {"entry_cell", "iii", "i", ImportUse::cells_and_emits},
+    {"add", "iiI", "", ImportUse::cells_and_emits},
+    {"add_sparse", "iiiI", "", ImportUse::cells_and_emits},
+});
 
-constexpr std::array<AbiFunction, 6> kExports{{{"_initialize", 0, 0, "initialize"},
-                                               {"th_alloc", 1, 1, "alloc"},
-                                               {"th_manifest", 0, 0, "manifest"},
-                                               {"th_handle", 3, 0, "handle"},
-                                               {"th_partition", 3, 0, "partition"},
-                                               {"th_reduce", 3, 0, "reduce"}}};
+constexpr auto kExports = std::to_array<AbiFunction>({
+    {.name = "_initialize", .internal_name = "initialize", .optional = true},
+    {.name = "th_alloc", .params = "i", .results = "i", .internal_name = "alloc"},
+    {.name = "th_manifest", .internal_name = "manifest"},
+    {.name = "th_handle", .params = "iii", .internal_name = "handle"},
+    {.name = "th_partition", .params = "iii", .internal_name = "partition"},
+    {.name = "th_reduce", .params = "iii", .internal_name = "reduce"},
+    {.name = "th_prepare", .params = "iii", .results = "i", .internal_name = "prepare", .optional = true},
+});
+
+wabt::TypeVector types_of(std::string_view letters) {
+  wabt::TypeVector types;
+  for (const char letter : letters) types.emplace_back(letter == 'i' ? wabt::Type::I32 : wabt::Type::I64);
+  return types;
+}
+
+std::string spell(std::string_view letters) {
+  std::string text;
+  for (const wabt::Type type : types_of(letters)) text += (text.empty() ? "" : ", ") + type.GetName();
+  return text.empty() ? "nothing" : '(' + text + ')';
+}
 
 Result<> check_signature(const wabt::Func& function, const AbiFunction& wanted) {
   const wabt::FuncSignature& signature = function.decl.sig;
-  if (signature.param_types == wabt::TypeVector(wanted.params, wabt::Type::I32) &&
-      signature.result_types == wabt::TypeVector(wanted.results, wabt::Type::I32)) {
-    return {};
-  }
-  return fail(Code::bad_request, "bad_signature", "{} must take {} i32 and return {}", wanted.name, wanted.params,
-              wanted.results == 0 ? "nothing" : "one i32");
+  if (signature.param_types == types_of(wanted.params) && signature.result_types == types_of(wanted.results)) return {};
+  return fail(Code::bad_request, "bad_signature", "{} must take {} and return {}", wanted.name, spell(wanted.params),
+              spell(wanted.results));
 }
 
 Result<> check_import(const wabt::Import& import) {
@@ -59,7 +94,7 @@ Result<> check_import(const wabt::Import& import) {
 
 Result<> check_export(const wabt::Module& module, const AbiFunction& wanted) {
   const wabt::Export* found = module.GetExport(wanted.name);
-  if (found == nullptr && wanted.name == "_initialize") return {};
+  if (found == nullptr && wanted.optional) return {};
   if (found == nullptr || found->kind != wabt::ExternalKind::Func || module.IsImport(*found)) {
     return fail(Code::bad_request, "missing_export",
                 "the module does not export a function {}; was it built with `tallyhost build`?", wanted.name);
@@ -124,9 +159,15 @@ std::string_view internal_export_name(std::string_view name) {
   return known == kExports.end() ? "" : known->internal_name;
 }
 
+ImportUse use_of_import(std::string_view name) {
+  const auto* known = std::ranges::find(kImports, name, &AbiFunction::name);
+  return known == kImports.end() ? ImportUse::outside_turns : known->use;
+}
+
 std::string printable(std::string_view text) {
   std::string shown(text.substr(0, kMaxTextBytes));
-  std::ranges::replace_if(shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      shown, [](char c) { return c < ' ' || c > '~'; }, '?');
   if (text.size() > kMaxTextBytes) shown += "...";
   return shown;
 }

@@ -6,6 +6,14 @@
 
 namespace th {
 
+enum class ImportUse : std::uint8_t {
+  outside_turns,
+  anywhere_in_turns,
+  cells_and_emits,  // It needs to know how far the turn has got.
+};
+
+ImportUse use_of_import(std::string_view name);
+
 // Refuses a valid Wasm module that does not fit the guest ABI or that needs what the sandbox does not offer.
 Result<> check_module(const wabt::Module& module);
 

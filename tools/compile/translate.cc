@@ -16,6 +16,7 @@
 
 #include "compared_numbers.h"
 #include "module_rules.h"
+#include "turn_loops.h"
 
 namespace th {
 namespace {
@@ -103,26 +104,51 @@ Result<> impose_names(wabt::Module& module) {
   return {};
 }
 
+// A C++ function's name without the template arguments that nobody can read, such as a column's name as numbers.
+std::string readable(std::string_view name) {
+  constexpr std::size_t kLongestArguments = 48;
+  std::string shown;
+  std::vector<std::size_t> starts;
+  for (const char c : name) {
+    if (c == '>' && !starts.empty()) {
+      const std::string_view arguments = std::string_view(shown).substr(starts.back());
+      if (arguments.size() > kLongestArguments || arguments.contains('{'))
+        shown.replace(starts.back(), arguments.size(), "...");
+      starts.pop_back();
+    }
+    shown += c;
+    if (c == '<') starts.push_back(shown.size());
+  }
+  return shown;
+}
+
 // The rows of a ThFunction array, with names from the name section where there is one.
-std::string function_table(std::string_view wasm, const wabt::Module& module) {
+std::string function_table(std::string_view wasm, const wabt::Module& module, std::vector<NamedSymbol> symbols) {
   wabt::Module named;
   const bool has_names = read_module(wasm, true, named).has_value();
-  std::string table;
   for (wabt::Index index = module.num_func_imports; index < module.funcs.size(); ++index) {
+    symbols.push_back({fmt::format("w2c_g_f{}", index), index});
+  }
+  std::string table;
+  for (const auto& [symbol, index] : symbols) {
     const bool has_name = has_names && !named.funcs[index]->name.empty();
     const std::string name = has_name ? named.funcs[index]->name.substr(1) : fmt::format("function {}", index);
-    table += fmt::format("{{(const void*)w2c_g_f{}, \"", index);
-    for (const char c : printable(name)) table += fmt::format("\\{:03o}", static_cast<unsigned>(c));
+    table += fmt::format("{{(const void*){}, \"", symbol);
+    for (const char c : printable(readable(name))) table += fmt::format("\\{:03o}", static_cast<unsigned>(c));
     table += "\"},\n";
   }
   return table;
 }
 
 std::string glue_settings(const wabt::Module& module) {
-  const bool initializes = std::ranges::find(module.exports, "initialize", &wabt::Export::name) != module.exports.end();
-  return fmt::format("#define TH_HAS_IMPORTS {:d}\n#define TH_HAS_INITIALIZE {:d}\n#define TH_TABLE_SIZE {}\n",
-                     !module.imports.empty(), initializes,
-                     module.tables.empty() ? 0 : module.tables[0]->elem_limits.initial);
+  const auto exports = [&](std::string_view name) {
+    return std::ranges::find(module.exports, name, &wabt::Export::name) != module.exports.end();
+  };
+  return fmt::format(
+      "#define TH_HAS_IMPORTS {:d}\n#define TH_HAS_INITIALIZE {:d}\n#define TH_HAS_PREPARE {:d}\n"
+      "#define TH_TABLE_SIZE {}\n",
+      !module.imports.empty(), exports("initialize"), exports("prepare"),
+      module.tables.empty() ? 0 : module.tables[0]->elem_limits.initial);
 }
 
 std::string text_of(wabt::MemoryStream& stream) {
@@ -154,10 +180,12 @@ Result<Sources> translate(std::string_view wasm) {
   std::string source = text_of(body);
   for (const Rewrite& change : kRewrites) TH_TRY(rewrite(source, change));
   if (source.contains("SIMD_FORCE_READ")) TH_TRY(rewrite(source, kSimdRewrite));
+  const TurnLoops loops = TH_TRY(write_turn_loops(module, source));
   source += glue_settings(module) + "#include \"glue.c\"\n";
   return Sources{{"guest.c", source},
                  {"guest.h", with_vector_type(text_of(header))},
-                 {"functions.inc", function_table(wasm, module)},
+                 {"loops.inc", loops.source},
+                 {"functions.inc", function_table(wasm, module, loops.symbols)},
                  {"numbers.inc", numbers}};
 }
 

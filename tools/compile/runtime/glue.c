@@ -14,7 +14,7 @@ _Static_assert(__builtin_types_compatible_p(__typeof__(((w2c_g*)0)->w2c_memory),
                "TH_INSTANCE_OF finds the instance from this member");
 
 static inline u32 th_request(void* instance, enum ThRequest what, u32 a, u32 b, u32 c) {
-  struct ThControl* control = (struct ThControl*)((u8*)instance + TH_GLOBALS_BELOW_MEMORY - TH_CONTROL_BELOW_MEMORY);
+  struct ThControl* control = TH_CONTROL_OF(instance);
   control->what = what;
   control->args[0] = a;
   control->args[1] = b;
@@ -34,12 +34,44 @@ u32 w2c_tallyhost_next_chunk(struct w2c_tallyhost* self, u32 input, u32 address,
 u32 w2c_tallyhost_offer_rows(struct w2c_tallyhost* self, u32 address) {
   return th_request(self, TH_OFFER_ROWS, address, 0, 0);
 }
+u32 w2c_tallyhost_owns_int_key(struct w2c_tallyhost* self, u32 input, u64 key) {
+  return th_request(self, TH_OWNS_INT_KEY, input, (u32)key, (u32)(key >> 32));
+}
+u32 w2c_tallyhost_owns_text_key(struct w2c_tallyhost* self, u32 input, u32 address, u32 size) {
+  return th_request(self, TH_OWNS_TEXT_KEY, input, address, size);
+}
 void w2c_tallyhost_log(struct w2c_tallyhost* self, u32 address, u32 size) {
   th_request(self, TH_LOG, address, size, 0);
 }
 void w2c_tallyhost_fail(struct w2c_tallyhost* self, u32 failure, u32 address, u32 size) {
   th_request(self, TH_FAIL, failure, address, size);
 }
+
+// The imports of turns, as functions without the barrier get them. Inlined, they leave little of such a function.
+__attribute__((always_inline)) u32 w2c_tallyhost_scratch(struct w2c_tallyhost* self) { return 0; }
+#define TH_ONLY_IN_TURN(Result, name, ...)                                                                \
+  __attribute__((always_inline)) Result w2c_tallyhost_##name(struct w2c_tallyhost* self, ##__VA_ARGS__) { \
+    wasm_rt_trap(TH_TRAP_ONLY_IN_TURN);                                                                   \
+  }
+TH_ONLY_IN_TURN(void, each_row)
+TH_ONLY_IN_TURN(void, each_key)
+TH_ONLY_IN_TURN(void, reserve, u32)
+TH_ONLY_IN_TURN(u32, next_row, u32)
+TH_ONLY_IN_TURN(u32, cell_is_null, u32, u32)
+TH_ONLY_IN_TURN(u32, cell_bool, u32, u32)
+TH_ONLY_IN_TURN(u32, cell_i32, u32, u32)
+TH_ONLY_IN_TURN(u64, cell_i64, u32, u32)
+TH_ONLY_IN_TURN(u32, text_size, u32, u32)
+TH_ONLY_IN_TURN(void, text_copy, u32, u32, u32)
+TH_ONLY_IN_TURN(u32, text_equals, u32, u32, u32, u32)
+TH_ONLY_IN_TURN(u32, entry_int, u32, u64)
+TH_ONLY_IN_TURN(u32, entry_bytes, u32, u32, u32)
+TH_ONLY_IN_TURN(u32, entry_cell, u32, u32, u32)
+TH_ONLY_IN_TURN(void, add, u32, u32, u64)
+TH_ONLY_IN_TURN(void, add_sparse, u32, u32, u32, u64)
+
+#include "loops.h"
+#include "loops.inc"
 
 uint64_t wasm_rt_grow_memory(wasm_rt_memory_t* memory, uint64_t pages) {
   const uint64_t before = memory->pages;
@@ -87,6 +119,15 @@ static inline u32 th_dispatch(w2c_g* instance, enum ThEntry entry, const u32* ar
       break;
     case TH_REDUCE:
       w2c_g_reduce(instance, args[0], args[1], args[2]);
+      break;
+    case TH_PREPARE:
+#if TH_HAS_PREPARE
+      return w2c_g_prepare(instance, args[0], args[1], args[2]);
+#endif
+      break;
+    case TH_LOOP:
+      instance->w2c_memory.size = (u64)args[1] * TH_PAGE_BYTES;  // With the scratch.
+      tallyhost_loops[args[0]].run(instance);
       break;
   }
   return 0;

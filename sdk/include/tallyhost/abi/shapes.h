@@ -24,6 +24,8 @@ namespace tallyhost::abi {
 
 inline constexpr std::uint32_t kScratchStackBytes = 64 << 10;
 inline constexpr std::uint32_t kScratchHeapBytes = 64 << 10;
+// The memory of a turn ends below this, so an SDK may use higher addresses as names that trap when they are read.
+inline constexpr std::uint32_t kTurnAddresses = 1U << 31;
 inline constexpr std::uint32_t kLatestSlot = 64;
 inline constexpr std::uint32_t kNoSlot = UINT32_MAX;  // For the measures of a scalar tally.
 inline constexpr std::uint32_t kMaxMeasures = 8192;   // Of one stage.
@@ -31,7 +33,7 @@ inline constexpr std::uint32_t kMaxMeasures = 8192;   // Of one stage.
 // held only by the caps of its call.
 inline constexpr std::uint32_t kMaxRowEmits = 65536;  // Entries and values together.
 inline constexpr std::uint32_t kMaxEntryKeyBytes = 1 << 20;
-// In `key`, column 0 of this input is the key itself, for the whole turn. An int32 key is read as an int64.
+// In `key`, column 0 of this input is the key itself, for the whole turn. An int32 or bool key is read as an int64.
 inline constexpr std::uint32_t kKeyInput = 16;
 
 }  // namespace tallyhost::abi

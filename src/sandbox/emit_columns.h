@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/memory_account.h"
+#include "sandbox/columns.h"
+#include "sandbox/native_turns.h"
+#include "tallyhost/abi/layout.h"
+
+namespace th {
+
+// The columns into which a stage's turns emit: one of keys for each tally, and one of values for each measure.
+class EmitColumns {
+ public:
+  // Points `turns`, which outlives this, at the columns.
+  explicit EmitColumns(ThTurns& turns) : turns_(turns) {}
+  Result<> allocate(std::span<const abi::TallyLayout> tallies);
+
+  // Gives the sink all that was emitted, and empties the columns. `dictionaries` are those of the current chunks.
+  //
+  // A turn that is under way has `slots` in use. Their entries are made again, with bytes of their own in place of a
+  // chunk's codes. Afterwards each column has room for one more, and there is room for a key of `key_bytes`.
+  Result<> hand_over(EmitSink& sink, std::span<const EmittedTexts::Dictionary> dictionaries, std::uint32_t slots,
+                     std::uint32_t key_bytes);
+  // After hand_over(), when the chunks have changed and have this many codes.
+  void follow_codes(std::uint32_t chunk_codes);
+
+ private:
+  template <class T>
+  T* cut(std::size_t count);
+  Result<> keep_slots(const EmittedTexts& texts, std::uint32_t slots, std::uint32_t key_bytes);
+
+  ThTurns& turns_;
+  MemoryAccount::Lease lease_;
+  std::unique_ptr<std::byte[]> arena_;
+  std::size_t arena_bytes_ = 0;
+  std::size_t cut_bytes_ = 0;
+  std::unique_ptr<char[]> key_text_;
+  std::vector<ThTally> tallies_;
+  std::vector<ThMeasure> measures_;
+
+  // Scratch space of hand_over().
+  std::vector<std::span<const std::int64_t>> keys_;
+  std::vector<EmittedValues> values_;
+  std::vector<EmittedTexts::Dictionary> dictionaries_;
+  std::string kept_text_;
+};
+
+}  // namespace th

@@ -1,0 +1,89 @@
+#include "sandbox/input_columns.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "tallyhost/abi/chunk.h"
+
+namespace th {
+namespace {
+
+constexpr std::array<std::uint8_t, abi::kChunkRows> kNoNulls{};
+
+ThColumn column_of(const CellColumn& cells, abi::ColumnType type) {
+  ThColumn column{.nulls = cells.nulls != nullptr ? cells.nulls : kNoNulls.data()};
+  if (type == abi::ColumnType::string) {
+    column.codes = static_cast<const std::uint16_t*>(cells.values);
+    column.bounds = cells.bounds;
+    column.text = cells.text;
+  } else if (type == abi::ColumnType::boolean) {
+    column.flags = static_cast<const std::uint8_t*>(cells.values);
+  } else if (type == abi::ColumnType::int32) {
+    column.narrow = static_cast<const std::int32_t*>(cells.values);
+  } else {
+    column.wide = static_cast<const std::int64_t*>(cells.values);
+  }
+  return column;
+}
+
+}  // namespace
+
+InputColumns::InputColumns(const abi::Input& input)
+    : input_(&input), cells_(input.columns.size()), columns_(std::max<std::size_t>(cells_.size(), TH_LEAST_ELEMENTS)) {}
+
+Result<std::uint32_t> InputColumns::next(ColumnSource& source, std::uint32_t number, ThInput& target) {
+  rows_ = TH_TRY(source.next_columns(number, cells_));
+  TH_CHECK(rows_ <= abi::kChunkRows);
+  for (std::size_t i = 0; rows_ != 0 && i < cells_.size(); ++i) {
+    const abi::ColumnType type = input_->columns[i].type;
+    if (type == abi::ColumnType::string && cells_[i].nulls != nullptr) give_nulls_a_code(i);
+    columns_[i] = column_of(cells_[i], type);
+  }
+  target = {.columns = columns_.data(),
+            .column_count = static_cast<std::uint32_t>(cells_.size()),
+            .rows = rows_,
+            .row = TH_NO_ROW};
+  return rows_;
+}
+
+void InputColumns::give_nulls_a_code(std::size_t column) {
+  CellColumn& cells = cells_[column];
+  TH_CHECK(cells.codes <= UINT16_MAX);
+  recoded_.resize(cells_.size());
+  auto& [codes, bounds] = recoded_[column];
+  bounds.assign(cells.bounds, cells.bounds + cells.codes + 1);
+  bounds.push_back(bounds.back());
+  codes.resize(rows_);
+  const auto empty = static_cast<std::uint16_t>(cells.codes++);
+  std::ranges::transform(std::span(static_cast<const std::uint16_t*>(cells.values), rows_),
+                         std::span(cells.nulls, rows_), codes.begin(),
+                         [empty](std::uint16_t code, std::uint8_t null) { return null != 0 ? empty : code; });
+  cells.values = codes.data();
+  cells.bounds = bounds.data();
+}
+
+const std::int64_t* InputColumns::wide_keys() {
+  const ThColumn& keys = columns_[0];
+  if (keys.narrow != nullptr) {
+    wide_keys_.assign(keys.narrow, keys.narrow + rows_);
+  } else if (keys.flags != nullptr) {
+    wide_keys_.assign(keys.flags, keys.flags + rows_);
+  } else {
+    return keys.wide;
+  }
+  return wide_keys_.data();
+}
+
+std::uint32_t InputColumns::number_codes(std::uint32_t first_code,
+                                         std::vector<EmittedTexts::Dictionary>& dictionaries) {
+  for (std::size_t i = 0; rows_ != 0 && i < cells_.size(); ++i) {
+    if (input_->columns[i].type != abi::ColumnType::string) continue;
+    columns_[i].first_code = first_code;
+    dictionaries.push_back({first_code, cells_[i].bounds, cells_[i].text});
+    first_code += cells_[i].codes;
+  }
+  return first_code;
+}
+
+}  // namespace th

@@ -1,0 +1,137 @@
+#pragma once
+
+// The loops that give each row or key its turn. TH_EACH_SET_GLOBAL lists the globals that barred functions set.
+
+#include "barrier.h"
+#include "turn_imports.h"
+
+// Keys. Each input's chunks hold the rows of a key together, and with several inputs in ascending order.
+
+TH_ALWAYS_INLINE int th_compare_with_key(const struct ThTurns* all, const struct ThInput* input, u32 row) {
+  if (input->keys != NULL) return (input->keys[row] > all->key_integer) - (input->keys[row] < all->key_integer);
+  const ThText text = th_text_at(input->columns, row);
+  const u32 size = all->key_bounds[1];
+  const int order = memcmp(text.bytes, all->key_text, text.size < size ? text.size : size);
+  return order != 0 ? order : (text.size > size) - (text.size < size);
+}
+
+TH_ALWAYS_INLINE void th_take_key(struct ThTurns* all, const struct ThInput* input) {
+  if (input->keys != NULL) {
+    all->key_integer = input->keys[input->next];
+    return;
+  }
+  const ThText text = th_text_at(input->columns, input->next);
+  th_require(text.size <= TH_MAX_STRING_BYTES, TH_TRAP_BAD_ROWS);
+  memcpy(all->key_text, text.bytes, text.size);
+  all->key_bounds[1] = text.size;
+}
+
+TH_ALWAYS_INLINE void th_find_end_of_key(const struct ThTurns* all, struct ThInput* input) {
+  const u32 rows = input->rows;
+  u32 end = input->next;
+  if (input->keys != NULL) {
+    while (end < rows && input->keys[end] == all->key_integer) ++end;
+  } else {
+    const u16* codes = input->columns->codes;
+    while (end < rows && th_compare_with_key(all, input, end) == 0) {
+      for (const u16 code = codes[end]; end < rows && codes[end] == code;) ++end;
+    }
+  }
+  input->end = end;
+}
+
+// Makes the least of the inputs' next keys the current one. False if there is none.
+static bool th_next_key(struct ThTurns* all, bool first) {
+  struct ThInput* const end = all->inputs + all->input_count;
+  for (const struct ThInput* input = all->inputs; !first && all->input_count > 1 && input != end; ++input) {
+    th_require(input->rows == 0 || th_compare_with_key(all, input, input->next) > 0, TH_TRAP_BAD_ROWS);
+  }
+  bool found = false;
+  for (const struct ThInput* input = all->inputs; input != end; ++input) {
+    if (input->rows == 0 || (found && th_compare_with_key(all, input, input->next) >= 0)) continue;
+    th_take_key(all, input);
+    found = true;
+  }
+  for (struct ThInput* input = all->inputs; input != end; ++input) th_find_end_of_key(all, input);
+  return found;
+}
+
+// The current key may go on in the next chunk. Returns what th_hand_over() does.
+TH_RARE u32 th_next_columns(w2c_g* instance, struct ThTurns* all, u32 input, u32 slots) {
+  const u32 latest_place = th_hand_over(instance, TH_NEXT_COLUMNS, slots, input);
+  th_find_end_of_key(all, all->inputs + input);
+  return latest_place;
+}
+
+TH_ALWAYS_INLINE bool th_key_ends_chunk(const struct ThInput* input) {
+  return input->end == input->rows && input->rows != 0;
+}
+
+TH_ALWAYS_INLINE u32 th_next_row(w2c_g* instance, ThTurn* turn, u32 number) {
+  th_require(number < turn->all->input_count, TH_TRAP_BAD_CELL);  // There are none in `row`.
+  struct ThInput* input = turn->all->inputs + number;
+  if (input->next == input->end) {
+    if (UNLIKELY(th_key_ends_chunk(input))) {
+      turn->latest_place = th_next_columns(instance, turn->all, number, turn->slots);
+    }
+    if (input->next == input->end) {
+      input->row = TH_NO_ROW;
+      return 0;
+    }
+  }
+  input->row = input->next++;
+  return 1;
+}
+
+TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) {
+  for (u32 number = 0; number < all->input_count; ++number) {
+    struct ThInput* input = all->inputs + number;
+    while (UNLIKELY(th_key_ends_chunk(input))) th_next_columns(instance, all, number, 0);
+    input->next = input->end;
+    input->row = TH_NO_ROW;
+  }
+}
+
+// Loops.
+
+#define TH_FREEZE_GLOBAL(name) const __typeof__(instance->name) frozen_##name = instance->name;
+#define TH_RESTORE_GLOBAL(name) instance->name = frozen_##name;
+
+#define TH_BEGIN_LOOP                                                                         \
+  struct ThTurns* const all = TH_CONTROL_OF(instance)->turns;                                 \
+  const ThTurn fresh = {all, all->tallies, all->measures, .columns = all->inputs[0].columns}; \
+  ThTurn shared = fresh;                                                                      \
+  TH_CONTROL_OF(instance)->shared_turn = &shared;                                             \
+  th_close_window(TH_CONTROL_OF(instance));                                                   \
+  TH_SET_STACK_POINTER(all->scratch);                                                         \
+  TH_EACH_SET_GLOBAL(TH_FREEZE_GLOBAL)
+
+#define TH_TAKE_TURN(function) \
+  function(instance, &turn);   \
+  th_undo_writes(instance);    \
+  TH_EACH_SET_GLOBAL(TH_RESTORE_GLOBAL)
+
+// Over one chunk.
+#define TH_ROW_LOOP(name, function)                                    \
+  static void name(w2c_g* instance) {                                  \
+    TH_BEGIN_LOOP                                                      \
+    for (u64 row = 0, rows = all->inputs[0].rows; row < rows; ++row) { \
+      ThTurn turn = fresh;                                             \
+      turn.has_row = true;                                             \
+      turn.row = row;                                                  \
+      turn.emits_left = TH_MAX_ROW_EMITS;                              \
+      TH_TAKE_TURN(function)                                           \
+    }                                                                  \
+  }
+
+// Over one partition, of which each input has its first chunk.
+#define TH_KEY_LOOP(name, function)                                   \
+  static void name(w2c_g* instance) {                                 \
+    TH_BEGIN_LOOP                                                     \
+    for (bool first = true; th_next_key(all, first); first = false) { \
+      ThTurn turn = fresh;                                            \
+      turn.emits_left = UINT64_MAX;                                   \
+      TH_TAKE_TURN(function)                                          \
+      th_pass_unread_rows(instance, all);                             \
+    }                                                                 \
+  }

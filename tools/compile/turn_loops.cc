@@ -1,0 +1,86 @@
+#include "turn_loops.h"
+
+#include "barred_code.h"
+#include "call_graph.h"
+#include "module_rules.h"
+
+namespace th {
+namespace {
+
+using Functions = CallGraph::Functions;
+
+Functions marked_by(std::string_view marker, const wabt::Module& module, const CallGraph& graph) {
+  const Functions markers = graph.imports_named(marker);
+  Functions marked;
+  for (const auto& [index, function] : graph.table()) {
+    const bool bare = module.funcs[function]->GetNumParams() == 0 && module.funcs[function]->GetNumResults() == 0;
+    if (bare && graph.calls_directly(function, markers)) marked.insert(function);
+  }
+  return marked;
+}
+
+Functions imports_that_need_turn(const wabt::Module& module) {
+  Functions imports;
+  for (wabt::Index index = 0; index < module.num_func_imports; ++index) {
+    if (use_of_import(module.imports[index]->field_name) == ImportUse::cells_and_emits) imports.insert(index);
+  }
+  return imports;
+}
+
+std::string settings(const wabt::Module& module, const BarredCode& code) {
+  const bool has_stack =
+      !module.globals.empty() && module.globals[0]->mutable_ && module.globals[0]->type == wabt::Type::I32;
+  std::string text = fmt::format("#define TH_SET_STACK_POINTER(to) {}\n", has_stack ? "instance->w2c_g0 = (to)" : "");
+  text += "#define TH_EACH_SET_GLOBAL(X)";
+  for (const std::string& global : code.set_globals()) text += fmt::format(" X({})", global);
+  return text + '\n';
+}
+
+std::string barred_table(const CallGraph& graph, const Functions& barred) {
+  std::string text = "static const void* const th_barred_table[TH_TABLE_SIZE + 1] = {\n";
+  for (const auto& [index, function] : graph.table()) {
+    if (barred.contains(function)) text += fmt::format("[{}] = th_barred_f{},\n", index, function);
+  }
+  return text + "};\n";
+}
+
+std::string loop_list(const CallGraph& graph, const Functions& turns, const Functions& by_key) {
+  std::string text = "__attribute__((visibility(\"protected\"))) const struct ThLoop tallyhost_loops[] = {\n";
+  for (const auto& [index, function] : graph.table()) {
+    if (!turns.contains(function)) continue;
+    text += fmt::format("{{{}, {:d}, (void (*)(void*))th_loop_f{}}},\n", index, by_key.contains(function), function);
+  }
+  return text + "{0}};\n";
+}
+
+}  // namespace
+
+Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view source) {
+  const CallGraph graph = TH_TRY(CallGraph::of(module));
+  const Functions by_key = marked_by("each_key", module, graph);
+  Functions turns = marked_by("each_row", module, graph);
+  turns.insert(by_key.begin(), by_key.end());
+  Functions barred = graph.reached_from(turns);
+  barred.erase(barred.begin(), barred.lower_bound(module.num_func_imports));
+
+  BarredCode code(source, graph.reaching(imports_that_need_turn(module)));
+  TurnLoops loops;
+  std::string text;
+  for (const wabt::Index function : barred) text += code.declaration(function) + ";\n";
+  text += barred_table(graph, barred);
+  for (const wabt::Index function : barred) {
+    text += TH_TRY(code.definition(function));
+    loops.symbols.push_back({fmt::format("th_barred_f{}", function), function});
+  }
+  for (const wabt::Index function : turns) {
+    text += TH_TRY(code.turn_definition(function));
+    text +=
+        fmt::format("TH_{0}_LOOP(th_loop_f{1}, th_turn_f{1})\n", by_key.contains(function) ? "KEY" : "ROW", function);
+    loops.symbols.push_back({fmt::format("th_loop_f{}", function), function});
+  }
+  loops.source = fmt::format("{}#pragma clang section text = \"th_guest\"\n{}#pragma clang section text = \"\"\n{}",
+                             settings(module, code), text, loop_list(graph, turns, by_key));
+  return loops;
+}
+
+}  // namespace th
