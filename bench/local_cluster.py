@@ -186,11 +186,6 @@ class Cluster:
         name = f"tallyhost_{metric}"
         return sum(float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{")))
 
-    def check_reuse(self) -> None:
-        """Nodes compare some of the work that they reuse with a plain run. For the risk service the two must agree."""
-        if differences := self.total("reuse_differences_total"):
-            raise SystemExit(f"reused work differed from a plain run {differences:.0f} times: THE RUN IS VOID")
-
     def await_idle(self) -> None:
         """Waits for the compaction that follows a load, which would otherwise go on during the first run."""
         files = [Path(f"/proc/{node['pid']}/stat") for node in self._read("cluster.json")["nodes"]]

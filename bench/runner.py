@@ -99,14 +99,12 @@ def open_cluster(args: argparse.Namespace, driver: Path, scratch: Path, *limits:
     if args.size in share_cluster.PARTITIONS:
         with share_cluster.share_cluster(args, driver, folder, *limits) as cluster:
             yield cluster
-            cluster.check_reuse()
     else:
         with (
             ledger_cluster(args, driver, folder, args.ledger) as cluster,
             cluster.restarted_with(*limits) if limits else contextlib.nullcontext(),
         ):
             yield cluster
-            cluster.check_reuse()
 
 
 def keep(file: Path, report: dict[str, Any]) -> None:

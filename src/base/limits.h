@@ -149,8 +149,10 @@ struct Limits {
   std::uint32_t table_copy_partitions = 9;           // A host with fewer reads their edges as quickly without a copy.
   std::uint32_t table_copy_price = 8;                // A copy is made once scans have read its rows this many times.
   std::uint32_t whole_tally_keys = 24576;            // Beyond this, a cached top holds only its leaders.
-  std::uint32_t trial_rows = 256;       // A stage runs plainly until its shortcuts have held up on this many rows.
-  std::uint32_t audited_rows = 131072;  // An audit of reuse scans about this many, which takes a few milliseconds.
+  // One in this many orders that slices or a copy answered is run again plainly, and a difference is logged and
+  // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the caches. See
+  // journal/adding-up.md.
+  OrZero<std::uint32_t> compare_reuse_one_in = 0;
 };
 
 }  // namespace th

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/path.h"
-#include "call/join_trial.h"
 #include "call/key_check.h"
 #include "deploy/manifest_check.h"
 
@@ -157,20 +156,18 @@ abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limit
   return granted;
 }
 
-Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits, const Allowance& allowance) {
+Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits) {
+  const abi::Manifest& manifest = scope.program->manifest();
+  const abi::Stage& stage = manifest.stages[plan.stage];
+  TH_TRY(deploy::check_iterable_inputs(manifest, stage));
   Job job{.native = scope.version->native,
           .flow = scope.flow,
           .stage = plan.stage,
           .args = plan.args,
           .budget = plan_budget(scope, plan.stage, limits),
-          .wants_receipt = scope.wants_receipt,
-          .plain = scope.catalog->demotes(scope.version->artifact, plan.stage)};
-  for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
+          .wants_receipt = scope.wants_receipt};
+  for (const abi::Input& input : stage.inputs) {
     job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
-  }
-  const abi::Manifest& manifest = scope.program->manifest();
-  if (const Result<> alike = deploy::check_alike(manifest.stages[plan.stage], *scope.catalog); !alike) {
-    return fail(Code::failed, "bad_plan", "{}", alike.error().detail);
   }
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job)};
@@ -179,16 +176,8 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
                 bound.job.size(), limits.plan_bytes);
   }
   bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
-  if (bound.targets.partitions.size() > 1) TH_TRY(try_joins(scope, plan, job.budget, allowance));
   bound.state = std::move(plan.state);
   return bound;
-}
-
-Result<> forbid_shortcuts(BoundPlan& plan) {
-  Job job = TH_TRY(decode<Job>(plan.job));
-  job.plain = true;
-  plan.job = encode(job);
-  return {};
 }
 
 }  // namespace th

@@ -39,10 +39,6 @@ abi::Budget grant_budget(const abi::Budget& asked, const Limits& limits);
 // The caps of a call from the plan on that runs this stage: those so far, raised to what the stage asks for.
 abi::Budget plan_budget(const CallScope& scope, std::uint32_t stage, const Limits& limits);
 
-// May run the guest, under the allowance of the function that returned the plan.
-Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits, const Allowance& allowance);
-
-// Sets Job::plain.
-Result<> forbid_shortcuts(BoundPlan& plan);
+Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits& limits);
 
 }  // namespace th

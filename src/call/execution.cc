@@ -78,7 +78,7 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowed), allowed);
+      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
     }
     return handled;
   };
@@ -132,10 +132,10 @@ Allowance Execution::allowance() const {
   return {scope_.budget, std::max(setup_.deadline - env_.loop.now(), Duration{})};
 }
 
-Result<Execution::Next> Execution::bind(Result<abi::Decision> decided, const Allowance& allowed) const {
+Result<Execution::Next> Execution::bind(Result<abi::Decision> decided) const {
   abi::Decision decision = TH_TRY(std::move(decided));
   if (auto* response = std::get_if<abi::Response>(&decision)) return std::move(*response);
-  return TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits, allowed));
+  return TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits));
 }
 
 void Execution::follow(Result<Next> next) {
@@ -173,11 +173,6 @@ void Execution::gather() {
 // The size of the replies depends on the forecast, on retries and on who leads what. None of those may put a call over
 // a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
-  if (error.reason == kStageDemoted) {
-    TH_PROBE("plan_started_again_plainly");
-    const Result<> plain = forbid_shortcuts(plan_);
-    return plain ? scatter() : refuse(plain.error());
-  }
   const bool too_large = error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
   if (!too_large) return refuse(std::move(error));
   if (!plan_.forecast.empty()) {
@@ -231,7 +226,7 @@ void Execution::reduce(Bytes partial) {
   doing_ = "running the reducer";
   auto work = [this, stage = plan_.stage,
                input = abi::Reduction{std::move(plan_.state), std::move(partial)}](const Allowance& allowed) {
-    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed), allowed)};
+    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed))};
   };
   run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::front), std::move(work), [this](Handled reduced) {
     outcome_.timing.reduce_us += lap();

@@ -66,7 +66,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void run_handler();
   void replay();
   Allowance allowance() const;
-  Result<Next> bind(Result<abi::Decision> decided, const Allowance& allowed) const;
+  Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
   void scatter(Scatter::Grouping grouping = Scatter::Grouping::by_leader);
   void gather();

@@ -40,11 +40,6 @@ bool Catalog::has_dropped(TableId table) const {
                               [&](const auto& each) { return each.second.table.id == table && !each.second.drop; });
 }
 
-bool Catalog::demotes(const Digest& artifact, std::uint32_t stage) const {
-  const auto stages = demoted.find(artifact);
-  return stages != demoted.end() && stages->second.contains(stage);
-}
-
 bool Catalog::is_switching(std::string_view service) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.service == service; });
 }

@@ -212,7 +212,7 @@ struct Catalog {
   LeaseTerm lease;
   std::map<std::uint64_t, Intent> intents;  // By the id of their request.
   std::uint64_t service_removed_at = 0;     // The version that last removed any.
-  // For a .wasm, the stages whose mark `combine` or `additive` has proved wrong, each with a sentence that says how.
+  // Only for replaying DemoteStage, which raises `version` unless its stage is here already.
   std::map<Digest, std::map<std::uint32_t, std::string>> demoted;
   // The parts of `lost` that single commands have named. None lies within another. Format 4 and earlier noted none.
   std::vector<std::vector<Member>> declarations;
@@ -238,7 +238,6 @@ struct Catalog {
   bool is_switching(std::string_view service) const;
   // Whether a drop of the table has been recorded. It may not have reached every partition.
   bool has_dropped(TableId table) const;
-  bool demotes(const Digest& artifact, std::uint32_t stage) const;
 
   // Notes that one command has named these disks, as far as they are in `lost`.
   void note_declaration(std::vector<Member> named);

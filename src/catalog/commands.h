@@ -73,7 +73,7 @@ struct FinishTableJob {
   TableJob job;
 };
 
-// A host has proof that a stage's mark is wrong. See shard/reuse_audit.h.
+// Only in the logs of 0.6.0 and earlier.
 struct DemoteStage {
   Digest native{};
   std::uint32_t stage = 0;

@@ -189,7 +189,6 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.chosen.clear();
   if (is_early_fork(copy, group)) return merged;
 
-  for (const auto& [artifact, stages] : copy.demoted) merged.demoted[artifact].insert(stages.begin(), stages.end());
   take_newcomers(merged, copy);
   take_losses(merged, copy);
   take_placement(merged, copy);

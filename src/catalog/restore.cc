@@ -136,7 +136,6 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
   catalog.former_keys = saved.former_keys;
-  catalog.demoted = saved.demoted;
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;
   catalog.restoring.reset();

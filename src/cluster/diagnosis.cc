@@ -68,7 +68,6 @@ class Examiner {
     clocks();
     thin();
     zones();
-    demoted();
     in_progress();
     std::ranges::stable_partition(problems_, [](const Problem& problem) { return problem.severity == "critical"; });
     return std::move(problems_);
@@ -408,22 +407,6 @@ class Examiner {
                      return node != nullptr && ++in_zone[node->profile.zone] > share->second;
                    });
                  });
-  }
-
-  void demoted() {
-    for (const auto& [name, service] : catalog_.services) {
-      std::map<std::string, std::vector<NodeId>> nodes_by_cause;
-      for (const NodeReport& node : report_.nodes) {
-        for (const DemotedStage& stage : node.demoted) {
-          if (stage.native == service.versions.back().native) nodes_by_cause[stage.why].push_back(node.id);
-        }
-      }
-      for (const auto& [why, nodes] : nodes_by_cause) {
-        add("warning",
-            fmt::format("A stage of service {} runs without shortcuts on {}. {}", name, listed("node", nodes), why),
-            "Its answers are right, but slower. Run tallyhost test on it, and mend the function or remove the mark.");
-      }
-    }
   }
 
   void in_progress() {

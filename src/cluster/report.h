@@ -39,13 +39,6 @@ struct Stock {
   std::vector<Digest> missing;
 };
 
-// A stage that a host runs plainly, because its shortcuts gave another result. See shard/reuse_audit.h.
-struct DemotedStage {
-  Digest native{};
-  std::string why;  // A sentence that starts with the stage's name.
-  std::uint32_t stage = 0;
-};
-
 // How the latest calls of one route ended, of those that entered through one node.
 struct RecentCalls {
   std::uint32_t count = 0;
@@ -59,7 +52,6 @@ struct NodeReport {
   std::uint64_t free_bytes = 0;
   bool slow = false;    // It lags behind the others, and so avoids leading.
   bool joined = false;  // The catalog knows its present disk.
-  std::vector<DemotedStage> demoted;
   std::int64_t wall_us = 0;
   std::map<std::string, RecentCalls> calls;  // By service and route.
   bool in_touch = false;                     // It reaches most of the cluster, and its copy of the catalog is recent.

@@ -60,6 +60,19 @@ std::unexpected<Error> mismatch(const std::string& table, const Error& cause) {
   return fail(Code::bad_request, cause.reason, "the service does not fit the table {}: {}", table, cause.detail);
 }
 
+// A manifest before version 3 does not say which inputs are Lookups. A Lookup began with its table's partition column,
+// and was searched by that of another input.
+std::ptrdiff_t iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage) {
+  if (manifest.abi_version >= 3) return std::ranges::count(stage.inputs, false, &abi::Input::looked_up);
+  const auto lacks_key = [](const abi::Input& input) {
+    return input.assumed_partition_columns.empty() || input.columns.empty();
+  };
+  if (std::ranges::any_of(stage.inputs, lacks_key)) return std::ssize(stage.inputs);
+  return std::ranges::count_if(stage.inputs, [](const abi::Input& input) {
+    return input.grouped || input.columns[0].name != input.assumed_partition_columns[0];
+  });
+}
+
 }  // namespace
 
 abi::KeyType key_type(const Column& key) {
@@ -67,25 +80,12 @@ abi::KeyType key_type(const Column& key) {
           key.type == ColumnType::decimal ? key.scale : std::uint8_t{0}};
 }
 
-Result<> check_alike(const abi::Stage& stage, const Catalog& catalog) {
-  const auto key_of = [&](const abi::Input& input) -> const Column& {
-    const Schema& schema = catalog.tables.at(input.table).schema;
-    return *schema.find(schema.partition_by);
-  };
-  if (!stage.needs_alike_tables) return {};
-  const auto first = std::ranges::find(stage.inputs, false, &abi::Input::looked_up);
-  for (auto input = first; input != stage.inputs.end(); ++input) {
-    const Column& key = key_of(*input);
-    if (input->looked_up || (key.name == key_of(*first).name && key_type(key) == key_type(key_of(*first)))) continue;
-    return fail(
-        Code::bad_request, "wrong_join",
-        "the stage {} reads {}, partitioned by {}, with {}, partitioned by {}, so rows that belong together "
-        "may lie in different partitions: give each input a tally of its own, and join them in reduce(). If both "
-        "columns hold the same keys, read both as PartitionColumns. If it joins nothing, declare both as "
-        "PartitionColumns, and give each input a measure of its own",
-        stage.name, first->table, key_of(*first).name, input->table, key.name);
-  }
-  return {};
+Result<> check_iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage) {
+  if (stage.shape != abi::Shape::partition || iterable_inputs(manifest, stage) <= 1) return {};
+  return fail(Code::failed, "needs_rebuild",
+              "the stage {} loops over two inputs in partition(), which misses the rows that lie in other partitions: "
+              "write key() to join by the partition key, or a row() for each table, and build the service again",
+              stage.name);
 }
 
 Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, const Catalog& catalog,
@@ -109,7 +109,6 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
       if (const auto scan = bind_scan(table->id, table->schema, input, {}); !scan)
         return mismatch(input.table, scan.error());
     }
-    TH_TRY(check_alike(stage, catalog));
     TH_TRY(check_budget("stage " + stage.name, stage.budget, ceiling));
   }
   TH_TRY(check_routes(manifest.routes, ceiling));

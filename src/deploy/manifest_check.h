@@ -13,8 +13,8 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
 // Equal for partition columns whose equal values are the same key, and so lie in the same partition.
 abi::KeyType key_type(const Column& key);
 
-// Refuses a stage that needs its tables partitioned alike, by columns of one name and type, if they are not. The
-// catalog has every table of the stage.
-Result<> check_alike(const abi::Stage& stage, const Catalog& catalog);
+// Refuses a `partition` stage that can loop over two inputs, as earlier SDKs allowed. Only plans that run the stage are
+// refused, so that its service still restores and answers its other routes.
+Result<> check_iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage);
 
 }  // namespace th::deploy

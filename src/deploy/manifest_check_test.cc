@@ -43,5 +43,19 @@ TEST_F(ManifestCheckTest, RefusesABudgetOverTheCeiling) {
   EXPECT_THAT(verdict(), HasSubstr("cpu_ms = 101, and the cluster allows 100"));
 }
 
+TEST(IterableInputs, APartitionFunctionHasOnlyOne) {
+  const abi::Input keyed{.table = "t", .columns = {{"key"}}, .assumed_partition_columns = {"key"}};
+  abi::Stage stage{.name = "Join", .inputs = {keyed, keyed}};
+  EXPECT_EQ(check_iterable_inputs({.abi_version = 3}, stage).error().reason, "needs_rebuild");
+  EXPECT_TRUE(check_iterable_inputs({.abi_version = 2}, stage));
+  stage.inputs[0] = {.table = "t", .columns = {{"other"}}};
+  EXPECT_FALSE(check_iterable_inputs({.abi_version = 2}, stage));
+  stage.shape = abi::Shape::row;
+  EXPECT_TRUE(check_iterable_inputs({}, stage));
+  stage.shape = abi::Shape::partition;
+  stage.inputs[1].looked_up = true;
+  EXPECT_TRUE(check_iterable_inputs({}, stage));
+}
+
 }  // namespace
 }  // namespace th::deploy

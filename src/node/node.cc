@@ -103,7 +103,6 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_coming_partitions(
       std::bind_front(&slices::Standby::prepare_to_lead, &parts_->shard_host.standby()));
   parts_->cluster.on_inspection([this](NodeReport& report) {
-    report.demoted = parts_->shard_host.demotions().all();
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();
     report.doubts_results = parts_->caretaker.doubts_results();

@@ -26,9 +26,9 @@ constexpr std::array<Unit, 1> kNoUnit{{{"", 1}}};
 constexpr Duration kLongestPeriod = 100 * 365 * 24h;
 
 // Earlier releases had these, so a node still starts with them in its file.
-constexpr auto kRetiredLimits =
-    std::to_array<std::string_view>({"backlog_percent", "burst_backlog_percent", "wave_gap_per_host", "wave_spacing",
-                                     "longest_wave_gap", "slowest_wave_gap", "relay_turn"});
+constexpr auto kRetiredLimits = std::to_array<std::string_view>(
+    {"backlog_percent", "burst_backlog_percent", "wave_gap_per_host", "wave_spacing", "longest_wave_gap",
+     "slowest_wave_gap", "relay_turn", "trial_rows", "audited_rows"});
 
 template <class Struct>
 inline constexpr Struct kSample{};

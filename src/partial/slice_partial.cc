@@ -185,12 +185,6 @@ Result<SlicePartial> SlicePartial::abridged_by(const Rosters& rosters, const abi
   return sum(std::array<const SlicePartial*, 1>{&term}, &rosters, budget);
 }
 
-bool SlicePartial::lists_like(const SlicePartial& other) const {
-  constexpr auto kIsAbridged = &std::optional<BucketBounds>::has_value;
-  return std::ranges::equal(bounds_, other.bounds_, {}, kIsAbridged, kIsAbridged) &&
-         (!abridged() || edition_ == other.edition_);
-}
-
 bool SlicePartial::stays_whole(const Rosters& rosters) const {
   return std::ranges::all_of(views(), [&](const abi::TallyView& tally) {
     const Rosters::Roster* const roster = rosters.of(static_cast<std::size_t>(&tally - views().data()));

@@ -32,9 +32,6 @@ class SlicePartial {
                                             const Rosters* rosters, const abi::Budget& budget) const;
 
   std::span<const abi::TallyView> views() const { return tallies_ ? tallies_->views() : decltype(views())(); }
-  Bytes bytes() const { return tallies_ ? tallies_->bytes() : Bytes(); }
-  // Whether the two would list the same keys of the same rows.
-  bool lists_like(const SlicePartial& other) const;
   bool abridged() const { return !bounds_.empty(); }
   // Whether it has so few keys that these rosters would leave it as it is.
   bool stays_whole(const Rosters& rosters) const;

@@ -18,8 +18,7 @@ struct AskRecentJobs {
 
 // Before a planned change of leaders, a host runs the latest jobs without keys again, over the partitions that it is
 // about to lead, and throws the results away. Table copies, their partials, small slices and pages all belong to a
-// whole set of partitions, and a node that has led nothing trusts no stage yet. Dry runs make all that by the
-// usual ways, so the first real orders cost what later ones do.
+// whole set of partitions. Dry runs make all that by the usual ways, so the first real orders cost what later ones do.
 //
 // They run one at a time with rests in between, and go on until the change, so that nothing they made goes stale.
 // No failure here matters. Loop thread only.

@@ -6,7 +6,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
-#include "shard/audit_window.h"
+#include "rows/row_selector.h"
 #include "shard/feed.h"
 
 namespace th {
@@ -26,6 +26,20 @@ constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
 // that was just keeping up a seventh of its answers.
 constexpr double kSlowOrderFactor = 1.5;
 
+// About how many stored rows the scan passes over, whether or not they match its other filters.
+std::uint64_t rows_in_window(const ScanSpec& spec, const rows::TableVersion& table) {
+  std::vector<BoundFilter> on_order = spec.filters;
+  std::erase_if(on_order, [&](const auto& filter) { return filter.column != table.layout->shape->schema.order_by; });
+  const rows::Range window = rows::RowSelector(table.layout->shape, {}, on_order).window();
+  const auto length = [](rows::Range range) { return static_cast<double>(range.spread()) + 1; };
+  const auto within = [&](rows::Range orders, std::uint32_t rows) {
+    return orders.overlaps(window) ? rows * length(orders & window) / length(orders) : 0;
+  };
+  double total = within(table.memory_order, table.memory_rows);
+  for (const rows::Segment& segment : table.layout->segments) total += within(segment.order, segment.rows);
+  return static_cast<std::uint64_t>(total);
+}
+
 // Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
 bool looks_dear(const OrderRun::Setup& setup) {
   if (setup.order.targets.keys) return false;
@@ -33,7 +47,7 @@ bool looks_dear(const OrderRun::Setup& setup) {
     const std::uint64_t most_rows = input.grouped ? kDearGroupedRows : kDearRows;
     return std::ranges::any_of(setup.shards, [&](const OrderRun::Shard& shard) {
       const rows::TableVersion* const table = shard.version->find(input.table);
-      return table != nullptr && table->live_rows() > most_rows && rows_in_window(input, {&shard, 1}) > most_rows;
+      return table != nullptr && table->live_rows() > most_rows && rows_in_window(input, *table) > most_rows;
     });
   });
 }

@@ -39,12 +39,8 @@ struct Job {
   std::vector<ScanSpec> inputs;
   abi::Budget budget;
   bool wants_receipt = false;
-  Bytes forecast;      // For Partial::disclose() and Merger::start(). It has no effect on the partial.
-  bool plain = false;  // The stage's mark has proved wrong, so no host may take a shortcut.
+  Bytes forecast;  // For Partial::disclose() and Merger::start(). It has no effect on the partial.
 };
-
-// The reason of a host's refusal of a job that should be plain and is not. The coordinator then starts the plan again.
-inline constexpr const char* kStageDemoted = "stage_demoted";
 
 // Partitions to scan, and for each the keys to scan in it.
 struct Targets {

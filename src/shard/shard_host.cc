@@ -7,7 +7,6 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "shard/audit_window.h"
 
 namespace th {
 namespace {
@@ -46,9 +45,8 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       kept_(env, bus),
       runner_(env, scheduler_,
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
-      audit_(env, scheduler_, std::bind_front(&OrderRunner::run, &runner_)),
-      demotions_(env, cluster, audit_),
-      standby_(env, bus, replicas, artifacts, runner_.slicer(), std::bind_front(&ShardHost::prove_ahead, this)),
+      comparison_(env, scheduler_),
+      standby_(env, bus, replicas, artifacts, runner_.slicer()),
       dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
@@ -102,18 +100,7 @@ void ShardHost::run_dry(const Bytes& job, const std::vector<PartitionId>& partit
   setup.job = decode<Job>(job).value_or(Job());
   setup.program = artifacts_.find(setup.job.native);
   if (setup.shards.empty() || !setup.program) return done({});
-  audit_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
-}
-
-void ShardHost::prove_ahead(const slices::Habit& habit, std::span<const PartitionId> partitions, Task done) {
-  std::vector<PartitionId> sound(partitions.begin(), partitions.end());
-  std::erase_if(sound, [this](PartitionId partition) { return !version_of(replicas_, group_of(partition)); });
-  OrderRun::Setup setup = setup_for(sound);
-  setup.job = habit.job;
-  setup.program = artifacts_.find(setup.job.native);
-  if (setup.shards.empty() || !setup.program) return done ? done() : void();
-  set_window(setup.job.inputs[0], setup.shards, {habit.first, habit.last});
-  audit_.prove_ahead(std::move(setup), std::move(done));
+  runner_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
@@ -220,32 +207,24 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  // Other hosts may have taken shortcuts for the same call.
-  const auto should_be_plain = [this, native = accepted.job.native, stage = accepted.job.stage,
-                                plain = accepted.job.plain](Report& refused) {
-    if (plain || !audit_.has_demoted(native, stage)) return false;
-    refused.partial = fail(Code::unavailable, kStageDemoted, "the stage's shortcuts have proved wrong");
-    return true;
-  };
-  if (should_be_plain(report)) return reply(accepted.coordinator, std::move(report));
-
   if (!accepted.order.targets.keys && program->manifest().stages[accepted.job.stage].additive)
     dry_runs_.note(accepted.order.job);
-  auto on_outcome = [this, deadline, should_be_plain, coordinator = accepted.coordinator, report = std::move(report),
+  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
-    if (!should_be_plain(report)) complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
+    complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
     reply(coordinator, std::move(report), deadline);
   };
   const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
-  audit_.run({.order = std::move(accepted.order),
-              .job = std::move(accepted.job),
-              .program = std::move(program),
-              .shards = std::move(shards),
-              .pinned = std::move(accepted.wave),
-              .deadline = deadline,
-              .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
-              .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr},
-             std::move(on_outcome));
+  OrderRun::Setup setup{.order = std::move(accepted.order),
+                        .job = std::move(accepted.job),
+                        .program = std::move(program),
+                        .shards = std::move(shards),
+                        .pinned = std::move(accepted.wave),
+                        .deadline = deadline,
+                        .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
+                        .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
+  auto done = comparison_.watch(setup, std::move(on_outcome));
+  runner_.run(std::move(setup), std::move(done));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

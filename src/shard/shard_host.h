@@ -6,12 +6,11 @@
 #include <memory>
 
 #include "deploy/deployer.h"
-#include "shard/demotions.h"
 #include "shard/dry_runs.h"
 #include "shard/kept_store.h"
 #include "shard/order_runner.h"
 #include "shard/reply_box.h"
-#include "shard/reuse_audit.h"
+#include "shard/reuse_comparison.h"
 #include "shard/slices/standby.h"
 
 namespace prometheus {
@@ -43,7 +42,6 @@ class ShardHost {
   bool prepare_to_lead(std::vector<PartitionId> partitions);
   slices::Standby& standby() { return standby_; }
   KeptStore& kept() { return kept_; }
-  const Demotions& demotions() const { return demotions_; }
 
  private:
   // What a wave's fence found, and the versions taken after it.
@@ -59,7 +57,6 @@ class ShardHost {
   // Lacks a job, and has no shards unless all those replicas are here.
   OrderRun::Setup setup_for(const std::vector<PartitionId>& partitions) const;
   void run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done);
-  void prove_ahead(const slices::Habit& habit, std::span<const PartitionId> partitions, Task done);
   void on_wave(NodeId from, Wave wave);
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
@@ -75,8 +72,7 @@ class ShardHost {
   Scheduler scheduler_;
   KeptStore kept_;
   OrderRunner runner_;
-  ReuseAudit audit_;
-  Demotions demotions_;
+  ReuseComparison comparison_;
   slices::Standby standby_;
   DryRuns dry_runs_;
   std::map<NodeId, ReplyBox> boxes_;

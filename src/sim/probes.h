@@ -71,6 +71,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "late_report_dropped",
     "order_met_cold_artifact",
     "order_ran_dry",
+    "reuse.agreed",
     "slices.abridged",
     "slices.patched",
     "slices.subtracted",

@@ -59,8 +59,7 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(table_copy_partitions, 0.4, 1);
   TH_SHRINK(table_copy_price, 0.8, 1, 2);
   TH_SHRINK(whole_tally_keys, 0.7, 2, 16);
-  TH_SHRINK(trial_rows, 0.8, 1, 8);
-  TH_SHRINK(audited_rows, 0.5, 4, 32);
+  limits.compare_reuse_one_in = 1;
   TH_SHRINK(table_copy_bytes, 0.1, 32_KiB);
   TH_SHRINK(queued_orders, 0.1, 2);
 #undef TH_SHRINK

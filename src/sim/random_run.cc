@@ -53,6 +53,8 @@ class RandomRun {
     stage_.counts["world.events"] = world_.scheduler().events_run();
     stage_.counts["world.messages"] = world_.net().messages_sent();
     std::erase_if(stage_.counts, [](const auto& entry) { return entry.second == 0; });
+    if (stage_.counts.contains("reuse.differed"))
+      bed_.verdict().violate("reuse", "a partial from slices or a copy differs from a plain run");
     return {bed_.verdict().violation(), bed_.digest(), std::move(stage_.counts)};
   }
 

@@ -29,8 +29,7 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     "default_budget.call_bytes": (0.4, ["16KiB", "64KiB", "256KiB"]),
     "forecast_bytes": (0.2, [0, "2KiB"]),
     # The reuse of partials.
-    "trial_rows": (0.7, [1, 16]),
-    "audited_rows": (0.3, [64, 1000]),
+    "compare_reuse_one_in": (0.7, [1, 4]),
     "partial_cache_bytes": (0.2, [0, "32KiB", "1MiB"]),
     "slice_rows": (0.8, [4, 16, 64, 256, 2048]),
     "table_copy_partitions": (0.3, [1]),

@@ -31,6 +31,7 @@ LIMITS = {
     "table_copy_price": "1",
     "whole_tally_keys": "64",
     "slice_rows": "64",
+    "compare_reuse_one_in": "16",
     "balance_from_rows": "1",
     "balance_above_percent": "0",
     "load_window": "1s",

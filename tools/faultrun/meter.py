@@ -18,7 +18,7 @@ COUNTERS = (
     "slice_waits_total",
     "key_files_made_total",
     "row_cache_loads_total",
-    "reuse_audits_total",
+    "reuse_comparisons_total",
     "hand_overs_total",
     "elections_total",
     "snapshots_installed_total",

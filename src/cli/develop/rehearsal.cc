@@ -1,11 +1,9 @@
 #include "cli/develop/rehearsal.h"
 
 #include "base/codec.h"
-#include "cli/develop/unpartitioned.h"
 #include "cli/printing.h"
 #include "partial/settle.h"
 #include "shard/plain_run.h"
-#include "shard/stage_check.h"
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/show.h"
 
@@ -43,7 +41,7 @@ Result<abi::Response> Rehearsal::call(const abi::Request& request) {
 }
 
 Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
-  const BoundPlan bound = TH_TRY(bind_plan(scope_, std::move(plan), limits_, allowance()));
+  const BoundPlan bound = TH_TRY(bind_plan(scope_, std::move(plan), limits_));
   const Job job = TH_TRY(decode<Job>(bound.job));
   scope_.budget = job.budget;
   const abi::Stage& stage = scope_.program->manifest().stages[bound.stage];
@@ -56,29 +54,7 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
   }
   const Bytes merged = TH_TRY(run_apart(bound, job, shards));
   fmt::print(stderr, "  merged: {}\n", TH_TRY(show(bound.stage, merged)));
-  if (stage.combine || stage.additive) TH_TRY(check_shortcuts(bound, job, shards));
-  abi::Decision decision = TH_TRY(scope_.program->reduce(bound.stage, {bound.state, merged}, allowance()));
-  // Two inputs of Groups may be walked in step, which needs them in one order. That holds only within a partition.
-  if (stage.inputs.size() > 1 && shards.size() > 1 &&
-      std::ranges::count(stage.inputs, true, &abi::Input::grouped) < 2) {
-    // All the rows at once may pass a cap, which shows nothing.
-    const Result<abi::Decision> whole = decide_unpartitioned(bound, job, shards);
-    if (whole && encode(*whole) != encode(decision)) {
-      return fail(Code::failed, "wrong_join",
-                  "{} gives another answer when all rows are in one partition: a join by a key without the partition "
-                  "column misses rows. If the answer is meant to depend on the partitions, pass --partitions 1",
-                  stage.name);
-    }
-  }
-  return decision;
-}
-
-Result<abi::Decision> Rehearsal::decide_unpartitioned(const BoundPlan& plan, const Job& job,
-                                                      std::span<const Feed::Shard> shards) const {
-  Bytes output = TH_TRY(run_unpartitioned(*scope_.program, job, plan.targets, shards, limits_.longest_deadline));
-  const Disclosure host = TH_TRY(disclose(std::move(output), 1, scope_.budget));
-  return scope_.program->reduce(plan.stage, {plan.state, TH_TRY(settle({&host, 1}, scope_.budget)).partial},
-                                allowance());
+  return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
 }
 
 // Each partition has an instance and a host of its own.
@@ -96,19 +72,6 @@ Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::s
                TH_TRY(show(plan.stage, output->partial)));
   }
   return TH_TRY(settle(hosts, scope_.budget)).partial;
-}
-
-Result<> Rehearsal::check_shortcuts(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const {
-  const RowSample sample = TH_TRY(
-      RowSample::take(*scope_.program, job, plan.targets, shards, SIZE_MAX, [](const RowSample&) { return false; }));
-  const StageFinding finding = TH_TRY(check_stage(sample, [this] { return limits_.longest_deadline; }));
-  const abi::Stage& stage = sample.stage();
-  if (finding.slip)
-    return fail(Code::failed, stage.additive ? "not_additive" : "cannot_combine", "{}{}", *finding.slip, finding.quote);
-  if (finding.rows == 0) {
-    fmt::print(stderr, "  these rows do not show whether it may set {}\n", stage.additive ? "additive" : "combine");
-  }
-  return {};
 }
 
 Result<std::string> Rehearsal::show(std::uint32_t stage, Bytes partial) const {

@@ -20,9 +20,6 @@ class Rehearsal {
  private:
   Result<abi::Decision> follow(abi::Plan plan);
   Result<Bytes> run_apart(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const;
-  Result<> check_shortcuts(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const;
-  Result<abi::Decision> decide_unpartitioned(const BoundPlan& plan, const Job& job,
-                                             std::span<const Feed::Shard> shards) const;
   Result<std::string> show(std::uint32_t stage, Bytes partial) const;
   Allowance allowance() const { return {scope_.budget, limits_.longest_deadline}; }
 

@@ -1,7 +1,6 @@
 #include "shard/slices/attempt.h"
 
 #include "base/check.h"
-#include "shard/slices/cross_check.h"
 
 namespace th::slices {
 namespace {
@@ -172,10 +171,6 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
         return shard.version == member.version.get() ||
                shard.version->find(family.table())->position == member.table->position;
       })};
-  if (order.check && rows > shelf->sizes.leaf && !job.wants_receipt && !recalled) {
-    outcome.contradiction =
-        cross_check(sums, scope, order.window, *sum, shelf->sizes, job.budget, *order.check).value_or(std::nullopt);
-  }
   share_out(*scope.moment, job.wants_receipt ? std::nullopt : std::optional(sum->rows), outcome.worked,
             outcome.details);
   return outcome;

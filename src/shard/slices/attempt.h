@@ -12,7 +12,6 @@ struct SliceOrder {
   Range window;
   std::shared_ptr<const Band> band;  // Null if the family is the order's own.
   double allowance_rows = 0;
-  std::optional<std::uint64_t> check;  // A random number, if its sum is to be cross-checked.
   // Set by an attempt.
   double rows = 0;  // About how many the window has, whether they match or not.
   std::optional<bool> abridges;

@@ -21,8 +21,6 @@ constexpr int kMostStalls = 4;
 // A first order costs less on the plain way, which has all the workers, while each reads at most this many turns.
 constexpr double kPlainTurns = 2;
 
-// A cross-check costs about as much as five usual orders, so this is the hundredth that other audits may take too.
-constexpr std::uint64_t kCheckedOneIn = 512;
 // A question that is asked once or twice is not worth slicing on every replica.
 constexpr std::uint32_t kOrdersOfAHabit = 3;
 // At about a second of CPU each for a host's year, these take some minutes to make.
@@ -215,8 +213,6 @@ void Slicer::submit(std::shared_ptr<Pending> pending) {
   // Orders that would all make the same slices wait for the builder instead.
   const bool defers = pending->stalls == 0 && builder_.is_building(*pending->order.family, pending->order.window);
   pending->order.allowance_rows = defers ? 0 : shelf_->sizes.turn;
-  if (const std::uint64_t draw = env_.loop.random(); draw % kCheckedOneIn == 0)
-    pending->order.check = draw / kCheckedOneIn;
   const FlowId flow = pending->order.setup.job.flow;
   scheduler_.submit(flow, {}, Scheduler::Place::back, [this, shelf = shelf_, pending = std::move(pending)]() mutable {
     Attempt result = pending->order.setup.is_withdrawn() ? Plainly{} : attempt(shelf, pending->order);

@@ -21,13 +21,12 @@ bool reads_alike(const abi::Stage& a, const abi::Stage& b) {
 
 }  // namespace
 
-Standby::Standby(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Slicer& slicer, Prover prover)
+Standby::Standby(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Slicer& slicer)
     : env_(env),
       bus_(bus),
       replicas_(replicas),
       artifacts_(artifacts),
       slicer_(slicer),
-      prover_(std::move(prover)),
       started_(env.loop.now()),
       next_round_(env.loop),
       rounds_(env.metrics.counter("slice_rounds_total",
@@ -61,14 +60,7 @@ void Standby::build(std::span<const Habit> habits, std::span<const PartitionId> 
   };
   for (const Habit& habit : habits) {
     auto program = artifacts_.find(habit.job.native);
-    if (!program || !slicer_.build(habit, std::move(program), partitions, pace, count_down)) {
-      count_down();
-    } else if (pace == Builder::Pace::urgent) {
-      ++left->first;
-      prover_(habit, partitions, count_down);
-    } else {
-      prover_(habit, partitions, nullptr);
-    }
+    if (!program || !slicer_.build(habit, std::move(program), partitions, pace, count_down)) count_down();
   }
   count_down();
 }

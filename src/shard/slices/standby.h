@@ -6,16 +6,12 @@
 namespace th::slices {
 
 // Makes the slices of this node's habits before any order needs them: on its followers all the time, so that a failover
-// finds them there, and in a hurry before it leads a partition, after a restart and before a deploy goes live. It has
-// their rows checked then too, without which no order would use them. Habits are only hints, so no failure here
-// matters. Loop thread only.
+// finds them there, and in a hurry before it leads a partition, after a restart and before a deploy goes live.
+// Habits are only hints, so no failure here matters. Loop thread only.
 class Standby {
  public:
-  // Has the stage's mark checked on the habit's rows in those partitions. See ReuseAudit::prove_ahead().
-  using Prover = Fn<void(const Habit& habit, std::span<const PartitionId> partitions, Task done)>;
-
   // Blocks while it reads the habits of the last run.
-  Standby(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Slicer& slicer, Prover prover);
+  Standby(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Slicer& slicer);
 
   // Call it again and again with the partitions that this node is about to lead. Returns whether to wait.
   bool prepare_to_lead(std::span<const PartitionId> partitions);
@@ -44,7 +40,6 @@ class Standby {
   Replicas& replicas_;
   Artifacts& artifacts_;
   Slicer& slicer_;
-  Prover prover_;
   std::vector<Habit> inherited_;  // From the last run or a peer, until the slicer has them.
   std::map<PartitionId, std::shared_ptr<Preparation>> coming_;
   const Instant started_;
