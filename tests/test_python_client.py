@@ -2,8 +2,10 @@
 
 import datetime
 import json
+import uuid
 from decimal import Decimal
 
+import numpy as np
 import pytest
 import tallyhost
 from harness import RISK_SERVICE, ROOT
@@ -40,6 +42,13 @@ def test_a_final_refusal_is_raised_and_an_open_outcome_keeps_its_key(scripted):
     with pytest.raises(tallyhost.Unknown) as unknown:
         tallyhost.Client(scripted.url, "token", patience_s=0).insert("t", [])
     assert unknown.value.key == scripted.seen[1][0]
+
+
+def test_a_uuid_and_numpys_integers_are_sent_exactly(scripted):
+    scripted.script = [(200, PUBLISHED, 1)]
+    body = {"id": uuid.UUID(int=7), "large": np.int64(2**63 - 1), "small": np.int32(-5)}
+    tallyhost.Client(scripted.url, "token").call("s/r", body)
+    assert json.loads(scripted.seen[0][1]) == {"id": str(body["id"]), "large": 2**63 - 1, "small": -5}
 
 
 def test_a_proxys_redirect_is_no_answer(scripted):

@@ -8,6 +8,7 @@ import hashlib
 import http.client
 import ipaddress
 import json
+import operator
 import os
 import random
 import selectors
@@ -18,7 +19,7 @@ import warnings
 from collections.abc import Iterable, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, SupportsIndex
 from urllib.parse import quote, urlencode, urlsplit
 
 __all__ = ["Answer", "Client", "Refused", "TallyhostError", "Unknown", "Written"]
@@ -112,13 +113,17 @@ def _encode(value: object) -> bytes:
     """A Decimal becomes a bare number with all its digits. The library writes none, so marks stand for its quotes."""
     mark = uuid.uuid4().hex
 
-    def spell(value: object) -> str:
+    def spell(value: object) -> str | int:
         if isinstance(value, Decimal):
             if not value.is_finite():
                 raise ValueError(f"cannot send {value}")
             return f"{mark}{value:f}{mark}"
         if isinstance(value, datetime.date):
             return value.isoformat()
+        if isinstance(value, uuid.UUID):
+            return str(value)
+        if isinstance(value, SupportsIndex):  # As numpy's integers are.
+            return operator.index(value)
         raise TypeError(f"cannot send a {type(value).__name__}")
 
     text = json.dumps(value, default=spell, allow_nan=False, separators=(",", ":"))
