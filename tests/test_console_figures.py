@@ -43,6 +43,33 @@ def test_a_node_that_is_out_of_touch_is_not_shown_as_active(start_cluster: Start
     sign_in(page, cluster.url(1), cluster.token)
     cluster.kill(2, 3)
     eventually(lambda: cells(page, "#nodes")[0][1].strip() == "out of touch", "the node's state")
+    eventually(lambda: page.text("#error"), "the loss of the catalog's leader")
+    assert page.count("#error a") == 0
+    assert page.text("#calls b") == "–"  # noqa: RUF001
+
+
+def test_no_table_is_cut_off_on_a_phone(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    Ledger(cluster)
+    page.command("Emulation.setDeviceMetricsOverride", width=375, height=700, deviceScaleFactor=1, mobile=True)
+    sign_in(page, cluster.url(1), cluster.token)
+    assert cells(page, "#routes")
+    assert page.evaluate("[...document.querySelectorAll('.card')].every(one => one.scrollWidth <= one.clientWidth)")
+
+
+def test_new_rights_show_no_rate_for_earlier_calls(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    Ledger(cluster)
+    for _ in range(20):
+        cluster.call("risk/summary", ALL_TIME).ok()
+    sign_in(page, cluster.url(1), make_token(cluster, "watcher")["token"])
+    eventually(lambda: page.text("#calls b"))
+    cluster.retrying("PUT", "/v1/principals/watcher", {"admin": True}).ok()
+    eventually(lambda: cells(page, "#routes"))
+    points = "document.querySelector('#calls polyline').points.length"
+    before = page.evaluate(points)
+    eventually(lambda: page.evaluate(points) > before, "the next rate")
+    assert page.text("#calls b") == "0"
 
 
 def test_refusals_without_a_route_stop_being_a_problem_with_a_success(start_cluster: StartCluster) -> None:

@@ -38,7 +38,9 @@ void CallMetrics::record(const std::string& service, const CallOutcome& outcome,
   }
   const unsigned status = outcome.result ? outcome.result->response.status : status_of(outcome.result.error().code);
   if (status >= 400) ++route.errors[{status, outcome.result ? "published" : reason}];
-  route.latest.push_back({now, status >= 500 ? reason : ""});
+  route.latest.push_back({now});
+  if (status >= 500)
+    route.latest.back().failure = outcome.result ? fmt::format("the service's own {}", status) : reason;
   if (route.latest.size() > kRecentCalls) route.latest.pop_front();
   prometheus::Counter*& counter = route.outcomes[code + reason];
   if (counter == nullptr) {

@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/hash.h"
@@ -44,8 +45,15 @@ Result<> print_receipt(const ClientOptions& client, const std::string& id) {
   const Json receipt = TH_TRY(request_json(client, {"GET", "/v1/calls/" + url_escape(id) + "/receipt"}, "partitions"));
   auto partitions = receipt.at("partitions").get<std::vector<Json>>();
   std::ranges::sort(partitions, std::greater(), [](const Json& one) { return one.value("run_us", 0.0); });
-  fmt::print("Call {} ran artifact {} over {} partitions. The slowest:\n", id,
-             receipt.value("artifact", "").substr(0, 12), partitions.size());
+  const auto distinct = [&](const char* field) {
+    std::set<std::uint32_t> values;
+    for (const Json& one : partitions) values.insert(one.value(field, 0U));
+    return values.size();
+  };
+  const std::size_t rounds = distinct("round");
+  fmt::print("Call {} ran artifact {} over {} partitions{}. The slowest:\n", id,
+             receipt.value("artifact", "").substr(0, 12), distinct("id"),
+             rounds > 1 ? fmt::format(" in {} rounds", rounds) : "");
   partitions.resize(std::min(partitions.size(), kSlowestShown));
   std::vector<std::vector<std::string>> rows{{"PARTITION", "NODE", "EPOCH", "INDEX", "ROWS", "MS"}};
   for (const Json& one : partitions) {

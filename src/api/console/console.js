@@ -39,7 +39,7 @@ const faint = (text) => make("p", { className: "faint" }, text);
 
 function table(headings, rows, otherwise = "None") {
   if (rows.length === 0) return faint(otherwise);
-  const line = (tag, cells) => make("tr", {}, ...cells.map((cell) => make(tag, {}, cell)));
+  const line = (tag, cells) => make("tr", {}, ...cells.map((cell, at) => make(tag, { title: headings[at] }, cell)));
   return make("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
 }
 
@@ -272,7 +272,10 @@ function showRoutes({ services }, called, bounds) {
 
 function showActivity(activity, services, cluster) {
   showErrors(activity);
-  slide(samples, activity);
+  // A counter that new rights uncover has not grown from zero, so the rates start again.
+  const view = JSON.stringify([services.services.map(({ name }) => name), isCounted(cluster.partitions)]);
+  if (samples.some((sample) => sample.view !== view)) samples.length = 0;
+  slide(samples, { ...activity, view });
   const { routes, written, measured } = rates(activity.nodes);
   showLeftOut(cluster, (id) => (samples.length < 2 ? lastHeard.has(id) : measured.has(id)));
   if (samples.length < 2) return showRoutes(services, [], []);
@@ -301,9 +304,11 @@ async function showReceipt(id) {
     const rowsOf = (one) => (counted ? number(one.rows) : "–");
     const rows = slowest.map((one) => [one.id, duration(one.run_us / 1e6), rowsOf(one), one.node, one.epoch, one.index]);
     const total = counted ? `${number(sum(partitions, (one) => one.rows))} rows from ` : "";
+    const distinct = (field) => new Set(partitions.map((one) => one[field])).size;
+    const rounds = distinct("round") > 1 ? ` in ${distinct("round")} rounds` : "";
     place.replaceChildren(
       faint(id),
-      make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${total}${partitions.length} partitions. The slowest:`),
+      make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${total}${distinct("id")} partitions${rounds}. The slowest:`),
       table(["Partition", "Time", "Rows", "Node", "Epoch", "Index"], rows),
     );
   } catch (error) {
@@ -333,12 +338,21 @@ function signOut(message = "") {
   location.reload();
 }
 
+// A rate is of the present, so an old one is not shown.
+function forgetRates() {
+  samples.length = 0;
+  for (const name of Object.keys(history)) find(`#${name} b`).textContent = "–";
+  find("#routes").replaceChildren(faint("Not known now."));
+}
+
 function showFailure(error) {
+  forgetRates();
   const name = shown ? `Node ${shown.cluster.node}` : "The node";
   const what = `${name}, which serves this page, ${error.status ? `says: ${error.message}` : "does not answer"}.`;
   if (!shown) return showPage(what);
   const { node: self, nodes } = shown.cluster;
-  const others = nodes.filter(({ id, state, url }) => id !== self && state !== "removed" && /^https?:\/\//.test(url));
+  const alive = nodes.filter(({ id, state, reachable }) => id !== self && state !== "removed" && reachable);
+  const others = alive.filter(({ url }) => /^https?:\/\//.test(url));
   const links = others.slice(0, RANKED).flatMap(({ id, url }) => [" ", make("a", { href: url }, `Node ${id}`)]);
   const dated = ` The dimmed figures are from ${shown.at.toLocaleString()}.`;
   showPage(make("b", {}, what), dated, ...(links.length ? [" Try:", ...links] : []));
