@@ -60,6 +60,7 @@ struct TableInfo {
   TableId id;
   std::uint64_t version = 0;
   Schema schema;
+  bool keeps_sources = false;  // Since it was made. Otherwise it may hold files of which there is no SourceRecord.
 };
 
 // A create, alter or drop that is on its way to the partitions.

@@ -53,13 +53,13 @@ Result<> run(Catalog& catalog, const DefineTable& define) {
     TH_TRY(check_room(catalog.tables, define.name, "tables"));
     TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
     catalog.last_table = catalog.next_table();
-    catalog.table_jobs[define.name] = {.table = {catalog.last_table, 1, define.schema}};
+    catalog.table_jobs[define.name] = {.table = {catalog.last_table, 1, define.schema, define.keeps_sources}};
     return {};
   }
   const TableInfo& table = existing->second;
   if (table.schema == define.schema) return {};
   TH_TRY(check_alteration(define.name, table.schema, define.schema));
-  catalog.table_jobs[define.name] = {.table = {table.id, table.version + 1, define.schema}};
+  catalog.table_jobs[define.name] = {.table = {table.id, table.version + 1, define.schema, table.keeps_sources}};
   return {};
 }
 

@@ -14,6 +14,7 @@ namespace th {
 struct DefineTable {
   std::string name;
   Schema schema;
+  bool keeps_sources = false;  // For a new table. False in the entries of releases before 0.7.0.
 };
 struct RemoveTable {
   std::string name;

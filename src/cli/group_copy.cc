@@ -85,7 +85,8 @@ Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
   for (TableRecord& table : held.tables) {
     TH_TRY(validate(table.schema));
     for (BlockRecord& block : table.blocks) TH_TRY(copy_live_rows(block, shapes.get(table.id, table.schema)));
-    for (BlockRecord& block : table.sources) TH_TRY(copy_live_rows(block, SourceClaims::shape(shapes)));
+    for (BlockRecord& block : table.old_claims) TH_TRY(copy_live_rows(block, OldClaims::shape(shapes)));
+    for (BlockRecord& block : table.sources) TH_TRY(copy_live_rows(block, SourceTable::shape(shapes)));
   }
   for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
   for (const BlockRecord& block : held.deleted_versions) TH_TRY(copy(file_of(block)));

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "partition/source_claim.h"
+#include "partition/old_claim.h"
 #include "rows/schema.h"
 
 namespace th {

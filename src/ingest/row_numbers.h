@@ -3,7 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "partition/source_claim.h"
+#include "partition/old_claim.h"
 #include "rows/schema.h"
 
 // A table for files without a unique key has two more int64 columns in its primary key, which the reader fills: the

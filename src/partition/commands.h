@@ -4,7 +4,8 @@
 #include <variant>
 #include <vector>
 
-#include "partition/source_claim.h"
+#include "partition/old_claim.h"
+#include "partition/source_record.h"
 #include "replica/restore_step.h"
 #include "rows/row_batch.h"
 #include "rows/schema.h"
@@ -35,8 +36,9 @@ struct WriteRows {
   // and such a write is refused. Zero in the entries of earlier releases.
   std::uint32_t known_columns = 0;
   std::uint64_t catalog_version = 0;  // In which that node saw the table open. See RaiseTableFloor.
-  std::optional<SourceSwap> source;   // Of the claim on the first of these rows. If it fails, none is stored.
+  std::optional<SourceSwap> source;   // Only in entries of earlier releases. If it fails, no row is stored.
   std::int64_t today_us = 0;          // The catalog's time if it holds expiry back, or else zero. See rows::Overdue.
+  std::optional<SourceSpan> span;     // See TakenRows.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -59,7 +61,8 @@ struct DeleteRows {
   Bytes primary_keys;               // and these rows, from a RowBatchBuilder. They have a key, and perhaps a version.
   std::uint32_t known_columns = 0;  // As in WriteRows,
   std::optional<ColumnId> version_by;  // and so is this.
-  std::int64_t keep_us = 0;  // How long DeletedVersions remembers it. Zero in the entries of earlier releases.
+  std::int64_t keep_us = 0;        // How long DeletedVersions remembers it. Zero in the entries of earlier releases.
+  std::optional<SourceSpan> span;  // Only its ticket counts, which fences the loads of that source.
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:
@@ -70,18 +73,24 @@ struct ClaimKey {
   Bytes note;     // An empty one is not kept, and so only asks for an earlier one.
 };
 
-// Takes or ends a deletion's hold on a file's first row. See source_holds.h.
+// Took or ended a deletion's hold on a file's first row. See old_claims.h.
 struct SourceHold {
   WriteId deletion;
   bool ends = false;
 };
 
-// Its outcome is an encoded Result<std::optional<SourceClaim>>: the claim on a file's first row, as it was before.
+// Its outcome is an encoded Result<std::optional<SourceClaim>>: the claim that an earlier release has left on a row.
 struct AskSource {
   TableId table;
   SourceKey key;
   std::optional<SourceClaim> release;  // If this is the claim, it is erased.
   std::optional<SourceHold> hold;
+};
+
+// Reads or changes the records of a table's sources. Its outcome is an encoded Result<SourceRecords>.
+struct UseSources {
+  TableId table;
+  SourceRequest request;
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
@@ -128,6 +137,6 @@ struct HoldState {
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a dropped table gives
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
-                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource>;
+                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource, UseSources>;
 
 }  // namespace th

@@ -4,7 +4,7 @@
 #include "base/contains.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
-#include "partition/source_holds.h"
+#include "partition/taken_rows.h"
 #include "rows/loose_name.h"
 #include "rows/scan_spec.h"
 
@@ -78,10 +78,11 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
     const SourceKey key = source_key(table.shape().schema, first);
     if (write.source->wanted && TH_TRY(is_source_held(contents.writes, write.table, key)))
       return Outcome(fail(Code::unavailable, "being_deleted", "a file with the same first row is being deleted"));
-    if (!TH_TRY(contents.sources_of(user).swap(table, first, *write.source)))
+    if (!TH_TRY(contents.old_claims_of(user).swap(table, first, *write.source)))
       return Outcome(fail(Code::unavailable, kSourceChanged, "another file has just claimed the first row"));
   }
-  if (user.sources && write.on_conflict == OnConflict::replace) TH_TRY(user.sources->prolong(table.shape(), *batch));
+  if (user.old_claims && write.on_conflict == OnConflict::replace)
+    TH_TRY(user.old_claims->prolong(table.shape(), *batch));
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
   return Outcome(TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated)));
 }
@@ -99,7 +100,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
-  if (user.sources) TH_TRY(user.sources->prolong(table.shape(), *batch));
+  if (user.old_claims) TH_TRY(user.old_claims->prolong(table.shape(), *batch));
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
   return table.update(*batch, update.given, update.most_bytes, update.today_us, outdated);
 }
@@ -113,11 +114,51 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   if (!keys) return Outcome(std::unexpected(keys.error()));
   const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
-  if (user.sources) TH_TRY(user.sources->erase(table.shape(), erase.partition_keys, *batch));
+  if (user.old_claims) TH_TRY(user.old_claims->erase(table.shape(), erase.partition_keys, *batch));
   if (!schema.version_by || erase.keep_us == 0)
     return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
   const std::int64_t until_us = contents.writes.surely_after(erase.keep_us);
   return Outcome(TH_TRY(contents.deleted.erase(table, erase.partition_keys, *batch, until_us)));
+}
+
+// Leaves out the rows that are not in `fresh`, and counts them as duplicates.
+Result<Outcome> change_only(Contents& contents, Contents::UserTable& user, WriteRows write,
+                            const std::vector<std::uint32_t>& fresh) {
+  const Bytes all = std::exchange(write.rows, {});
+  const Result<EncodedRows> batch = user.rows.open_rows(all);
+  if (!batch) return Outcome(std::unexpected(batch.error()));
+  if (!fresh.empty() && fresh.back() >= batch->rows())
+    return Outcome(fail(Code::bad_request, "bad_batch", "a write has more positions than rows"));
+  RowBatchBuilder builder(user.rows.shape().schema);
+  std::vector<Value> scratch;
+  for (const std::uint32_t row : fresh) builder.append(batch->row(row, scratch));
+  const std::uint32_t left_out = batch->rows() - builder.rows();
+  write.rows = std::move(builder).finish();
+  Outcome outcome = TH_TRY(change(contents, user, write));
+  if (!outcome) return outcome;
+  if (outcome->conflicts == 0) outcome->duplicates += left_out;
+  for (std::uint32_t& row : outcome->conflicting_rows) row = fresh[row];
+  return outcome;
+}
+
+// Like change(), but takes each row of a source once.
+template <class Write>
+Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const Write& write, std::int64_t place) {
+  if constexpr (requires { write.span; }) {
+    if (!write.span) return change(contents, user, write);
+    const TakenRows taken = TH_TRY(TakenRows::recall(contents.writes, write.table, *write.span));
+    if (const Result<> admitted = taken.admit(); !admitted) return Outcome(std::unexpected(admitted.error()));
+    const Outcome outcome = TH_TRY([&] {
+      if constexpr (std::is_same_v<Write, WriteRows>) {
+        if (const auto fresh = taken.new_rows()) return change_only(contents, user, write, *fresh);
+      }
+      return change(contents, user, write);
+    }());
+    if (outcome && outcome->conflicts == 0) TH_TRY(taken.remember(contents.writes, write.write.resend_us, place));
+    return outcome;
+  } else {
+    return change(contents, user, write);
+  }
 }
 
 // A refused write changed nothing and is not remembered, so that it can be tried again. But whether an update is too
@@ -134,10 +175,10 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
     return encode(Outcome(std::unexpected(open.error())));
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
-  const Outcome outcome = TH_TRY(change(contents, table->second, write));
+  const std::int64_t place = contents.restored.place_of(index);
+  const Outcome outcome = TH_TRY(change_once(contents, table->second, write, place));
   Bytes encoded = encode(outcome);
   if (!outcome && outcome.error().code != Code::too_large) return encoded;
-  const std::int64_t place = contents.restored.place_of(index);
   if (is_reserved) {
     TH_TRY(contents.writes.put(write.write, encoded, contents.writes.end_of_resends(write.write), place));
   } else {
@@ -161,10 +202,16 @@ Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex inde
   if (table == contents.tables.end()) return no_table_for_rows(contents, ask.table);
   if (ask.hold)
     TH_TRY(change_source_hold(contents.writes, ask.table, ask.key, *ask.hold, contents.restored.place_of(index)));
-  SourceClaims* const sources = table->second.sources.get();
-  const Claim claim = sources != nullptr ? TH_TRY(sources->find(ask.key)) : Claim();
-  if (claim && claim == ask.release) TH_TRY(sources->erase(ask.key));
+  OldClaims* const claims = table->second.old_claims.get();
+  const Claim claim = claims != nullptr ? TH_TRY(claims->find(ask.key)) : Claim();
+  if (claim && claim == ask.release) TH_TRY(claims->erase(ask.key));
   return encode(Result<Claim>(claim));
+}
+
+Result<Bytes> use_sources(Contents& contents, const UseSources& use) {
+  const auto table = contents.tables.find(use.table);
+  if (table == contents.tables.end()) return no_table_for_rows(contents, use.table);
+  return encode(TH_TRY(contents.sources_of(table->second).apply(use.request)));
 }
 
 void drop_table(Contents& contents, TableId table) {
@@ -172,6 +219,7 @@ void drop_table(Contents& contents, TableId table) {
   const auto entry = contents.tables.extract(table);
   if (!entry) return;
   entry.mapped().rows.retire();
+  if (entry.mapped().old_claims) entry.mapped().old_claims->table().retire();
   if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
 
@@ -186,7 +234,7 @@ Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
   const auto table = contents.tables.find(expire.table);
   if (table == contents.tables.end()) return unknown_table(expire.table);
   if (expire.version != 0 && expire.version != table->second.version) return Outcome(WriteOutcome{});
-  if (const auto& sources = table->second.sources) std::ignore = TH_TRY(sources->table().expire(expire.before));
+  if (const auto& claims = table->second.old_claims) std::ignore = TH_TRY(claims->table().expire(expire.before));
   return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
 }
 
@@ -197,8 +245,13 @@ std::unexpected<Error> missing_table(const std::set<TableId>& dropped, TableId t
   return fail(Code::unavailable, "table_pending", "the partition has yet to hear of table {}", table);
 }
 
-SourceClaims& Contents::sources_of(UserTable& table) const {
-  if (!table.sources) table.sources = std::make_unique<SourceClaims>(rows::Table(home, SourceClaims::shape(*shapes)));
+OldClaims& Contents::old_claims_of(UserTable& table) const {
+  if (!table.old_claims) table.old_claims = std::make_unique<OldClaims>(rows::Table(home, OldClaims::shape(*shapes)));
+  return *table.old_claims;
+}
+
+SourceTable& Contents::sources_of(UserTable& table) const {
+  if (!table.sources) table.sources = std::make_unique<SourceTable>(rows::Table(home, SourceTable::shape(*shapes)));
   return *table.sources;
 }
 
@@ -226,6 +279,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
                         [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
+                        [&](const UseSources& use) -> Applied { return use_sources(*this, use); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },

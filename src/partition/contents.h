@@ -6,7 +6,8 @@
 
 #include "partition/deleted_versions.h"
 #include "partition/holds.h"
-#include "partition/source_claims.h"
+#include "partition/old_claims.h"
+#include "partition/source_table.h"
 #include "partition/write_memory.h"
 
 namespace th {
@@ -30,21 +31,25 @@ struct Contents {
   struct UserTable {
     std::uint64_t version = 0;
     rows::Table rows;
-    std::uint64_t floor = 0;                // See RaiseTableFloor.
-    std::unique_ptr<SourceClaims> sources;  // Null until the first, as most tables get none.
+    std::uint64_t floor = 0;  // See RaiseTableFloor.
+    // These are null until they are used, as most never are.
+    std::unique_ptr<OldClaims> old_claims;
+    std::unique_ptr<SourceTable> sources;
   };
 
   // Returns the encoded outcome. An error is a local fault.
   Result<Bytes> apply(const PartitionCommand& command, LogIndex index);
   Result<WriteOutcome> put_table(const PutTable& put);
 
-  SourceClaims& sources_of(UserTable& table) const;
+  OldClaims& old_claims_of(UserTable& table) const;
+  SourceTable& sources_of(UserTable& table) const;
 
-  // Those of users, and of the claims on their rows.
+  // Those of users, and those that go with them.
   template <class Visit>
   void for_each_erasable_table(Visit visit) {
     for (auto& [id, table] : tables) {
       visit(table.rows);
+      if (table.old_claims) visit(table.old_claims->table());
       if (table.sources) visit(table.sources->table());
     }
   }

@@ -25,6 +25,7 @@ std::vector<CheckpointFile> files_of(const Manifest& manifest) {
   };
   for (const TableRecord& table : manifest.tables) {
     add(table.blocks);
+    add(table.old_claims);
     add(table.sources);
   }
   add(manifest.keyed_writes);
@@ -87,8 +88,9 @@ class Saver {
 
   Result<Manifest> save_state(const FrozenContents& frozen) {
     Manifest manifest{.dropped = frozen.dropped, .write_clock_us = frozen.write_clock_us, .restored = frozen.restored};
-    for (const auto& [id, version, layout, floor, sources] : frozen.tables) {
+    for (const auto& [id, version, layout, floor, old_claims, sources] : frozen.tables) {
       manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout)), floor});
+      if (old_claims) manifest.tables.back().old_claims = TH_TRY(save_blocks(*old_claims));
       if (sources) manifest.tables.back().sources = TH_TRY(save_blocks(*sources));
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
@@ -200,6 +202,7 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
   contents.for_each_table([](rows::Table& table) { table.seal(); });
   for (const auto& [id, table] : contents.tables) {
     tables.push_back({id, table.version, table.rows.version().layout, table.floor,
+                      table.old_claims ? table.old_claims->table().version().layout : nullptr,
                       table.sources ? table.sources->table().version().layout : nullptr});
   }
   keyed_writes = contents.writes.keyed().version().layout;
@@ -232,9 +235,13 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
     rows::Table table =
         TH_TRY(load_table(home, shapes->get(record.id, record.schema), std::move(record.blocks), present));
     Contents::UserTable user{record.version, std::move(table), record.floor};
+    if (!record.old_claims.empty()) {
+      user.old_claims = std::make_unique<OldClaims>(
+          TH_TRY(load_table(home, OldClaims::shape(*shapes), std::move(record.old_claims), present)));
+    }
     if (!record.sources.empty()) {
-      user.sources = std::make_unique<SourceClaims>(
-          TH_TRY(load_table(home, SourceClaims::shape(*shapes), std::move(record.sources), present)));
+      user.sources = std::make_unique<SourceTable>(
+          TH_TRY(load_table(home, SourceTable::shape(*shapes), std::move(record.sources), present)));
     }
     contents.tables.emplace(record.id, std::move(user));
   }

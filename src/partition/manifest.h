@@ -21,7 +21,8 @@ struct TableRecord {
   Schema schema;
   std::vector<BlockRecord> blocks;
   std::uint64_t floor = 0;
-  std::vector<BlockRecord> sources;  // See SourceClaims.
+  std::vector<BlockRecord> old_claims;
+  std::vector<BlockRecord> sources;  // See SourceTable.
 };
 
 struct Manifest {
@@ -42,7 +43,8 @@ struct FrozenContents {
     std::uint64_t version = 0;
     std::shared_ptr<const rows::Layout> layout;
     std::uint64_t floor = 0;
-    std::shared_ptr<const rows::Layout> sources;  // May be null.
+    std::shared_ptr<const rows::Layout> old_claims;  // May be null.
+    std::shared_ptr<const rows::Layout> sources;     // May be null.
   };
 
   // Seals the memory tables.

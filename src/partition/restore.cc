@@ -6,7 +6,7 @@ namespace th {
 namespace {
 
 // Whose block it is. Earlier releases wrote the first two as a bool.
-enum class Owner : std::uint8_t { table, sources, deleted_versions };
+enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources };
 
 // The next bytes of a block.
 struct BlockPiece {
@@ -68,6 +68,12 @@ class Cutter {
   StepSink& sink_;
 };
 
+rows::Table& table_of(const Contents& contents, Contents::UserTable& table, Owner owner) {
+  if (owner == Owner::old_claims) return contents.old_claims_of(table).table();
+  if (owner == Owner::sources) return contents.sources_of(table).table();
+  return table.rows;
+}
+
 // Takes all or none, since a step that was refused comes again.
 Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
   const auto refusal = [] { return fail(Code::bad_request, "bad_step", "a block is not as the backup describes it"); };
@@ -81,8 +87,7 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     if (piece.table && found == contents.tables.end()) return refusal();
     rows::Table& table = piece.owner == Owner::deleted_versions ? contents.deleted.table()
                          : !piece.table                         ? contents.writes.keyed()
-                         : piece.owner == Owner::sources        ? contents.sources_of(found->second).table()
-                                                                : found->second.rows;
+                                                                : table_of(contents, found->second, piece.owner);
     auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
     if (!dead || !is_described(image.bytes, image.summary)) return refusal();
     if (piece.last_place && !piece.table) {
@@ -121,6 +126,7 @@ Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkp
   for (const TableRecord& table : manifest.tables) {
     if (std::ranges::find(tables, table.id, &PutTable::table) == tables.end()) continue;
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
+    for (const BlockRecord& block : table.old_claims) TH_TRY(cutter.add(table.id, block, {}, Owner::old_claims));
     for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, Owner::sources));
   }
   // The unkeyed writes guarded only the resends of the old cluster.

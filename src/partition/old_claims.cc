@@ -1,6 +1,10 @@
-#include "partition/source_claims.h"
+#include "partition/old_claims.h"
 
+#include <cstring>
 #include <limits>
+
+#include "base/codec.h"
+#include "base/hash.h"
 
 namespace th {
 namespace {
@@ -33,7 +37,42 @@ Result<std::optional<std::int64_t>> stored_number(rows::Table& table, std::span<
   return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
+struct Holder {
+  decltype(WriteId::id) id{};
+  std::int64_t until_us = 0;  // By the write clock.
+};
+
+// Replicas rest on it, so it is fixed for ever.
+WriteId id_of(TableId table, SourceKey key) {
+  WriteId write;
+  const Digest digest = sha256(fmt::format("hold {} {} {}", table.value, key.partition_token, key.hash));
+  std::memcpy(write.id.data(), digest.data(), write.id.size());
+  return write;
+}
+
+Result<std::vector<Holder>> live_holders(WriteMemory& writes, const WriteId& id) {
+  const std::optional<Bytes> stored = TH_TRY(writes.recall(id));
+  auto holders = decode<std::vector<Holder>>(stored.value_or(Bytes())).value_or(std::vector<Holder>());
+  std::erase_if(holders, [&](const Holder& holder) { return holder.until_us < writes.clock_us(); });
+  return holders;
+}
+
 }  // namespace
+
+Result<bool> is_source_held(WriteMemory& writes, TableId table, SourceKey key) {
+  return !TH_TRY(live_holders(writes, id_of(table, key))).empty();
+}
+
+Result<> change_source_hold(WriteMemory& writes, TableId table, SourceKey key, const SourceHold& hold,
+                            std::int64_t place) {
+  const WriteId id = id_of(table, key);
+  std::vector<Holder> holders = TH_TRY(live_holders(writes, id));
+  std::erase_if(holders, [&](const Holder& holder) { return holder.id == hold.deletion.id; });
+  if (!hold.ends) holders.push_back({hold.deletion.id, writes.end_of_resends(hold.deletion)});
+  std::int64_t until_us = writes.clock_us();
+  for (const Holder& holder : holders) until_us = std::max(until_us, holder.until_us);
+  return writes.put(id, encode(holders), until_us, place);
+}
 
 SourceKey source_key(const Schema& schema, std::span<const Value> row) {
   const auto token = [&](ColumnId column) {
@@ -44,7 +83,7 @@ SourceKey source_key(const Schema& schema, std::span<const Value> row) {
   return {token(schema.partition_by), static_cast<std::int64_t>(hash)};
 }
 
-std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
+std::shared_ptr<const rows::Shape> OldClaims::shape(rows::Shapes& shapes) {
   Schema schema{.partition_by = ColumnId(1), .order_by = ColumnId(3), .primary_key = {ColumnId(1), ColumnId(2)}};
   ColumnId id;
   for (const char* name : kNames) schema.columns.push_back({ColumnId(++id.value), name});
@@ -52,11 +91,11 @@ std::shared_ptr<const rows::Shape> SourceClaims::shape(rows::Shapes& shapes) {
   return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max()), schema);
 }
 
-Result<std::optional<std::int64_t>> SourceClaims::find_order(SourceKey key) {
+Result<std::optional<std::int64_t>> OldClaims::find_order(SourceKey key) {
   return stored_number(table_, row_of(key), kFirstOfClaim - 1);
 }
 
-Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
+Result<std::optional<SourceClaim>> OldClaims::find(SourceKey key) {
   const auto stored = TH_TRY(place_in(table_, row_of(key)));
   if (!stored) return std::nullopt;
   rows::RowReader reader(table_.version());
@@ -66,7 +105,7 @@ Result<std::optional<SourceClaim>> SourceClaims::find(SourceKey key) {
   return std::bit_cast<SourceClaim>(words);
 }
 
-Result<bool> SourceClaims::swap(rows::Table& owner, std::span<const Value> row, const SourceSwap& swap) {
+Result<bool> OldClaims::swap(rows::Table& owner, std::span<const Value> row, const SourceSwap& swap) {
   const SourceKey key = source_key(owner.shape().schema, row);
   const std::optional<SourceClaim> present = TH_TRY(find(key));
   if (!swap.wanted || (present != swap.expected && present != swap.wanted)) return false;
@@ -79,7 +118,7 @@ Result<bool> SourceClaims::swap(rows::Table& owner, std::span<const Value> row, 
   return true;
 }
 
-Result<> SourceClaims::prolong(const rows::Shape& owner, const EncodedRows& rows) {
+Result<> OldClaims::prolong(const rows::Shape& owner, const EncodedRows& rows) {
   if (!owner.order || table_.unused()) return {};
   return rows.for_each_slice([&, position = *owner.order](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     RowBatch keys{kNames.size()};
@@ -97,7 +136,7 @@ Result<> SourceClaims::prolong(const rows::Shape& owner, const EncodedRows& rows
   });
 }
 
-Result<> SourceClaims::put(SourceKey key, std::int64_t order, const SourceClaim& claim) {
+Result<> OldClaims::put(SourceKey key, std::int64_t order, const SourceClaim& claim) {
   RowBatchBuilder builder(table_.shape().schema);
   builder.append(row_of(key, order, claim));
   const Bytes bytes = std::move(builder).finish();
@@ -105,14 +144,14 @@ Result<> SourceClaims::put(SourceKey key, std::int64_t order, const SourceClaim&
   return {};
 }
 
-Result<> SourceClaims::erase(SourceKey key) {
+Result<> OldClaims::erase(SourceKey key) {
   RowBatchBuilder keys(table_.shape().schema);
   keys.append(row_of(key));
   return erase({}, std::move(keys));
 }
 
-Result<> SourceClaims::erase(const rows::Shape& owner, const abi::Values& partition_keys,
-                             const EncodedRows& primary_keys) {
+Result<> OldClaims::erase(const rows::Shape& owner, const abi::Values& partition_keys,
+                          const EncodedRows& primary_keys) {
   std::vector<std::int64_t> tokens;
   if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&partition_keys)) tokens = *numbers;
   if (const auto* texts = std::get_if<std::vector<std::string>>(&partition_keys)) {
@@ -127,7 +166,7 @@ Result<> SourceClaims::erase(const rows::Shape& owner, const abi::Values& partit
   });
 }
 
-Result<> SourceClaims::erase(std::vector<std::int64_t> partition_tokens, RowBatchBuilder keys) {
+Result<> OldClaims::erase(std::vector<std::int64_t> partition_tokens, RowBatchBuilder keys) {
   const Bytes bytes = std::move(keys).finish();
   std::ignore = TH_TRY(table_.erase(std::move(partition_tokens), TH_TRY(table_.open_rows(bytes))));
   return {};

@@ -5,6 +5,7 @@
 
 #include "rows/schema.h"
 
+// Releases 0.4.0 to 0.6.0 knew a file by its content, and kept a claim beside its first row. No claim is made any more.
 namespace th {
 
 // The first rows of a file, in a table that numbers its rows. `check` is a second hash of what `digest` hashes.
@@ -17,7 +18,7 @@ struct FileMark {
 };
 
 // Says which one file the rows from `base` to `end` belong to, whether or not they are stored. It is kept beside the
-// file's first row, and goes when that row is deleted or expires. ingest/ownership.h has the rules.
+// file's first row, and goes when that row is deleted or expires.
 struct SourceClaim {
   FileMark base;  // The first row, or the last of those that were stored without a claim.
   FileMark end;
@@ -32,9 +33,6 @@ struct SourceSwap {
   // release 0.4.0, which keep their effect.
   bool lasts_with_row = false;
 };
-
-// The reason of the outcome of a write whose swap has failed. It stores nothing.
-inline constexpr const char* kSourceChanged = "source_changed";
 
 // Stands for a row's primary key. It is stored, so its arithmetic is fixed for ever.
 struct SourceKey {

@@ -1,4 +1,4 @@
-#include "partition/source_holds.h"
+#include "partition/old_claims.h"
 
 #include <gtest/gtest.h>
 

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "partition/source_claim.h"
-#include "rows/table.h"
+#include "partition/write_memory.h"
 
+// What the entries of old_claim.h do. Whether such an entry stored its rows rests on it, so it stays for their replay.
 namespace th {
 
 // The SourceClaims of one table in one partition. They are rows of a table of their own, so they take no memory.
 // Errors are local faults, and each change is harmless to repeat. One thread at a time.
-class SourceClaims {
+class OldClaims {
  public:
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
 
-  explicit SourceClaims(rows::Table table) : table_(std::move(table)) {}
+  explicit OldClaims(rows::Table table) : table_(std::move(table)) {}
 
   Result<std::optional<SourceClaim>> find(SourceKey key);
   // For this row of the table `owner`. False if another claim is there than the expected or the wanted one.
@@ -32,5 +32,11 @@ class SourceClaims {
 
   rows::Table table_;
 };
+
+// A deletion held its file's first row, and no claim on it was made meanwhile. `place` is as in
+// WriteMemory::remember().
+Result<bool> is_source_held(WriteMemory& writes, TableId table, SourceKey key);
+Result<> change_source_hold(WriteMemory& writes, TableId table, SourceKey key, const SourceHold& hold,
+                            std::int64_t place);
 
 }  // namespace th

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+
+// A source is a file, or any other feed whose rows have positions from 1 up. docs/loading.md has the user's view.
+namespace th {
+
+// One use of a source. Whoever holds an older one is fenced: it stores no row, and moves no position.
+struct SourceTicket {
+  std::uint64_t id = 0;          // Random. It stands for the source in the `_digest` of its rows.
+  std::uint64_t generation = 0;  // It rises when the rows are sent anew, and when their deletion begins.
+
+  bool operator==(const SourceTicket&) const = default;
+};
+
+// It outlives the source's rows, and holds none of their values. The hashes are those of ingest/row_run.h.
+struct SourceRecord {
+  std::string name;
+  SourceTicket ticket;
+  std::map<std::string, std::string> options;  // With which it is read.
+  std::uint32_t columns = 0;                   // That the table had when it was hashed.
+  std::uint64_t first_row = 0;                 // A hash.
+  std::uint64_t rows = 0;                      // That a load means to store,
+  std::uint64_t hash = 0;                      // and their hash.
+  std::uint64_t position = 0;                  // Every partition has acknowledged the rows up to here.
+  std::uint64_t adopted_rows = 0;              // The first ones, which an earlier release stored under other numbers.
+  bool deleting = false;
+
+  // Otherwise its rows have keys, which alone decide what is stored.
+  bool numbers_rows() const { return ticket.id != 0; }
+  bool operator==(const SourceRecord&) const = default;
+};
+
+// The name of a record that only says that the files which earlier releases loaded have records too.
+inline constexpr std::string_view kAdoptionMark;
+
+// Stands for a name where that would be too long. It is stored, so its arithmetic is fixed for ever.
+std::uint64_t hash_of_source_name(std::string_view name);
+
+// Gives the records with these names, and for each of these first rows up to kMostAlike that have it.
+struct FindSources {
+  // A loader reads a file once more for each, so more would only be slow. The user can still name the right one.
+  static constexpr std::size_t kMostAlike = 16;
+
+  std::vector<std::string> names;
+  std::vector<std::uint64_t> first_rows;
+};
+
+// Gives the next kPage records by the hashes of their names.
+struct ListSources {
+  static constexpr std::size_t kPage = 1000;  // At most 8 MiB, which fits any message.
+
+  std::uint64_t from_hash = 0;
+};
+
+struct SourceChange {
+  std::optional<SourceRecord> expected;  // Its position may have moved since.
+  std::optional<SourceRecord> wanted;    // Of the same name. Nothing forgets the source.
+  bool starts_like_no_other = false;     // It fails if a record of another name has the wanted first row.
+};
+
+// Makes all of the changes or, with kSourceChanged, none. One that has been made already passes. Under one ticket,
+// a position never goes back.
+struct ChangeSources {
+  std::vector<SourceChange> changes;
+};
+
+// Raises the position and gives the record, or fails with kSourceFenced.
+struct AdvanceSource {
+  std::uint64_t name_hash = 0;
+  SourceTicket ticket;
+  std::uint64_t position = 0;
+};
+
+using SourceRequest = std::variant<FindSources, ListSources, ChangeSources, AdvanceSource>;
+using SourceRecords = std::vector<SourceRecord>;
+
+// Reasons of Code::conflict.
+inline constexpr const char* kSourceChanged = "source_changed";
+inline constexpr const char* kSourceFenced = "source_fenced";
+
+inline std::unexpected<Error> source_fenced() {
+  return fail(Code::conflict, kSourceFenced,
+              "another command has since deleted, forgotten or replaced its source, or begun to send it anew");
+}
+
+// Says that a write holds all that one partition gets of a source's rows after `after`, through `through`.
+struct SourceSpan {
+  SourceTicket ticket;
+  std::uint64_t position = 0;  // Of the record, a moment ago.
+  std::uint64_t after = 0;
+  std::uint64_t through = 0;
+  std::vector<std::uint32_t> steps;  // To each row's position, from that of the row before it or from `after`.
+};
+
+}  // namespace th

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
+#include "partition/source_record.h"
+#include "rows/table.h"
+
+namespace th {
+
+// The records of one table's sources. One partition keeps them all, so that two files cannot both pass for the only one
+// with their first row. They are rows of a table of their own, and so take no memory. One thread at a time.
+class SourceTable {
+ public:
+  static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
+
+  explicit SourceTable(rows::Table table) : table_(std::move(table)) {}
+
+  // The outer error is a local fault, and the inner one a refusal. Records come in an order that replicas agree on.
+  using Answer = Result<SourceRecords>;
+  Result<Answer> apply(const SourceRequest& request);
+
+  rows::Table& table() { return table_; }
+
+ private:
+  Result<Answer> run(const FindSources& find);
+  Result<Answer> run(const ListSources& list);
+  Result<Answer> run(const ChangeSources& request);
+  Result<Answer> run(const AdvanceSource& advance);
+
+  Result<std::optional<SourceRecord>> read(std::uint64_t name_hash);
+  Result<> for_each(absl::FunctionRef<void(std::uint64_t name_hash, std::uint64_t first_row)> visit) const;
+  // By first row, the hashes of the names of the sources that have it.
+  using Alike = std::map<std::uint64_t, std::set<std::uint64_t>>;
+  Result<Alike> find_alike(std::span<const std::uint64_t> first_rows) const;
+  Result<> put(const SourceRecords& records);
+  Result<> erase(std::vector<std::int64_t> name_hashes);
+
+  rows::Table table_;
+};
+
+}  // namespace th
