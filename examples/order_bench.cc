@@ -104,6 +104,7 @@ class Bench {
             .args = plan.args,
             .inputs = {bind_scan(kTable, Ledger::schema(), stage.inputs[0], filters).value()},
             .budget = kBudget,
+            .ranks = plan.ranks,
             .forecast = forecasts_[topic_]};
   }
 

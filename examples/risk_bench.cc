@@ -1,4 +1,4 @@
-// What the risk service costs on one core, through the real sandbox: the function, the host's merge and disclosure.
+// What the risk service costs on one core, through the real sandbox: the function, adding up, merge and disclosure.
 // The time to copy chunks into the guest, which stands in for the scan, is measured apart and taken off.
 //
 //   risk_bench [COMPILED_SERVICE [ROUTE]]
@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "partial/test_tallies.h"
-#include "sandbox/program.h"
+#include "shard/stage_run.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -143,6 +143,7 @@ abi::Plan plan_for(const Program& program, const std::string& path, const std::s
 void report(const Program& program, const std::string& path, std::uint32_t partitions, std::uint32_t rows_each,
             std::uint32_t instances = 1, bool sparse_ids = false) {
   const abi::Plan plan = plan_for(program, path);
+  const Job job{.stage = plan.stage, .args = plan.args, .ranks = plan.ranks};
   // Several sets of rows in turn, or the branch predictor would learn a small one by heart.
   constexpr std::size_t kSets = 8;
   const Partitions all =
@@ -164,7 +165,7 @@ void report(const Program& program, const std::string& path, std::uint32_t parti
   const double guest_us = typical_us([&](std::size_t run) {
     for (std::size_t instance = 0; instance < instances; ++instance) {
       Replay rows = share(run, instance);
-      outputs[instance] = program.run_partitions(plan.stage, plan.args, rows, kAllowance).value();
+      outputs[instance] = run_stage(program, job, rows, kAllowance).value();
     }
   });
   Disclosure told;
@@ -198,7 +199,8 @@ int main(int count, char** arguments) {
   native << std::ifstream(count > 1 ? arguments[1] : TH_RISK_NATIVE).rdbuf();
   const auto program = th::Program::load(native.str()).value();
   fmt::print(
-      "| Route | Partitions x rows | Instances | Guest us | Host us | ns a row | Reply bytes | Reducer us |\n"
+      "| Route | Partitions x rows | Instances | Function and adding us | Merge us | ns a row | Reply bytes | Reducer "
+      "us |\n"
       "|---|---|---|---|---|---|---|---|\n");
   for (const std::string path : {"/summary", "/top-accounts", "/top-merchants"}) {
     if (count > 2 && path != arguments[2]) continue;

@@ -160,12 +160,16 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
   const abi::Manifest& manifest = scope.program->manifest();
   const abi::Stage& stage = manifest.stages[plan.stage];
   TH_TRY(deploy::check_iterable_inputs(manifest, stage));
+  if (std::ranges::count(plan.ranks, 0U, &abi::Rank::keep) != 0)
+    return fail(Code::failed, "bad_plan", "a top must keep at least one key");
   Job job{.native = scope.version->native,
           .flow = scope.flow,
           .stage = plan.stage,
           .args = plan.args,
           .budget = plan_budget(scope, plan.stage, limits),
-          .wants_receipt = scope.wants_receipt};
+          .wants_receipt = scope.wants_receipt,
+          .ranks = std::move(plan.ranks),
+          .partitions = scope.catalog->partitions};
   for (const abi::Input& input : stage.inputs) {
     job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
   }

@@ -23,7 +23,7 @@ std::array<std::uint64_t, 3> topics_of(std::uint64_t stage, const BoundPlan& pla
     }
   }
   const std::uint64_t rows = checksum(encode(job.inputs), checksum(encode(plan.targets.keys), stage));
-  return {checksum(job.args, rows), rows, stage};
+  return {checksum(job.args, checksum(encode(job.ranks), rows)), rows, stage};
 }
 
 }  // namespace

@@ -79,7 +79,11 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
                     const Catalog& catalog) {
   if (!plan.keys) return {};
   const abi::Input* first = nullptr;
-  for (const abi::Input& input : manifest.stages[plan.stage].inputs) {
+  const abi::Stage& stage = manifest.stages[plan.stage];
+  const auto is_named = [&](const abi::Input& input) {
+    return std::ranges::count(plan.key_columns, input.table, &abi::KeyColumn::table) != 0;
+  };
+  for (const abi::Input& input : stage.inputs) {
     const Schema& schema = catalog.tables.at(input.table).schema;
     const Column& key = key_of(schema);
     if (const Result<> same = check_declarations(manifest, plan, input.table, schema); !same) {
@@ -90,8 +94,11 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
       TH_TRY(check_unchanged(catalog, artifact, input.table, key));
     }
     if (input.looked_up) continue;
+    // The groups of a `key` function say that their columns hold the same keys.
+    if (stage.shape == abi::Shape::key && (plan.key_columns.empty() || std::ranges::any_of(stage.inputs, is_named)))
+      continue;
     if (!plan.key_columns.empty()) {
-      if (std::ranges::count(plan.key_columns, input.table, &abi::KeyColumn::table) != 0) continue;
+      if (is_named(input)) continue;
       return bad_keys("the plan's keys would also select by {}.{}, which keys() does not name", input.table, key.name);
     }
     if (first == nullptr) first = &input;

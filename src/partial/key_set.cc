@@ -27,6 +27,10 @@ void KeySet::insert(const abi::TallyView& tally, std::span<std::uint32_t> rows) 
   });
 }
 
+void KeySet::insert(std::span<const std::int64_t> keys, std::span<std::uint32_t> numbers) {
+  integers_.insert_all(keys.size(), [keys](std::size_t i) { return keys[i]; }, numbers.data());
+}
+
 KeySet::Matches KeySet::find_among(const abi::TallyView& tally, std::span<const std::uint32_t> rows) const {
   Matches matches;
   matches.rows.reserve(std::min<std::size_t>(rows.size(), size()));

@@ -26,6 +26,9 @@ class KeySet {
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
   void insert(const abi::TallyView& tally, std::span<std::uint32_t> rows);
+  void insert(std::span<const std::int64_t> keys, std::span<std::uint32_t> numbers);
+  std::uint32_t insert(std::int64_t key) { return integers_.insert(key); }
+  std::uint32_t insert(std::string_view key) { return strings_.insert(key); }
   // The tally's rows whose keys are here, ascending. Quick when they are few.
   Matches find(const abi::TallyView& tally) const;
   // Of these rows, in their order.

@@ -46,7 +46,7 @@ Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
   absl::FixedArray<std::uint32_t> rows(tally.size());
   keys_.insert(tally, rows);
   TH_TRY(absorb(tally, rows));
-  const std::uint32_t leaders = abi::deepen(keep_, depth);
+  const std::uint32_t leaders = deepen(keep_, depth);
   const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
   if (crowded) retain(best(all_rows(), leaders));
   return {};

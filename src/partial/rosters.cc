@@ -21,6 +21,11 @@ bool is_ranked(const abi::TallyView& tally) { return tally.header.ranking != abi
 
 }  // namespace
 
+std::uint32_t Rosters::largest_like(std::uint32_t keep, std::uint32_t buckets) {
+  const std::uint64_t largest = std::bit_ceil(std::max<std::uint64_t>(keep, buckets / kBucketsForAWinner));
+  return largest < abi::kKeepAll ? static_cast<std::uint32_t>(largest) : keep;
+}
+
 bool Rosters::empty() const { return std::ranges::none_of(rosters_, &std::optional<Roster>::has_value); }
 
 std::uint64_t Rosters::size_bytes() const {

@@ -25,6 +25,9 @@ class Rosters {
   // A top of 20 gets about `buckets` buckets, and an eighth as many keys. Slices of different eras do not add up.
   Rosters(std::uint32_t era, std::uint32_t buckets) : era_(era), buckets_(buckets) {}
 
+  // The largest `keep` whose roster has as many buckets as this one's. It is abi::kKeepAll only if this one is.
+  static std::uint32_t largest_like(std::uint32_t keep, std::uint32_t buckets);
+
   std::uint32_t era() const { return era_; }
   std::uint32_t edition() const { return edition_; }
   std::uint32_t buckets() const { return buckets_; }

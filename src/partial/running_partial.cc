@@ -71,7 +71,7 @@ void LeaderHints::learn(std::string_view guest_output) {
   for (std::size_t at = 0; at < keys.size(); ++at) {
     const abi::TallyView& tally = (*tallies)[at];
     if (tally.header.ranking == abi::Ranking::none || !Seating::suits(tally)) continue;
-    const std::size_t count = std::min<std::size_t>(abi::deepen(tally.header.keep, kDepth), kMostLearnt);
+    const std::size_t count = std::min<std::size_t>(deepen(tally.header.keep, kDepth), kMostLearnt);
     std::vector<std::int64_t> latest;
     for (const std::uint32_t row : best_rows(tally, count)) latest.push_back(tally.keys.narrow(row));
     const absl::flat_hash_set<std::int64_t> fresh(latest.begin(), latest.end());
@@ -166,7 +166,7 @@ std::uint64_t RunningPartial::best_step_rows(std::uint32_t whole_keys) const {
 bool RunningPartial::wasteful(std::uint32_t whole_keys) const {
   return std::ranges::any_of(tallies_->views(), [&](const abi::TallyView& tally) {
     return tally.header.ranking == abi::Ranking::local && !Seating::suits(tally) &&
-           tally.size() > std::max<std::uint64_t>(whole_keys / 4, abi::deepen(tally.header.keep, kWastefulDepth));
+           tally.size() > std::max<std::uint64_t>(whole_keys / 4, deepen(tally.header.keep, kWastefulDepth));
   });
 }
 

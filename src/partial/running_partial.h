@@ -21,7 +21,7 @@ struct LeaderHints {
 class RunningPartial {
  public:
   // The depth (see Partial) of the outputs that it takes.
-  static std::uint32_t depth_for(const abi::Stage& stage) { return stage.lists_rows ? abi::kListRows : abi::kKeepAll; }
+  static constexpr std::uint32_t kDepth = kListRows;
 
   // Over no rows.
   RunningPartial() = default;

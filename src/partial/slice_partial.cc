@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ensure.h"
 #include "partial/merged.h"
 #include "partial/subtraction.h"
 #include "partial/tally_sum.h"
@@ -192,7 +193,7 @@ bool SlicePartial::stays_whole(const Rosters& rosters) const {
   });
 }
 
-bool SlicePartial::has_clear_winners(abi::Ranking ranking) const {
+bool SlicePartial::has_clear_winners(abi::Ranking ranking, std::span<const abi::Rank> ranks) const {
   for (std::size_t position = 0; position < bounds_.size(); ++position) {
     const abi::TallyView& tally = views()[position];
     const BucketBounds* bounds = bounds_of(position);
@@ -204,7 +205,7 @@ bool SlicePartial::has_clear_winners(abi::Ranking ranking) const {
         count += rank_of(tally.columns[0].header.merge, score(row)) > bar ? 1 : 0;
       return count;
     });
-    if (above < tally.header.keep) return false;
+    if (above < rank_at(ranks, position).keep) return false;
   }
   return true;
 }
@@ -217,9 +218,15 @@ std::uint64_t SlicePartial::size_bytes() const {
   return total;
 }
 
-Partial SlicePartial::listed() const {
+Result<Partial> SlicePartial::listed(std::span<const abi::Rank> ranks) const {
   Partial partial;
-  if (!views().empty()) partial.only_ = tallies_;
+  bool same = true;
+  for (std::size_t position = 0; const abi::TallyView& tally : views()) {
+    const std::uint32_t keep = rank_at(ranks, position++).keep;
+    TH_ENSURE((keep == abi::kKeepAll) == (tally.header.keep == abi::kKeepAll), "slices rank what their order ranks");
+    same = same && keep == tally.header.keep;
+  }
+  if (!views().empty()) partial.only_ = same ? tallies_ : TH_TRY(Tallies::read(with_ranks(views(), ranks)));
   return partial;
 }
 

@@ -6,7 +6,7 @@
 
 namespace th {
 
-// What an additive stage made of some rows, in a form that adds up with that of other rows, and from which that of
+// What a `row` stage made of some rows, in a form that adds up with that of other rows, and from which that of
 // some of its rows can be taken away. Immutable, and safe from any thread.
 //
 // A large ranked tally may be *abridged*: it then lists only the keys of a roster, exactly, and bounds all others.
@@ -14,7 +14,7 @@ class SlicePartial {
  public:
   // The depths (see Partial) at which a function gives every key: tallied, or perhaps with one entry for each row.
   static constexpr std::uint32_t kTallied = abi::kKeepAll;
-  static constexpr std::uint32_t kListed = abi::kListRows;
+  static constexpr std::uint32_t kListed = kListRows;
 
   // Of no rows. It adds up with anything.
   SlicePartial() = default;
@@ -36,14 +36,18 @@ class SlicePartial {
   // Whether it has so few keys that these rosters would leave it as it is.
   bool stays_whole(const Rosters& rosters) const;
   // Whether each abridged tally of this ranking has its winners far enough above its ceiling to prove a top.
-  bool has_clear_winners(abi::Ranking ranking) const;
+  bool has_clear_winners(abi::Ranking ranking, std::span<const abi::Rank> ranks) const;
+  bool has_clear_winners(std::span<const abi::Rank> ranks) const {
+    return has_clear_winners(abi::Ranking::spanning, ranks) && has_clear_winners(abi::Ranking::local, ranks);
+  }
   std::uint64_t size_bytes() const;
 
   // The same tallies, abridged by these rosters. It is not abridged itself.
   Result<SlicePartial> abridged_by(const Rosters& rosters, const abi::Budget& budget) const;
 
   // What it lists, and what that leaves out of `rows` rows. The caller adds Abridgement::whole.
-  Partial listed() const;
+  // It has cut no top to its `keep`, so it serves any ranks that keep all keys of the same tallies as its own.
+  Result<Partial> listed(std::span<const abi::Rank> ranks) const;
   Abridgement abridgement(std::uint64_t rows) const;
 
  private:

@@ -6,13 +6,13 @@
 
 namespace th {
 
-// The rows that a function offered instead of listing them (abi::Offer), abridged as they come. One thread.
+// The rows of tops with integer keys and one sum, abridged as they come instead of being listed. One thread.
 class TakenRows {
  public:
   // The rosters outlive it.
   TakenRows(const Rosters& rosters, double expected_rows) : rosters_(rosters), expected_rows_(expected_rows) {}
 
-  // False leaves the rows to the function's output, as it does while their tally may yet stay whole.
+  // False leaves the rows to the function's partial, as it does while their tally may yet stay whole.
   bool take(std::uint32_t position, std::span<const std::int64_t> keys, std::span<const std::int64_t> values);
   bool empty() const { return cells_.empty(); }
   // Once. `like` is an output of the function, and gives the layout.

@@ -129,6 +129,14 @@ void write_keys(TallyWriter& out, const abi::TallyView& tally, std::span<const s
   write_byte_keys(out, tally.header, tally.columns.size(), rows.size(), key);
 }
 
+void write_sparse(TallyWriter& out, const abi::ColumnView& column, std::span<const std::uint32_t> rows) {
+  out.sparse_column(column.header.merge, rows.size(), [&](std::size_t i, auto emit) {
+    for (auto [entry, end] = column.ends.extent(rows[i]); entry < end; ++entry) {
+      emit(column.indexes.narrow(entry), column.values.wide(entry));
+    }
+  });
+}
+
 }  // namespace
 
 Result<std::vector<abi::TallyView>> read_tallies(std::string_view bytes) {
@@ -222,16 +230,28 @@ TallyRows highest(TallyRows rows, std::span<const Int128> values, std::size_t co
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
   write_keys(out, tally, rows);
   for (const abi::ColumnView& column : tally.columns) {
-    if (!column.header.sparse) {
-      out.column(column.header.merge, rows.size(), [&](std::size_t i) { return column.values.wide(rows[i]); });
-      continue;
-    }
-    out.sparse_column(column.header.merge, rows.size(), [&](std::size_t i, auto emit) {
-      for (auto [entry, end] = column.ends.extent(rows[i]); entry < end; ++entry) {
-        emit(column.indexes.narrow(entry), column.values.wide(entry));
-      }
-    });
+    column.header.sparse
+        ? write_sparse(out, column, rows)
+        : out.column(column.header.merge, rows.size(), [&](std::size_t i) { return column.values.wide(rows[i]); });
   }
+}
+
+Bytes with_ranks(std::span<const abi::TallyView> tallies, std::span<const abi::Rank> ranks) {
+  Bytes bytes;
+  std::size_t size_bytes = kUsualPartialBytes;
+  for (const abi::TallyView& tally : tallies) size_bytes += tally.size() * bytes_per_key(tally);
+  bytes.reserve(size_bytes);
+  TallyWriter out(tallies.size(), {&bytes});
+  for (std::size_t position = 0; const abi::TallyView& tally : tallies) {
+    abi::TallyHeader header = tally.header;
+    header.keep = rank_at(ranks, position++).keep;
+    out.tally(header, tally.columns.size(), tally.size(), tally.keys, tally.key_bytes);
+    for (const abi::ColumnView& column : tally.columns) {
+      column.header.sparse ? write_sparse(out, column, all_rows(tally))
+                           : out.column(column.header.merge, tally.size(), column.values);
+    }
+  }
+  return bytes;
 }
 
 }  // namespace th

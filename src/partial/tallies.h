@@ -23,6 +23,19 @@ inline constexpr Int128 kAboveAll = Int128{1} << 120;
 
 inline constexpr std::size_t kUsualPartialBytes = 256;
 
+// A *depth* says how many times its `keep` a local top holds. At abi::kKeepAll it holds every key. At this one it does
+// too, and any top of one sum by integer keys may repeat a key.
+inline constexpr std::uint32_t kListRows = abi::kKeepAll - 1;
+
+constexpr std::uint32_t deepen(std::uint32_t keep, std::uint32_t depth) {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{keep} * depth, abi::kKeepAll));
+}
+
+// See abi::Plan::ranks.
+inline abi::Rank rank_at(std::span<const abi::Rank> ranks, std::size_t position) {
+  return position < ranks.size() ? ranks[position] : abi::Rank();
+}
+
 inline Int128 combine(abi::Merge merge, Int128 a, Int128 b) {
   if (merge == abi::Merge::sum) return a + b;
   return merge == abi::Merge::min ? std::min(a, b) : std::max(a, b);
@@ -91,6 +104,9 @@ void write_byte_keys(TallyWriter& out, const abi::TallyHeader& header, std::size
 }
 
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
+
+// The same tallies, each saying to keep as many keys as its rank does.
+Bytes with_ranks(std::span<const abi::TallyView> tallies, std::span<const abi::Rank> ranks);
 
 // A partial of the rows that `choose` gives for each tally.
 template <class Choose>

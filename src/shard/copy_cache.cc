@@ -24,6 +24,7 @@ struct FamilyName {
   Digest native;
   std::uint32_t stage;
   std::string_view args;
+  std::vector<abi::Rank> ranks;
   abi::Budget budget;
   std::optional<std::uint32_t> graded;
 };
@@ -41,15 +42,16 @@ CopyCache::CopyCache(Env& env)
 std::optional<CopyPlan> CopyCache::plan(const Job& job, const Targets& targets, std::span<const Feed::Shard> shards,
                                         const std::shared_ptr<const void>& pinned) {
   // A receipt counts the rows of each partition, which a copy does not know.
-  if (targets.keys || job.wants_receipt || job.inputs.size() != 1) return std::nullopt;
+  if (targets.keys || job.wants_receipt) return std::nullopt;
   if (env_.limits.partial_cache_bytes == 0 || env_.limits.table_copy_bytes == 0) return std::nullopt;
   const rows::TableVersion* const first = shards[0].version->find(job.inputs[0].table);
   if (first == nullptr) return std::nullopt;
   std::optional<rows::Selection> selection = rows::Selection::of(job.inputs[0], *first->layout->shape);
   if (!selection || selection->box.order.empty() || selection->box.value.empty()) return std::nullopt;
 
-  const Digest name = sha256(encode(FamilyName{job.native, job.stage, job.args, job.budget, selection->graded}) +
-                             encode(selection->fixed));
+  const Digest name =
+      sha256(encode(FamilyName{job.native, job.stage, job.args, job.ranks, job.budget, selection->graded}) +
+             encode(selection->fixed));
   Family* const family = families_.admit(name);
   if (family == nullptr) return std::nullopt;
   CopyKeeper::Copy copy = keeper_.find({{targets, shards, pinned}, *selection});

@@ -34,7 +34,7 @@ class CopyCache {
  public:
   explicit CopyCache(Env& env);
 
-  // For a stage that is additive and combines. Nothing if the order is to scan its partitions. A plan
+  // For a job that can_reuse(). Nothing if the order is to scan its partitions. A plan
   // whose copy is only `coming` has no rows to run on.
   std::optional<CopyPlan> plan(const Job& job, const Targets& targets, std::span<const Feed::Shard> shards,
                                const std::shared_ptr<const void>& pinned);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "shard/stage_run.h"
 
 namespace th {
 namespace {
@@ -35,7 +36,7 @@ class CopyFeed final : RowSource {
     rows_due_ = most_rows;
     opened_ = false;
     drained_ = true;
-    Bytes output = TH_TRY(program.run_partitions(job_.stage, job_.args, *this, {job_.budget, deadline - now}));
+    Bytes output = TH_TRY(run_stage(program, job_, *this, {job_.budget, deadline - now}, {depth_}));
     if (!opened_ || !drained_) return unread();
     return output;
   }
@@ -64,8 +65,6 @@ class CopyFeed final : RowSource {
     TH_TRY(feed_->open(*ground_.others[next].version, ground_.targets, ground_.others[next].position));
     return true;
   }
-
-  std::uint32_t depth() const override { return depth_; }
 
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (drained_) return 0;
@@ -160,8 +159,7 @@ Result<CopyOutcome> run_on_copy(Env& env, const OrderRun::Setup& setup, CopyPlan
   const CopyPartial& base = plan.base ? *plan.base : none;
   base.partial.prefetch();
   const std::shared_ptr<const LeaderHints> hints = plan.standing->hints();
-  CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr,
-                RunningPartial::depth_for(setup.program->manifest().stages[job.stage]));
+  CopyFeed feed(env, job, ground, plan.selection, plan.base ? &base.mark : nullptr, RunningPartial::kDepth);
   const auto step = [&,
                      whole_keys = env.limits.whole_tally_keys](const RunningPartial& from) -> Result<RunningPartial> {
     Bytes output = TH_TRY(feed.run(*setup.program, setup.deadline, copy, from.best_step_rows(whole_keys)));

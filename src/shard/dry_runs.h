@@ -28,7 +28,7 @@ class DryRuns {
   using Runner = Fn<void(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done)>;
   DryRuns(Env& env, Bus& bus, Runner runner);
 
-  // Of a real order that has no keys and an additive stage.
+  // Of a real order that has no keys and a `row` stage.
   void note(const Bytes& job);
   // Forgets the jobs so far, which would bring back the habits that a purge has ended.
   void forget();

@@ -31,6 +31,7 @@ std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets
 }
 
 Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position) {
+  partition_ = targets.partitions[position];
   joined_rows_ = 0;
   rows_ = 0;
   if (targets.keys && scanners_.size() == 1) {
@@ -47,6 +48,10 @@ bool Feed::join(const PartitionVersion& version, const Targets& targets, std::si
   joined_rows_ += std::exchange(rows_, 0);
   const auto rows = scanners_[0].open_located(version, integer_keys(targets, position));
   return rows && joined_rows_ + *rows <= most_rows;
+}
+
+bool Feed::owns(std::variant<std::int64_t, std::string_view> key) const {
+  return std::visit([this](auto value) { return partition_for(value, job_.partitions); }, key) == partition_;
 }
 
 Result<std::uint32_t> Feed::next_chunk(std::uint32_t input, std::span<std::byte> buffer,

@@ -7,7 +7,7 @@
 
 namespace th {
 
-// Room for a chunk of an input. It is as small as a guest's may be, so that the chunk fits any.
+// Room for a chunk of an input.
 class ChunkBuffer {
  public:
   explicit ChunkBuffer(const ScanSpec& input)
@@ -44,12 +44,15 @@ class Feed {
   // Like open(), for a partition of the last prefetch() whose keys have so few rows that, with those since open(), they
   // make at most `most_rows`. Otherwise it returns false, and only open() may follow.
   bool join(const PartitionVersion& version, const Targets& targets, std::size_t position, std::uint64_t most_rows);
+  // See RowSource::owns().
+  bool owns(std::variant<std::int64_t, std::string_view> key) const;
   // Delivered since open().
   std::uint64_t rows() const { return rows_; }
 
  private:
   const Job& job_;
   absl::InlinedVector<Scanner, 2> scanners_;
+  PartitionId partition_;
   abi::Values keys_;
   std::uint64_t rows_ = 0;
   std::uint64_t joined_rows_ = 0;  // Of the partitions from the last open() up to the current one.

@@ -7,7 +7,7 @@
 #include "base/limits.h"
 #include "base/memory_account.h"
 #include "rows/row_selector.h"
-#include "shard/feed.h"
+#include "shard/stage_run.h"
 
 namespace th {
 namespace {
@@ -52,6 +52,11 @@ bool looks_dear(const OrderRun::Setup& setup) {
   });
 }
 
+// Whether one run of the function may take several partitions. A `partition` function could carry state between them.
+bool shares_runs(const OrderRun::Setup& setup) {
+  return setup.program->manifest().stages[setup.job.stage].shape != abi::Shape::partition && !setup.plain;
+}
+
 // Then its trial would be wasted, at a higher priority than the dear orders that it holds up.
 bool is_usually_dear(Scheduler& scheduler, const OrderRun::Setup& setup) {
   using enum Scheduler::Place;
@@ -75,8 +80,8 @@ class OrderRun::Slice final : RowSource {
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
       const Allowance whole{setup_.job.budget, setup_.deadline - now_};
-      auto output = setup_.program->run_partitions(setup_.job.stage, setup_.job.args, *this,
-                                                   setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
+      auto output =
+          run_stage(*setup_.program, setup_.job, *this, setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
@@ -159,7 +164,7 @@ class OrderRun::Slice final : RowSource {
     } else if (!fresh) {
       close_shard();
       price_closed();
-      if (!stage().combine || setup_.plain || setup_.warms || !claim()) return false;
+      if (!shares_runs(setup_) || setup_.warms || !claim()) return false;
     }
     first_fed_ = last_fed_ = shard_;
     prefetch();
@@ -168,18 +173,16 @@ class OrderRun::Slice final : RowSource {
     return true;
   }
 
-  const abi::Stage& stage() const { return setup_.program->manifest().stages[setup_.job.stage]; }
-
   void prefetch() {
     if (shard_ < prefetched_) return;
     prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets);
   }
 
-  // What a row adds to an additive stage depends on no other row, so the function may as well take the few rows of many
+  // What a row adds to a `row` stage depends on no other row, so the function may as well take the few rows of many
   // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
     const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
-    if (!stage().additive || !stage().combine || setup_.plain || setup_.warms || !quick) return false;
+    if (!can_reuse(*setup_.program, setup_.job) || setup_.plain || setup_.warms || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();
@@ -195,6 +198,10 @@ class OrderRun::Slice final : RowSource {
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (fresh_instance_ || claimed_ahead_ || !open_) return 0;
     return feed_.next_chunk(input, buffer, [this] { return join_next(); });
+  }
+
+  bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> key) const override {
+    return feed_.owns(key);
   }
 
   OrderRun& run_;
@@ -304,9 +311,7 @@ Result<Disclosure> OrderRun::conclude() {
 
 bool OrderRun::start_again() {
   if (!error_) return false;
-  const bool shares_instances =
-      setup_.program->manifest().stages[setup_.job.stage].combine && !setup_.plain && setup_.shards.size() > 1;
-  if (shares_instances && error_->code == Code::budget && error_->reason == "memory") {
+  if (shares_runs(setup_) && setup_.shards.size() > 1 && error_->code == Code::budget && error_->reason == "memory") {
     TH_PROBE("order_started_again_plainly");
     setup_.plain = true;
   } else if (!deserves_more(*error_)) {

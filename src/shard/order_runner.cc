@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/stage_run.h"
 
 namespace th {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 constexpr std::size_t kRememberedCosts = 4096;
 // Until it is measured. A few keys are far cheaper than a whole partition.
 constexpr Duration kGuessWithKeys = 20us;
-
-const abi::Stage& stage_of(const OrderRun::Setup& setup) { return setup.program->manifest().stages[setup.job.stage]; }
 
 }  // namespace
 
@@ -31,7 +30,7 @@ void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
 }
 
 void OrderRunner::choose_way(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (stage_of(setup).additive && stage_of(setup).combine && !setup.plain &&
+  if (can_reuse(*setup.program, setup.job) && !setup.plain &&
       setup.shards.size() >= env_.limits.table_copy_partitions) {
     if (auto plan = copies_.plan(setup.job, setup.order.targets, setup.shards, setup.pinned)) {
       if (!plan->copy.coming) return start_on_copy(std::move(setup), *std::move(plan), std::move(done));

@@ -1,5 +1,7 @@
 #include "shard/plain_run.h"
 
+#include "shard/stage_run.h"
+
 namespace th {
 namespace {
 
@@ -9,6 +11,9 @@ struct OnePartition final : RowSource {
   Result<bool> next_partition() override { return !std::exchange(taken, true); }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     return feed.next_chunk(input, buffer);
+  }
+  bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> key) const override {
+    return feed.owns(key);
   }
 
   Feed& feed;
@@ -22,7 +27,7 @@ Result<PlainOutput> run_plainly(const Program& program, const Job& job, const Ta
   Feed feed(job);
   TH_TRY(feed.open(*shard.version, targets, shard.position));
   OnePartition source(feed);
-  Bytes partial = TH_TRY(program.run_partitions(job.stage, job.args, source, {job.budget, time_left}));
+  Bytes partial = TH_TRY(run_stage(program, job, source, {job.budget, time_left}));
   return PlainOutput{std::move(partial), feed.rows()};
 }
 

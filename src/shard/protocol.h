@@ -39,7 +39,9 @@ struct Job {
   std::vector<ScanSpec> inputs;
   abi::Budget budget;
   bool wants_receipt = false;
-  Bytes forecast;  // For Partial::disclose() and Merger::start(). It has no effect on the partial.
+  std::vector<abi::Rank> ranks;
+  std::uint32_t partitions = 1;  // Of the cluster.
+  Bytes forecast;                // For Partial::disclose() and Merger::start(). It has no effect on the partial.
 };
 
 // Partitions to scan, and for each the keys to scan in it.

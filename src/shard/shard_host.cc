@@ -7,6 +7,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/stage_run.h"
 
 namespace th {
 namespace {
@@ -207,8 +208,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  if (!accepted.order.targets.keys && program->manifest().stages[accepted.job.stage].additive)
-    dry_runs_.note(accepted.order.job);
+  if (!accepted.order.targets.keys && can_reuse(*program, accepted.job)) dry_runs_.note(accepted.order.job);
   auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     complete(report, std::move(outcome), coordinator, deadline, wants_receipt);

@@ -51,7 +51,9 @@ TEST_F(SlowOrders, AFamilyWhoseSlicesTakeTooLongGivesWayToThePlainRun) {
 }
 
 TEST_F(SlowOrders, SlicesThatNobodyWantsAnyMoreHoldUpNoOthers) {
-  const auto job_with = [](int k) { return Host::job_for(kSums, fmt::format(R"("k":{})", k)); };
+  const auto job_with = [](int k) {
+    return Host::job_for(kSums, fmt::format(R"("k":{},"most":{})", k, 1'000'000 + k));  // A family of its own.
+  };
   for (int row = 0; row < 10'000; ++row) host_.insert(0);
   let_each_invocation_take(1ms);
   for (int k = 2; k < 42; ++k) {

@@ -38,7 +38,7 @@ inline const Schema& schema() {
 inline const std::shared_ptr<const Program>& program() {
   static const auto kProgram = [] {
     std::ostringstream bytes;
-    bytes << std::ifstream(TH_ADDITIVE_NATIVE, std::ios::binary).rdbuf();
+    bytes << std::ifstream(TH_SALES_NATIVE, std::ios::binary).rdbuf();
     return Program::load(bytes.str()).value();
   }();
   return kProgram;
@@ -141,11 +141,11 @@ class Host {
     const abi::Request request{.method = "POST", .path = manifest.routes[route].path, .body = "{" + arguments + "}"};
     const auto plan = std::get<abi::Plan>(program()->handle(route, request, {budget, 1min}).value());
     const abi::Stage& stage = manifest.stages[plan.stage];
-    TH_CHECK(stage.additive);
     return {.stage = plan.stage,
             .args = plan.args,
             .inputs = {bind_scan(kTable, schema(), stage.inputs[0], plan.filters[0]).value()},
-            .budget = budget};
+            .budget = budget,
+            .ranks = plan.ranks};
   }
 
   // Orders with keys, whose partitions may be joined for the function, against a filter on all rows.
@@ -159,6 +159,7 @@ class Host {
       keyed.order.targets.key_ends.push_back(static_cast<std::uint32_t>(keys.size()));
     }
     keyed.order.targets.keys = keys;
+    filtering.plain = true;
     filtering.job.inputs[0].filters.push_back({ColumnId(1), abi::Compare::in, keys});
     const Seen filtered = seen(run(filtering), job);
     for (const Duration expected : {0ms, 5ms, 0ms}) {
@@ -175,12 +176,11 @@ class Host {
       if (!job.wants_receipt) one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
       return one;
     };
-    EXPECT_EQ(outcome.contradiction, std::nullopt);
     const Seen got = in_all(seen(outcome, job));
     // A coordinator orders the partitions again.
     if (got.partial == "tallies_gone" && tries_left > 0)
       return expect_same_with_runner(job, versions, newer, tries_left - 1);
-    const auto gives_it = [&](const Versions& some) { return in_all(seen(run(setup_for(job, some)), job)) == got; };
+    const auto gives_it = [&](const Versions& some) { return in_all(seen(run_plainly(job, some), job)) == got; };
     EXPECT_TRUE(gives_it(versions) || (outcome.reused && std::ranges::any_of(newer, gives_it)))
         << "stage " << job.stage << " at " << clock() << ": " << got.rows[0] << " rows, "
         << testing::PrintToString(got.partial.substr(0, 400));
@@ -203,7 +203,7 @@ class Host {
       if (got == "tallies_gone" && repeats-- > 0) {
         expect_same_with_runner(jobs[at], all, {}, 0);
       } else {
-        EXPECT_EQ(got, seen(run(setup_for(jobs[at], all)), jobs[at]).partial) << at;
+        EXPECT_EQ(got, seen(run_plainly(jobs[at], all), jobs[at]).partial) << at;
       }
     }
     return outcomes;
@@ -276,6 +276,12 @@ class Host {
     OrderRun::start(env_, scheduler_, setup, [&](OrderRun::Outcome done) { outcome = std::move(done); });
     TH_CHECK(world_.run_until([&] { return outcome.has_value(); }));
     return *std::move(outcome);
+  }
+
+  OrderRun::Outcome run_plainly(const Job& job, const Versions& versions) {
+    OrderRun::Setup setup = setup_for(job, versions);
+    setup.plain = true;
+    return run(setup);
   }
 
   static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {

@@ -32,9 +32,9 @@ Scope scope_of(Shelf& shelf, const SliceOrder& order) {
   return shelf.timelines.reach(table, members, order.family->columns(), now);
 }
 
-Result<Slice> sum_and_remember(WindowSum& sums, const Scope& scope, Range window) {
+Result<Slice> sum_and_remember(WindowSum& sums, const Scope& scope, Range window, std::span<const abi::Rank> ranks) {
   Result<Slice> sum = sums.sum(scope, window);
-  if (sum && sums.rosters() == nullptr) sums.remember(scope, window, *sum);
+  if (sum && sums.rosters() == nullptr) sums.remember(scope, window, ranks, *sum);
   return sum;
 }
 
@@ -68,8 +68,8 @@ void share_out(const Moment& moment, std::optional<std::uint64_t> rows, Duration
   details[0].rows += rows_left;
 }
 
-void learn_from(Shelf& shelf, Family& family, Range window, const Slice& whole) {
-  if (!family.learn(whole.partial, static_cast<double>(whole.rows))) return;
+void learn_from(Shelf& shelf, Family& family, Range window, std::span<const abi::Rank> ranks, const Slice& whole) {
+  if (!family.learn(whole.partial, ranks, static_cast<double>(whole.rows))) return;
   shelf.store.drop_if([&](const SliceStore::Key& key) {
     return key.family == family.id() && key.era != 0 && window.contains(Range{key.min, key.max});
   });
@@ -80,10 +80,10 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
                                             double rows) {
   return [shelf = std::move(shelf), family = order.family, program = order.setup.program, scope = std::move(scope),
           window = order.window, band = order.band, budget = order.setup.job.budget, deadline = order.setup.deadline,
-          rows]() -> Result<Partial> {
+          ranks = order.setup.job.ranks, rows]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
     WindowSum sums(*shelf, scope, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
-    const Result<Slice> whole = sum_and_remember(sums, scope, window);
+    const Result<Slice> whole = sum_and_remember(sums, scope, window, ranks);
     family->note_failure(rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
     if (!whole) {
       // The coordinator then orders the partitions again, and that order does not abridge.
@@ -91,8 +91,8 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
       sums.forget(scope, window);
       return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
     }
-    learn_from(*shelf, *family, window, *whole);
-    return whole->partial.listed();
+    learn_from(*shelf, *family, window, ranks, *whole);
+    return whole->partial.listed(ranks);
   };
 }
 
@@ -138,15 +138,18 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   }
   std::vector<CoveredDetail> details(order.setup.shards.size());
   const auto add_up = [&] {
-    return job.wants_receipt ? sum_apart(sums, scope, order, details) : sum_and_remember(sums, scope, order.window);
+    return job.wants_receipt ? sum_apart(sums, scope, order, details)
+                             : sum_and_remember(sums, scope, order.window, job.ranks);
   };
-  const auto recalled = job.wants_receipt ? std::nullopt : sums.recall(scope, order.window).value_or(std::nullopt);
+  const auto recalled =
+      job.wants_receipt ? std::nullopt : sums.recall(scope, order.window, job.ranks).value_or(std::nullopt);
   Result<Slice> sum = recalled ? *recalled : add_up();
   sum ? family.note_answer() : note_error(sum.error());
   if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
   if (sum && rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
   // Bounds that would not prove this host's own top will not prove that of all hosts.
-  if (sums.rosters() != nullptr && (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning) : !sums.stall())) {
+  if (sums.rosters() != nullptr &&
+      (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning, job.ranks) : !sums.stall())) {
     TH_PROBE("slices.bounds_too_loose");
     family.note_failure(expected_rows(), Family::Failure::mended);
     order.abridges = false;
@@ -156,13 +159,16 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   if (!sum) return stall_of(sums, scope);
   if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
   if (sums.rosters() != nullptr && !recalled) family.note_success(static_cast<double>(sum->rows));
-  if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, *sum);
+  if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, job.ranks, *sum);
 
   Abridgement abridgement = sum->partial.abridgement(sum->rows);
   if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows());
+  const auto disclose = [&]() -> Result<Disclosure> {
+    Partial listed = TH_TRY(sum->partial.listed(job.ranks));
+    return std::move(listed).disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement));
+  };
   OrderRun::Outcome outcome{
-      .disclosure =
-          sum->partial.listed().disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement)),
+      .disclosure = disclose(),
       .details = std::move(details),
       .worked = loop.now() - began,
       .cached_rows = sum->rows - std::min(sum->rows, sums.rows_read()),

@@ -65,9 +65,9 @@ std::optional<Bands::Rounded> Bands::round(const Job& job, const Question& quest
   const auto [index, axis, passing] = question.threshold.value_or(Question::Threshold());
   const BoundFilter& asked = question.input.filters[index];
   const bool is_floor = asked.compare == ge || asked.compare == gt;
-  Rounded rounded{{question.window, question.input}};
+  Rounded rounded{{question.window, question.input, question.ranks}};
   BoundFilter& filter = rounded.question.input.filters[index] = filter_at(asked, is_floor ? ge : le, 0);
-  Ladder& ladder = ladders_[Question::name_of(job, rounded.question.input)];
+  Ladder& ladder = ladders_[rounded.question.name_for(job)];
   ladder.last_asked = ++questions_;
   const std::int64_t bar = is_floor ? passing.min : ~passing.max;
   const auto cut = ladder.cut_for(bar, std::min<double>(rows / sizes_.edge, kMostCuts));
@@ -76,7 +76,7 @@ std::optional<Bands::Rounded> Bands::round(const Job& job, const Question& quest
 
   const std::int64_t number = is_floor ? *cut : ~*cut;
   filter = filter_at(asked, filter.compare, number);
-  rounded.question.name = Question::name_of(job, rounded.question.input);
+  rounded.question.name = rounded.question.name_for(job);
   if (*cut == bar) return rounded;
   rounded.band = {question.input, axis, is_floor ? Range{passing.min, number - 1} : Range{number + 1, passing.max}};
   rounded.band->input.filters.push_back(filter_at(asked, is_floor ? lt : gt, number));

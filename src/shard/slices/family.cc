@@ -32,7 +32,7 @@ constexpr Duration kRestAfterAnOverrun = 1min;
 
 }  // namespace
 
-std::optional<Question> Question::of(const Job& job, const rows::Shape& shape) {
+std::optional<Question> Question::of(const Job& job, const rows::Shape& shape, const Sizes& sizes) {
   const ScanSpec& input = job.inputs[0];
   Question question{.input = {input.table, input.columns}};
   if (!std::ranges::all_of(input.columns, [&](ColumnId id) { return shape.position_of(id).has_value(); })) return {};
@@ -53,18 +53,21 @@ std::optional<Question> Question::of(const Job& job, const rows::Shape& shape) {
     }
     question.input.filters.push_back(filter);
   }
-  question.name = name_of(job, question.input);
+  question.ranks = job.ranks;
+  for (abi::Rank& rank : question.ranks) rank.keep = Rosters::largest_like(rank.keep, sizes.buckets);
+  question.name = question.name_for(job);
   return question;
 }
 
-Bytes Question::name_of(const Job& job, const ScanSpec& input) {
-  return encode(job.native) + encode(job.stage) + encode(job.args) + encode(input);
+Bytes Question::name_for(const Job& job) const {
+  return encode(job.native) + encode(job.stage) + encode(job.args) + encode(ranks) + encode(input);
 }
 
 Family::Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes)
     : id_(id),
       sizes_(sizes),
-      job_{job.native, job.flow, job.stage, job.args, {question.input}, job.budget},
+      job_{job.native,    job.flow, job.stage, job.args, {question.input}, job.budget, /*wants_receipt=*/false,
+           question.ranks},
       rosters_(std::make_shared<const Rosters>(1, sizes.buckets)) {
   std::set<ColumnId> ids(question.input.columns.begin(), question.input.columns.end());
   for (const BoundFilter& filter : question.input.filters) ids.insert(filter.column);
@@ -147,11 +150,11 @@ void Family::seed(const Seeding& seeding, const SlicePartial& sample) {
 }
 
 // The cheapest change with which these tallies, abridged, would have had clear winners.
-std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePartial& whole, double rows) const {
+std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePartial& whole,
+                                              std::span<const abi::Rank> ranks, double rows) const {
   const auto suffice = [&](const Rosters& rosters) {
     const auto abridged = whole.abridged_by(rosters, job_.budget);
-    return abridged && abridged->abridged() && abridged->has_clear_winners(abi::Ranking::spanning) &&
-           abridged->has_clear_winners(abi::Ranking::local);
+    return abridged && abridged->abridged() && abridged->has_clear_winners(ranks);
   };
   for (const auto lesson : {Rosters::Lesson::winners, Rosters::Lesson::leaders}) {
     if (lesson == Rosters::Lesson::leaders && suffice(old)) return std::nullopt;
@@ -165,12 +168,12 @@ std::optional<Rosters> Family::better_rosters(const Rosters& old, const SlicePar
   return std::nullopt;
 }
 
-bool Family::learn(const SlicePartial& whole, double rows) {
+bool Family::learn(const SlicePartial& whole, std::span<const abi::Rank> ranks, double rows) {
   std::unique_lock lock(mutex_);
   if (rows < sizes_.leaf || !std::exchange(owes_lesson_, false)) return false;
   const auto old = rosters_;
   lock.unlock();
-  std::optional<Rosters> better = better_rosters(*old, whole, rows);
+  std::optional<Rosters> better = better_rosters(*old, whole, ranks, rows);
   lock.lock();
   if (!better || rosters_ != old) return false;
   TH_PROBE("slices.leaders_learnt");

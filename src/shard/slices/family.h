@@ -22,17 +22,19 @@ struct Question {
   };
 
   // Nothing if the job does not fit the table, which a plain run then reports.
-  static std::optional<Question> of(const Job& job, const rows::Shape& shape);
-  static Bytes name_of(const Job& job, const ScanSpec& input);
+  static std::optional<Question> of(const Job& job, const rows::Shape& shape, const Sizes& sizes);
+  // What `name` is to be, given the other members.
+  Bytes name_for(const Job& job) const;
 
   rows::Range window = rows::Range::all();
-  ScanSpec input;  // Without the window.
-  Bytes name;      // The same for all the jobs of a family.
+  ScanSpec input;                // Without the window.
+  std::vector<abi::Rank> ranks;  // Rounded up, so that tops of like sizes share their slices.
+  Bytes name;                    // The same for all the jobs of a family.
   std::optional<Threshold> threshold;
 };
 
-// The jobs that differ only in their window, and so share slices. It also holds what their orders have shown about the
-// best way to slice them; none of that has any effect on an answer. Safe from any thread.
+// The jobs that differ only in their window and a little in their ranks, and so share slices. It also holds what their
+// orders have shown about the best way to slice them; none of that has any effect on an answer. Safe from any thread.
 class Family {
  public:
   Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes);
@@ -87,13 +89,14 @@ class Family {
   void seed(const Seeding& seeding, const SlicePartial& sample);
   // From the whole tallies of an order with this many matching rows. Returns whether the window's abridged slices lack
   // keys that it has learnt.
-  bool learn(const SlicePartial& whole, double rows);
+  bool learn(const SlicePartial& whole, std::span<const abi::Rank> ranks, double rows);
 
  private:
   // Tables by size have an entry for each power of two.
   static constexpr std::size_t kOctaves = 64;
   static std::size_t octave(double rows);
-  std::optional<Rosters> better_rosters(const Rosters& old, const SlicePartial& whole, double rows) const;
+  std::optional<Rosters> better_rosters(const Rosters& old, const SlicePartial& whole, std::span<const abi::Rank> ranks,
+                                        double rows) const;
 
   const std::uint64_t id_;
   const Sizes sizes_;

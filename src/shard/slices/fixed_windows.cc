@@ -14,13 +14,9 @@ SliceStore::Key fixed_key(const Family& family, const Scope& scope, Range window
   return {family.id(), scope.timeline->id(), kOwnRosters, window.min, window.max};
 }
 
-bool proves_its_tops(const SlicePartial& partial) {
-  return partial.has_clear_winners(abi::Ranking::spanning) && partial.has_clear_winners(abi::Ranking::local);
-}
-
 }  // namespace
 
-Result<std::optional<Slice>> WindowSum::recall(const Scope& scope, Range window) {
+Result<std::optional<Slice>> WindowSum::recall(const Scope& scope, Range window, std::span<const abi::Rank> ranks) {
   const SliceStore::Key key = fixed_key(setup_.family, scope, window);
   SliceStore::Found found = setup_.band == nullptr ? shelf_.store.find(key) : SliceStore::Found();
   if (!found.slice) return std::nullopt;
@@ -32,14 +28,14 @@ Result<std::optional<Slice>> WindowSum::recall(const Scope& scope, Range window)
     shelf_.store.put(key, found);
   }
   TH_PROBE("slices.fixed_window_recalled");
-  return proves_its_tops(found.slice->partial) ? std::optional(*found.slice) : std::nullopt;
+  return found.slice->partial.has_clear_winners(ranks) ? std::optional(*found.slice) : std::nullopt;
 }
 
 void WindowSum::forget(const Scope& scope, Range window) {
   shelf_.store.erase(fixed_key(setup_.family, scope, window));
 }
 
-void WindowSum::remember(const Scope& scope, Range window, const Slice& whole) {
+void WindowSum::remember(const Scope& scope, Range window, std::span<const abi::Rank> ranks, const Slice& whole) {
   // With fewer rows, a host's own leaders too often lack a key that leads on all hosts together.
   if (setup_.band != nullptr || static_cast<double>(whole.rows) < sizes_.many) return;
   const Cut parts = cut(window, level_within(sizes_.small / scope.moment->density()));
@@ -49,7 +45,7 @@ void WindowSum::remember(const Scope& scope, Range window, const Slice& whole) {
 
   auto rosters = std::make_shared<const Rosters>(Rosters(kOwnRosters, sizes_.buckets).seeded(whole.partial.views()));
   auto abridged = rosters->empty() ? SlicePartial() : whole.partial.abridged_by(*rosters, setup_.budget);
-  if (!abridged || !abridged->abridged() || !proves_its_tops(*abridged)) return;
+  if (!abridged || !abridged->abridged() || !abridged->has_clear_winners(ranks)) return;
   shelf_.store.put(fixed_key(setup_.family, scope, window),
                    {.slice = std::make_shared<const Slice>(*std::move(abridged), whole.rows),
                     .rosters = std::move(rosters),

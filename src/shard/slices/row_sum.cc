@@ -4,12 +4,9 @@
 
 namespace th::slices {
 
-// A roster's keys are looked up here anyway, and few rows have few keys in common. So the function need not tally them.
+// A roster's keys are looked up here anyway, and few rows have few keys in common. So they need no tally.
 RowSum::RowSum(StageRunner& runner, const Sizes& sizes, const Rosters* rosters, double matching_rows)
-    : runner_(runner),
-      sizes_(sizes),
-      rosters_(rosters),
-      lists_(runner.lists_rows() && (rosters != nullptr || matching_rows < sizes.many)) {
+    : runner_(runner), sizes_(sizes), rosters_(rosters), lists_(rosters != nullptr || matching_rows < sizes.many) {
   if (lists_ && rosters != nullptr) taken_.emplace(*rosters, matching_rows);
 }
 

@@ -26,12 +26,6 @@ constexpr std::uint32_t kOrdersOfAHabit = 3;
 // At about a second of CPU each for a host's year, these take some minutes to make.
 constexpr std::size_t kMostHabits = 256;
 
-bool suits(const Job& job, const Program& program) {
-  const std::vector<abi::Stage>& stages = program.manifest().stages;
-  return job.stage < stages.size() && stages[job.stage].additive && stages[job.stage].combine &&
-         job.inputs.size() == 1 && !job.inputs[0].grouped;
-}
-
 // Its name and its job each hold the arguments and filters.
 std::uint64_t bytes_of(const Bytes& name, const Family& family) {
   std::uint64_t values = 0;
@@ -66,9 +60,9 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
 void Slicer::run(Setup setup, Done done) {
   const auto table_of = [&](const OrderRun::Shard& shard) { return shard.version->find(setup.job.inputs[0].table); };
   const bool sliced = env_.limits.partial_cache_bytes != 0 && !setup.order.targets.keys &&
-                      suits(setup.job, *setup.program) && std::ranges::all_of(setup.shards, table_of);
+                      can_reuse(*setup.program, setup.job) && std::ranges::all_of(setup.shards, table_of);
   const rows::Shape* shape = sliced ? table_of(setup.shards[0])->layout->shape.get() : nullptr;
-  auto question = sliced ? Question::of(setup.job, *shape) : std::nullopt;
+  auto question = sliced ? Question::of(setup.job, *shape, shelf_->sizes) : std::nullopt;
   std::optional<Band> band;
   const Known* known = question ? family_of(setup, *question, band, *shape) : nullptr;
   if (known == nullptr) return run_plainly_(std::move(setup), std::move(done));
@@ -169,7 +163,7 @@ void Slicer::forget_habits() {
 
 bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,
                    Builder::Pace pace, Task done) {
-  if (env_.limits.partial_cache_bytes == 0 || !suits(habit.job, *program)) return false;
+  if (env_.limits.partial_cache_bytes == 0 || !can_reuse(*program, habit.job)) return false;
   const TableId table = habit.job.inputs[0].table;
   std::vector<std::shared_ptr<Timeline>> timelines;
   std::shared_ptr<const rows::Shape> shape;
@@ -180,7 +174,7 @@ bool Slicer::build(const Habit& habit, std::shared_ptr<const Program> program, s
     shape = member.table->layout->shape;
     timelines.push_back(shelf_->timelines.open(table, {&member, 1}, env_.loop.now()));
   }
-  const auto question = shape ? Question::of(habit.job, *shape) : std::nullopt;
+  const auto question = shape ? Question::of(habit.job, *shape, shelf_->sizes) : std::nullopt;
   if (!question) return false;
   const auto found = families_.find(question->name);
   Known& known = found != families_.end() ? found->second : add_family(habit.job, *question, *shape);

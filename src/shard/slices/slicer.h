@@ -10,7 +10,7 @@ class Gauge;
 
 namespace th::slices {
 
-// Answers the orders of additive stages from slices (docs/slices.md). An order makes the few slices that it lacks by
+// Answers the orders of `row` stages from slices (docs/slices.md). An order makes the few slices that it lacks by
 // itself, and waits for the Builder if it lacks many. Loop thread only.
 class Slicer {
  public:

@@ -248,6 +248,18 @@ TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
   }
 }
 
+TEST(Slices, ServeTopsOfLikeSizes) {
+  for (std::uint32_t route = 0; route < kRoutes; ++route) {
+    Host host(1);
+    slice_by(host, 64);
+    const auto job_with = [route](int k) { return Host::job_for(route, fmt::format(R"("k":{})", k)); };
+    for (int i = 0; i < 4; ++i) rows_read(host, job_with(7));
+    for (const int k : {5, 8})
+      EXPECT_GT(host.expect_same_with_runner(job_with(k), host.versions()).cached_rows, 0) << route;
+    host.expect_same_with_runner(job_with(9), host.versions());
+  }
+}
+
 TEST(Slices, StayWithinTheirBudget) {
   constexpr std::uint64_t kBudgetBytes = 512_KiB;
   Host host(1);
@@ -255,7 +267,7 @@ TEST(Slices, StayWithinTheirBudget) {
   host.world().limits().partial_cache_bytes = kBudgetBytes;
   double most_bytes = 0;
   for (int k = 1; k <= 100; ++k) {
-    const Job job = Host::job_for(k % kRoutes, fmt::format(R"("k":{})", k));
+    const Job job = Host::job_for(k % kRoutes, fmt::format(R"("k":{},"most":{})", k, 1'000'000 + k));
     for (int i = 0; i < 3; ++i) rows_read(host, job);
     host.world().run_for(2s);
     most_bytes = std::max(most_bytes, host.metric("slice_cache_bytes"));

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/ensure.h"
+
 namespace th::slices {
 
 Result<Slice> StageRunner::run(std::span<const Reading> readings, std::uint32_t depth) {
@@ -14,9 +16,8 @@ Result<Slice> StageRunner::run(std::span<const Reading> readings, std::uint32_t 
 }
 
 Result<> StageRunner::run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows,
-                                   TakenRows* taken, absl::FunctionRef<Result<>(Slice)> take) {
+                                   TakenRows* taken, absl::FunctionRef<Result<>(Slice)> each) {
   readings_ = readings;
-  depth_ = depth == SlicePartial::kListed && !lists_rows() ? SlicePartial::kTallied : depth;
   taken_ = taken;
   next_ = 0;
   scan_ = nullptr;
@@ -27,11 +28,9 @@ Result<> StageRunner::run_in_steps(std::span<const Reading> readings, std::uint3
     rows_due_ = step_rows;
     offers_ = Offers::none;
     const std::uint64_t rows_before = all_rows_;
-    Bytes output =
-        TH_TRY(setup_.program.run_partitions(setup_.job.stage, setup_.job.args, *this, {setup_.budget, time_left}));
-    // Such a function's partial is not that of the range, and may not be for parts of it either.
-    if (!drained_) return fail(Code::failed, "function_trapped", "it left rows unread");
-    TH_TRY(take({TH_TRY(SlicePartial::read(std::move(output), depth_)), all_rows_ - rows_before}));
+    Bytes output = TH_TRY(run_stage(setup_.program, setup_.job, *this, {setup_.budget, time_left}, {depth, this}));
+    TH_ENSURE(drained_, "a `row` function has had all its rows");
+    TH_TRY(each({TH_TRY(SlicePartial::read(std::move(output), depth)), all_rows_ - rows_before}));
   } while (!readings_.empty());
   return {};
 }
@@ -66,8 +65,7 @@ Result<bool> StageRunner::open_next() {
   return false;
 }
 
-bool StageRunner::take_rows(std::uint32_t tally, std::span<const std::int64_t> keys,
-                            std::span<const std::int64_t> values) {
+bool StageRunner::take(std::uint32_t tally, std::span<const std::int64_t> keys, std::span<const std::int64_t> values) {
   const bool taken = taken_ != nullptr && taken_->take(tally, keys, values);
   offers_ = taken && offers_ != Offers::declined ? Offers::all_taken : Offers::declined;
   return taken;

@@ -2,12 +2,12 @@
 
 #include "partial/taken_rows.h"
 #include "rows/table_scan.h"
-#include "sandbox/program.h"
 #include "shard/slices/change_log.h"
 #include "shard/slices/family.h"
 #include "shard/slices/grid.h"
 #include "shard/slices/moment.h"
 #include "shard/slices/slice_store.h"
+#include "shard/stage_run.h"
 
 namespace th::slices {
 
@@ -20,7 +20,7 @@ struct Reading {
 };
 
 // Runs a family's function over some readings, all as the rows of one partition. One thread.
-class StageRunner final : RowSource {
+class StageRunner final : RowSource, RowTaker {
  public:
   // All outlive it, and so do the readings' inputs.
   struct Setup {
@@ -34,15 +34,13 @@ class StageRunner final : RowSource {
 
   explicit StageRunner(const Setup& setup) : setup_(setup) {}
 
-  // Whether the function has any other output at SlicePartial::kListed.
-  bool lists_rows() const { return setup_.program.manifest().stages[setup_.job.stage].lists_rows; }
   const abi::Budget& budget() const { return setup_.budget; }
   // `depth` is one of SlicePartial's. The slice's partial is of use only as a part of a sum.
   Result<Slice> run(std::span<const Reading> readings, std::uint32_t depth);
-  // The same in steps of about this many rows, which keeps the instances small: one that has grown is dear to reset.
+  // The same in steps of about this many rows, whose partials stay in the CPU's cache.
   // Rows that go to `taken`, which may be null, are in no step's partial and do not end a step.
   Result<> run_in_steps(std::span<const Reading> readings, std::uint32_t depth, double step_rows, TakenRows* taken,
-                        absl::FunctionRef<Result<>(Slice)> take);
+                        absl::FunctionRef<Result<>(Slice)> each);
   // That the function was given, in all runs.
   std::uint64_t rows() const { return all_rows_; }
 
@@ -53,10 +51,8 @@ class StageRunner final : RowSource {
   };
 
   Result<bool> next_partition() override { return !std::exchange(opened_, true); }
-  std::uint32_t depth() const override { return depth_; }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
-  bool take_rows(std::uint32_t tally, std::span<const std::int64_t> keys,
-                 std::span<const std::int64_t> values) override;
+  bool take(std::uint32_t tally, std::span<const std::int64_t> keys, std::span<const std::int64_t> values) override;
   Result<bool> open_next();
   Result<> bind(const ScanSpec& input, const rows::TableVersion& table);
 
@@ -66,7 +62,6 @@ class StageRunner final : RowSource {
 
   // Of the current run.
   std::span<const Reading> readings_;  // Not yet read to their end.
-  std::uint32_t depth_ = 1;
   std::size_t next_ = 0;  // In the first of them: 0 for its stretches, and then each pair of a member and a range.
   rows::TableScan* scan_ = nullptr;
   bool opened_ = false;

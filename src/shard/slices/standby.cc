@@ -8,7 +8,7 @@ namespace th::slices {
 namespace {
 
 constexpr const char* kPath = "cluster/habits";
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 // Time for a node to load its services and catch up.
 constexpr Duration kFirstRoundAfter = 1s;
 // Well within the time for which a timeline keeps its changes, so a round only patches what the last one left.
@@ -16,7 +16,7 @@ constexpr Duration kBetweenRounds = 10s;
 constexpr Duration kAskTimeout = 500ms;
 
 bool reads_alike(const abi::Stage& a, const abi::Stage& b) {
-  return a.name == b.name && b.additive && b.combine && encode(a.inputs) == encode(b.inputs);
+  return a.name == b.name && b.shape == abi::Shape::row && encode(a.inputs) == encode(b.inputs);
 }
 
 }  // namespace

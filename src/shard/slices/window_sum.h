@@ -43,8 +43,8 @@ class WindowSum {
   // After an error, either stall() is set or the window cannot be had from slices.
   Result<Slice> sum(const Scope& scope, Range window);
   // See fixed_windows.cc. `whole` is a sum() without rosters.
-  Result<std::optional<Slice>> recall(const Scope& scope, Range window);
-  void remember(const Scope& scope, Range window, const Slice& whole);
+  Result<std::optional<Slice>> recall(const Scope& scope, Range window, std::span<const abi::Rank> ranks);
+  void remember(const Scope& scope, Range window, std::span<const abi::Rank> ranks, const Slice& whole);
   void forget(const Scope& scope, Range window);
   // Only makes the slices that sum() needs.
   Result<> prepare(const Scope& scope, Range window);

@@ -1,5 +1,5 @@
 // The service that simulated clients call. Its answers show which writes they counted (see sim/ledger.h).
-// With AUDIT_WIDE its partial has another layout, and each partition gets its own instance.
+// With AUDIT_WIDE its partial has another layout, and its function is a `key` and no `row`.
 
 #include <tallyhost/service.h>
 
@@ -40,35 +40,45 @@ struct Audit {
     TH_FIELDS(words, top, top_accounts)
 #endif
   };
-#ifndef AUDIT_WIDE
-  static constexpr bool additive = true;
-#endif
-  static std::int64_t partition_args(const Args& args) { return args.k; }
 
   static Plan handle(const Request& request, Args args) {
     args.accepted = accepted_at(request);
     return scan(marks::ts >= args.from, marks::amount >= args.least_amount).keys(args.accounts).run<Audit>(args);
   }
 
-  static void partition(std::int64_t k, Rows<marks::account, marks::mark, marks::bucket, marks::amount> rows,
-                        Partial& out) {
-    if (k > 0) {
-      out.top.keep(k);
-      out.top_accounts.keep(k);
-    }
-    for (auto [accounts, marks, buckets, amounts] : rows.chunks()) {
-      if (k > 0) out.top_accounts.add(accounts, amounts);
-      for (std::size_t row = 0; row < marks.size(); ++row) {
-        Word& word = out.words[marks[row] / kMarksPerWord];
-        ++word.count;
-        word.bits += std::int64_t{1} << (marks[row] % kMarksPerWord);
-        if (k > 0) out.top[buckets[row]] += amounts[row];
+  static void rank(const Args& args, Partial& out) {
+    if (args.k == 0) return;
+    out.top.keep(args.k);
+    out.top_accounts.keep(args.k);
+  }
+
+  static void add_mark(std::int64_t mark, Partial& out) {
+    Word& word = out.words[mark / kMarksPerWord];
+    ++word.count;
+    word.bits += std::int64_t{1} << (mark % kMarksPerWord);
+  }
+
 #ifdef AUDIT_WIDE
-        ++out.rows;
-#endif
-      }
+  static bool key_args(const Args& args) { return args.k > 0; }
+  static void key(bool ranks, Group<marks::account, marks::mark, marks::bucket, marks::amount> rows, Partial& out) {
+    for (auto [mark, bucket, amount] : rows) {
+      ++out.rows;
+      add_mark(mark, out);
+      if (!ranks) continue;
+      out.top[bucket] += amount;
+      out.top_accounts[rows.key()] += amount;
     }
   }
+#else
+  static bool row_args(const Args& args) { return args.k > 0; }
+  static void row(bool ranks, Row<marks::account, marks::mark, marks::bucket, marks::amount> row, Partial& out) {
+    auto [account, mark, bucket, amount] = row;
+    add_mark(mark, out);
+    if (!ranks) return;
+    out.top[bucket] += amount;
+    out.top_accounts[account] += amount;
+  }
+#endif
 
   static Response reduce(const Args& args, const Partial& all) {
     return json(

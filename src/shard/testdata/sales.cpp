@@ -1,4 +1,4 @@
-// Additive stages with every kind of tally, for the tests of cached partials.
+// Stages with every kind of tally, for the tests of cached partials.
 
 #include <tallyhost/service.h>
 
@@ -22,10 +22,7 @@ struct Window {
     std::optional<std::string> label;
     TH_FIELDS(from, to, least, k, most, lowest_grade, exact_grade, lightest, label)
   };
-  using Input = Rows<sales::account, sales::amount, sales::label>;
-
-  static constexpr bool additive = true;
-  static std::int64_t partition_args(const Args& args) { return args.k; }
+  using Sale = Row<sales::account, sales::amount, sales::label>;
 
   static Plan handle(const Request& /*request*/, const Args& args) {
     return scan(sales::order >= args.from, sales::order <= args.to, sales::amount >= args.least,
@@ -44,15 +41,14 @@ struct Totals : Window {
     TH_FIELDS(least, by_label, by_remainder, wide)
   };
 
-  static void partition(std::int64_t k, Input rows, Partial& out) {
-    out.by_remainder.keep(k);
-    for (auto [account, amount, label] : rows) {
-      out.least.add(amount);
-      out.by_label[label] += static_cast<double>(amount) / 7;
-      out.by_remainder[account % 97] += amount;
-      out.wide += INT64_MAX / 2;
-      out.wide += amount;
-    }
+  static void rank(const Args& args, Partial& out) { out.by_remainder.keep(args.k); }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    out.least.add(amount);
+    out.by_label[label] += static_cast<double>(amount) / 7;
+    out.by_remainder[account % 97] += amount;
+    out.wide += INT64_MAX / 2;
+    out.wide += amount;
   }
 };
 TH_ROUTE("POST /totals", Totals);
@@ -64,16 +60,17 @@ struct Leaders : Window {
     TH_FIELDS(top)
   };
 
-  static void partition(std::int64_t k, Input rows, Partial& out) {
-    out.top.keep(k);
-    for (auto [accounts, amounts, labels] : rows.chunks()) out.top.add(accounts, amounts);
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    out.top[account].add(amount);
   }
 };
 TH_ROUTE("POST /sums", Leaders<Sum<>>);
 TH_ROUTE("POST /highs", Leaders<Max<>>);
 TH_ROUTE("POST /lows", Leaders<Min<>>);
 
-// Tops that take slices, single rows or both, beside other tallies. It reads no strings.
+// Tops that get one entry a row or several, and one value an entry or several, beside other tallies. It reads no strings.
 struct Mixed : Window {
   struct Partial {
     Top<std::int64_t, Sum<>> by_account;
@@ -84,24 +81,23 @@ struct Mixed : Window {
     TH_FIELDS(by_account, by_amount, busiest_of_all_the_accounts, grades, weights)
   };
 
-  static void partition(std::int64_t k, Rows<sales::account, sales::amount, sales::grade, sales::weight> rows,
-                        Partial& out) {
-    out.by_account.keep(k);
-    out.by_amount.keep(k);
-    out.busiest_of_all_the_accounts.keep(k);
-    for (auto [accounts, amounts, grades, weights] : rows.chunks()) {
-      out.by_account.add(accounts, amounts);
-      out.by_amount.add(amounts, amounts);
-      out.busiest_of_all_the_accounts.add(accounts, amounts);
-      for (std::size_t row = 0; row < accounts.size(); ++row) {
-        if (!grades[row]) out.by_account[accounts[row] + 1] += 3;
-        if (amounts[row] > 1980) {
-          for (int times = 0; times < 2; ++times) out.by_account[7] += INT64_MAX;
-        }
-        out.grades += grades[row].value_or(1000);
-        out.weights += weights[row];
-      }
+  static void rank(const Args& args, Partial& out) {
+    out.by_account.keep(args.k);
+    out.by_amount.keep(args.k);
+    out.busiest_of_all_the_accounts.keep(args.k);
+  }
+  static void row(Row<sales::account, sales::amount, sales::grade, sales::weight> row, Partial& out) {
+    auto [account, amount, grade, weight] = row;
+    out.by_account[account] += amount;
+    ++out.by_amount[amount];
+    ++out.busiest_of_all_the_accounts[account];
+    if (!grade) out.by_account[account + 1] += 3;
+    if (amount > 1980) {
+      Sum<>& wide = out.by_account[7];
+      for (int times = 0; times < 2; ++times) wide += INT64_MAX;
     }
+    out.grades += grade.value_or(1000);
+    out.weights += weight;
   }
 };
 TH_ROUTE("POST /mixed", Mixed);
@@ -113,12 +109,11 @@ struct SeldomGraded : Window {
     TH_FIELDS(top)
   };
 
-  static void partition(std::int64_t k, Rows<sales::account, sales::grade> rows, Partial& out) {
-    out.top.keep(k);
-    for (auto [account, grade] : rows) {
-      Min<>& lowest = out.top[account];
-      if (grade && *grade > 97 && account % 5 == 0) lowest.add(std::int64_t{*grade});
-    }
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+  static void row(Row<sales::account, sales::grade> row, Partial& out) {
+    auto [account, grade] = row;
+    Min<>& lowest = out.top[account];
+    if (grade && *grade > 97 && account % 5 == 0) lowest.add(std::int64_t{*grade});
   }
 };
 TH_ROUTE("POST /seldom-graded", SeldomGraded);
@@ -129,8 +124,9 @@ struct Endless : Window {
     TH_FIELDS(rows)
   };
 
-  static void partition(std::int64_t k, Rows<sales::amount> rows, Partial& out) {
-    for ([[maybe_unused]] auto row : rows) ++out.rows;
+  static std::int64_t row_args(const Args& args) { return args.k; }
+  static void row(std::int64_t k, Row<sales::amount> /*row*/, Partial& out) {
+    ++out.rows;
     for (volatile std::int64_t left = k; left > 0;) {
     }
   }

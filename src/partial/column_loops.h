@@ -1,0 +1,22 @@
+#pragma once
+
+// Loops over a whole column, picked at run time for the CPU's vectors.
+
+#include <cstdint>
+#include <span>
+
+#include "partial/tallies.h"
+#include "tallyhost/abi/chunk.h"
+
+namespace th {
+
+// There is at least one value.
+abi::Extremes extremes_of(std::span<const std::int64_t> values);
+// It wraps around.
+std::int64_t sum_of(std::span<const std::int64_t> values);
+// Bit i is set if some value is base + i. All are less than 64 above the base.
+std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base);
+// Whether they are 0, 1, 2 and so on.
+bool count_up(std::span<const std::uint16_t> numbers);
+
+}  // namespace th

@@ -1,0 +1,99 @@
+#include "partial/flat_column.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "base/check.h"
+#include "partial/column_loops.h"
+#include "partial/seat_search.h"
+
+namespace th {
+namespace {
+
+// An addition to a word in memory waits about this many cycles for the one before it.
+constexpr std::size_t kLanes = 4;
+
+bool cannot_overflow(std::span<const std::int64_t> values) { return magnitude_of(values) <= INT64_MAX; }
+
+}  // namespace
+
+void FlatColumn::grow_to(std::size_t cells) {
+  lows_.resize(cells, merge_ == abi::Merge::sum ? 0 : merge_ == abi::Merge::min ? INT64_MAX : INT64_MIN);
+  if (merge_ != abi::Merge::sum) has_value_.resize(cells);
+}
+
+[[gnu::cold]] void FlatColumn::carry(std::size_t cell, std::int64_t value) {
+  carries_.resize(lows_.size());
+  carries_[cell] += value < 0 ? -1 : 1;
+}
+
+template <class CellOf>
+void FlatColumn::add_each(CellOf cell_of, std::span<const std::int64_t> values) {
+  std::int64_t* const lows = lows_.data();
+  const auto keep_best = [&, has_value = has_value_.data()](auto best) {
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      const std::size_t cell = cell_of(i);
+      lows[cell] = best(lows[cell], values[i]);
+      has_value[cell] = Flag::yes;
+    }
+  };
+  if (merge_ == abi::Merge::min) return keep_best(std::ranges::min);
+  if (merge_ == abi::Merge::max) return keep_best(std::ranges::max);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const std::size_t cell = cell_of(i);
+    if (__builtin_add_overflow(lows[cell], values[i], &lows[cell])) carry(cell, values[i]);
+  }
+}
+
+void FlatColumn::add(std::span<const std::uint32_t> cells, std::span<const std::int64_t> values) {
+  TH_CHECK(cells.size() == values.size());
+  add_each([cells](std::size_t i) { return cells[i]; }, values);
+}
+
+void FlatColumn::add(std::uint32_t cell, std::span<const std::int64_t> values) {
+  std::int64_t whole = 0;
+  if (values.size() > 1 && merge_ != abi::Merge::sum) {
+    const abi::Extremes extremes = extremes_of(values);
+    whole = merge_ == abi::Merge::min ? extremes.lowest : extremes.highest;
+    values = {&whole, 1};
+  } else if (values.size() > 1 && cannot_overflow(values)) {
+    whole = sum_of(values);
+    values = {&whole, 1};
+  }
+  add_each([cell](std::size_t /*i*/) { return cell; }, values);
+}
+
+// Neighbouring values go to different copies of their group's sum, so that a run of one group does not wait for itself.
+void FlatColumn::add(const Groups& groups, std::span<const std::int64_t> values) {
+  const auto [of, base, cells] = groups;
+  TH_CHECK(of.size() == values.size() && cells.size() <= kMostGroups);
+  if (merge_ != abi::Merge::sum || !cannot_overflow(values)) {
+    return add_each([groups](std::size_t i) { return groups.cells[groups.of[i] - groups.base]; }, values);
+  }
+  using Lanes = std::array<std::int64_t, kLanes>;
+  std::array<Lanes, kMostGroups> sums;
+  std::fill_n(sums.begin(), cells.size(), Lanes{});
+  std::size_t i = 0;
+  for (; i + kLanes <= values.size(); i += kLanes) {
+#pragma GCC unroll kLanes
+    for (std::size_t lane = 0; lane < kLanes; ++lane) sums[of[i + lane] - base][lane] += values[i + lane];
+  }
+  for (; i < values.size(); ++i) sums[of[i] - base][0] += values[i];
+  for (std::size_t group = 0; group < cells.size(); ++group) {
+    const std::int64_t sum = std::reduce(sums[group].begin(), sums[group].end());
+    if (sum != 0) add(cells[group], {&sum, 1});
+  }
+}
+
+FlatColumn FlatColumn::subset(std::span<const std::uint32_t> cells) const {
+  FlatColumn chosen(merge_);
+  for (const std::uint32_t cell : cells) {
+    chosen.lows_.push_back(lows_[cell]);
+    if (!carries_.empty()) chosen.carries_.push_back((*this)[cell].carry);
+    if (merge_ != abi::Merge::sum) chosen.has_value_.push_back(has_value_[cell]);
+  }
+  return chosen;
+}
+
+}  // namespace th

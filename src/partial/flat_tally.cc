@@ -1,0 +1,201 @@
+#include "partial/flat_tally.h"
+
+#include <absl/container/fixed_array.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "partial/column_loops.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint32_t kNone = FlatColumn::kNoCell;
+// A key with its two to four slots of a hash table, and a cell, in arrays that double.
+constexpr std::uint64_t kKeyBytes = 48;
+constexpr std::uint64_t kCellBytes = 12;
+
+// Pairs ascend by the key's number, and then by the index.
+std::int64_t pair_of(std::uint32_t number, std::int32_t index) {
+  return (std::int64_t{number} << 32) + (std::int64_t{index} - INT32_MIN);
+}
+std::uint32_t number_in(std::int64_t pair) { return static_cast<std::uint32_t>(pair >> 32); }
+std::int32_t index_in(std::int64_t pair) { return static_cast<std::int32_t>((pair & UINT32_MAX) + INT32_MIN); }
+
+}  // namespace
+
+FlatTally::FlatTally(const abi::TallyLayout& layout) : keys_(layout.key_kind), scalar_(layout.scalar) {
+  measures_.reserve(layout.columns.size());
+  for (const abi::ColumnHeader& column : layout.columns) {
+    Measure& measure = measures_.emplace_back(FlatColumn(column.merge));
+    if (column.sparse) measure.pairs = std::make_unique<KeySet>(abi::KeyKind::integer);
+    if (scalar_ && !column.sparse) measure.cells.grow_to(1);
+  }
+}
+
+template <class Insert>
+void FlatTally::enter_few(std::span<const std::int64_t> keys, std::int64_t base, Insert insert) {
+  std::uint64_t present = bits_of(keys, base);
+  by_code_.assign(static_cast<std::size_t>(std::bit_width(present)), kNone);
+  for (; present != 0; present &= present - 1) {
+    const int code = std::countr_zero(present);
+    by_code_[code] = insert(base + code);
+  }
+  few_ = keys;
+  base_ = base;
+  latest_ = by_code_[keys.back() - base];
+}
+
+void FlatTally::enter(std::span<const std::int64_t> keys) {
+  few_ = {};
+  if (keys.empty()) return;
+  const auto are_close = [](std::int64_t a, std::int64_t b) {
+    return Int128{std::max(a, b)} - std::min(a, b) < Int128{FlatColumn::kMostGroups};
+  };
+  if (are_close(keys.front(), keys.back())) {
+    if (const auto [lowest, highest] = extremes_of(keys); are_close(lowest, highest))
+      return enter_few(keys, lowest, [this](std::int64_t key) { return keys_.insert(key); });
+  }
+  by_entry_.resize(keys.size());
+  keys_.insert(keys, by_entry_);
+  latest_ = by_entry_.back();
+}
+
+void FlatTally::enter(std::span<const std::int64_t> keys, std::size_t codes,
+                      absl::FunctionRef<std::string_view(std::int64_t)> text_of) {
+  few_ = {};
+  if (keys.empty()) return;
+  const auto insert = [&](std::int64_t code) { return keys_.insert(text_of(code)); };
+  if (codes <= FlatColumn::kMostGroups) return enter_few(keys, 0, insert);
+  by_code_.assign(codes, kNone);
+  by_entry_.resize(keys.size());
+  for (std::size_t entry = 0; entry < keys.size(); ++entry) {
+    std::uint32_t& number = by_code_[keys[entry]];
+    if (number == kNone) number = insert(keys[entry]);
+    by_entry_[entry] = number;
+  }
+  latest_ = by_entry_.back();
+}
+
+void FlatTally::add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
+                    std::span<const std::int32_t> indexes) {
+  Measure& target = measures_[measure];
+  if (!target.pairs) target.cells.grow_to(size());
+  if (values.empty()) return;
+  if (scalar_) return target.pairs ? add_sparse(target, {}, values, indexes) : target.cells.add(0, values);
+  const bool one_each = entries.size() == (few_.empty() ? by_entry_.size() : few_.size()) && count_up(entries);
+  if (target.pairs) return add_sparse(target, numbers_of(entries, one_each), values, indexes);
+  if (one_each && !few_.empty()) return target.cells.add({few_, base_, by_code_}, values);
+  target.cells.add(numbers_of(entries, one_each), values);
+}
+
+std::span<const std::uint32_t> FlatTally::numbers_of(std::span<const std::uint16_t> entries, bool one_each) {
+  if (one_each && few_.empty()) return by_entry_;
+  by_value_.resize(entries.size());
+  if (few_.empty()) {
+    std::ranges::transform(entries, by_value_.begin(), [this](auto entry) { return by_entry_[entry]; });
+  } else {
+    std::ranges::transform(entries, by_value_.begin(),
+                           [this, by_code = by_code_.data()](auto entry) { return by_code[few_[entry] - base_]; });
+  }
+  return by_value_;
+}
+
+// `numbers` is empty for a scalar tally.
+void FlatTally::add_sparse(Measure& measure, std::span<const std::uint32_t> numbers,
+                           std::span<const std::int64_t> values, std::span<const std::int32_t> indexes) {
+  absl::FixedArray<std::int64_t> pairs(values.size());
+  for (std::size_t i = 0; i < pairs.size(); ++i) pairs[i] = pair_of(scalar_ ? 0 : numbers[i], indexes[i]);
+  by_value_.resize(values.size());
+  measure.pairs->insert(pairs, by_value_);
+  measure.cells.grow_to(measure.pairs->size());
+  measure.cells.add(by_value_, values);
+}
+
+void FlatTally::keep_best(std::size_t count, Latest latest) {
+  if (latest == Latest::open) ++count;  // It may rank high only so far.
+  if (size() <= count) return;
+  const auto better = [this, &scores = measures_[0].cells](std::uint32_t a, std::uint32_t b) {
+    const abi::Wide of_a = abi::rank_of(scores.merge(), scores[a]);
+    const abi::Wide of_b = abi::rank_of(scores.merge(), scores[b]);
+    return of_a != of_b ? of_b < of_a : keys_.less(a, b);
+  };
+  // A heap with the worst of the best on top, which soon turns nearly every key down at one look.
+  TallyRows best = first_rows(count);
+  std::ranges::make_heap(best, better);
+  for (auto number = static_cast<std::uint32_t>(count); number < keys_.size(); ++number) {
+    if (!better(number, best.front())) continue;
+    std::ranges::pop_heap(best, better);
+    best.back() = number;
+    std::ranges::push_heap(best, better);
+  }
+  if (latest == Latest::open) {
+    std::erase(best, latest_);
+    best.push_back(std::exchange(latest_, static_cast<std::uint32_t>(best.size())));
+  }
+  retain(best);
+}
+
+void FlatTally::retain(std::span<const std::uint32_t> numbers) {
+  for (Measure& measure : measures_) {
+    if (!measure.pairs) {
+      measure.cells = measure.cells.subset(numbers);
+      continue;
+    }
+    TallyRows renumbered(size(), kNone);
+    for (std::uint32_t at = 0; at < numbers.size(); ++at) renumbered[numbers[at]] = at;
+    const std::vector<std::int64_t> pairs = std::exchange(*measure.pairs, KeySet(abi::KeyKind::integer)).integers();
+    TallyRows cells;
+    for (std::uint32_t cell = 0; cell < pairs.size(); ++cell) {
+      const std::uint32_t number = renumbered[number_in(pairs[cell])];
+      if (number == kNone) continue;
+      measure.pairs->insert(pair_of(number, index_in(pairs[cell])));
+      cells.push_back(cell);
+    }
+    measure.cells = measure.cells.subset(cells);
+  }
+  keys_ = keys_.subset(numbers);
+}
+
+Footprint FlatTally::least_footprint() const {
+  return {size(), size() * (Footprint::kKeyBytes + Footprint::kValueBytes * measures_.size()) + keys_.key_bytes()};
+}
+
+std::uint64_t FlatTally::size_bytes() const {
+  std::uint64_t total = size() * kKeyBytes + keys_.key_bytes();
+  for (const Measure& measure : measures_)
+    total += measure.pairs ? measure.pairs->size() * (kKeyBytes + kCellBytes) : size() * kCellBytes;
+  return total;
+}
+
+void FlatTally::write(TallyWriter& out, const abi::TallyHeader& header) const {
+  if (scalar_) {
+    out.tally(header, measures_.size(), 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
+  } else {
+    keys_.write(out, header, measures_.size());
+  }
+  for (const Measure& measure : measures_) {
+    if (measure.pairs) {
+      write_sparse(out, measure);
+    } else {
+      out.column(measure.cells.merge(), size(), [&](std::size_t number) { return measure.cells[number]; });
+    }
+  }
+}
+
+// As in a merge, a sum of zero has no entry.
+void FlatTally::write_sparse(TallyWriter& out, const Measure& measure) const {
+  std::vector<std::pair<std::int64_t, std::uint32_t>> cells;
+  for (std::uint32_t cell = 0; const std::int64_t pair : measure.pairs->integers()) {
+    if (measure.cells.merge() != abi::Merge::sum || measure.cells[cell] != abi::Wide()) cells.emplace_back(pair, cell);
+    ++cell;
+  }
+  std::ranges::sort(cells);
+  auto next = cells.begin();
+  out.sparse_column(measure.cells.merge(), size(), [&](std::size_t number, auto emit) {
+    for (; next != cells.end() && number_in(next->first) == number; ++next)
+      emit(index_in(next->first), measure.cells[next->second]);
+  });
+}
+
+}  // namespace th

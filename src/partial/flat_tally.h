@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "partial/flat_column.h"
+#include "partial/key_set.h"
+
+namespace th {
+
+// One tally while the host adds it up from what a `row` or `key` function emits. Its keys are numbered in order of
+// first appearance, and each measure is a FlatColumn by those numbers. A sparse measure numbers its pairs of a key and
+// an index likewise. One thread.
+//
+// It takes one batch at a time: enter() with the key of each entry, and then add() for every measure. For example, the
+// keys {7, 9, 7} and then the values {5, 1} of the entries {0, 2} leave 7 with a sum of 6, and 9 with one of 0.
+class FlatTally {
+ public:
+  explicit FlatTally(const abi::TallyLayout& layout);
+
+  // The keys or codes last until the batch ends. A scalar tally takes no entries.
+  void enter(std::span<const std::int64_t> keys);
+  // Each code is below `codes`. Its text is looked up once, however many entries have it.
+  void enter(std::span<const std::int64_t> keys, std::size_t codes,
+             absl::FunctionRef<std::string_view(std::int64_t)> text_of);
+  // `entries` is empty for a scalar tally, and `indexes` for a dense measure.
+  void add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
+           std::span<const std::int32_t> indexes);
+
+  enum class Latest : std::uint8_t { complete, open };
+  // Between batches, forgets all but the `count` keys that rank highest. If the key of the latest entry is open to more
+  // values, it stays as well.
+  void keep_best(std::size_t count, Latest latest);
+
+  std::size_t size() const { return scalar_ ? 1 : keys_.size(); }
+  // Less its sparse entries, which may yet cancel out. So it only grows, unless keep_best() is called.
+  Footprint least_footprint() const;
+  // About how much memory it takes, once every measure has had the batch's keys.
+  std::uint64_t size_bytes() const;
+  void write(TallyWriter& out, const abi::TallyHeader& header) const;
+
+ private:
+  struct Measure {
+    FlatColumn cells;
+    std::unique_ptr<KeySet> pairs;  // Of a sparse measure: the key and index of each cell.
+  };
+
+  template <class Insert>
+  void enter_few(std::span<const std::int64_t> keys, std::int64_t base, Insert insert);
+  std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
+  void add_sparse(Measure& measure, std::span<const std::uint32_t> numbers, std::span<const std::int64_t> values,
+                  std::span<const std::int32_t> indexes);
+  void retain(std::span<const std::uint32_t> numbers);
+  void write_sparse(TallyWriter& out, const Measure& measure) const;
+
+  KeySet keys_;
+  absl::InlinedVector<Measure, 2> measures_;
+  bool scalar_;
+  std::uint32_t latest_ = 0;  // The number of the latest entry's key.
+
+  // Of the current batch. With few distinct keys, entry i has the number by_code_[few_[i] - base_].
+  std::span<const std::int64_t> few_;
+  std::int64_t base_ = 0;
+  absl::InlinedVector<std::uint32_t, FlatColumn::kMostGroups> by_code_;
+  TallyRows by_entry_;  // Unless the keys are few.
+  TallyRows by_value_;
+};
+
+}  // namespace th

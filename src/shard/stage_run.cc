@@ -1,0 +1,42 @@
+#include "shard/stage_run.h"
+
+namespace th {
+namespace {
+
+// Tells the adder where partitions end.
+class WatchedRows final : public RowSource {
+ public:
+  WatchedRows(RowSource& rows, Adder& adder) : rows_(rows), adder_(adder) {}
+
+  Result<bool> next_partition() override {
+    adder_.end_partition();
+    return rows_.next_partition();
+  }
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
+    return rows_.next_chunk(input, buffer);
+  }
+
+ private:
+  RowSource& rows_;
+  Adder& adder_;
+};
+
+}  // namespace
+
+Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
+                        TopForm form) {
+  const abi::Stage& stage = program.manifest().stages[job.stage];
+  if (stage.shape == abi::Shape::partition) return program.run_partitions(job.stage, job.args, rows, allowance);
+  Adder adder(stage, job.ranks, allowance.budget, form);
+  WatchedRows watched(rows, adder);
+  TH_TRY(program.run_shaped(job.stage, job.args, watched, adder, allowance));
+  return adder.finish();
+}
+
+bool can_reuse(const Program& program, const Job& job) {
+  const std::vector<abi::Stage>& stages = program.manifest().stages;
+  return job.stage < stages.size() && stages[job.stage].shape == abi::Shape::row && job.inputs.size() == 1 &&
+         !job.inputs[0].grouped;
+}
+
+}  // namespace th
