@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import PATIENCE_S, ROOT, TALLYHOST, Ports, tallyhost
@@ -138,23 +139,26 @@ def test_a_failure_names_its_partition_after_the_log(shop):
     assert re.search(r"partition \d+: .*a refund", complaint)
 
 
-def test_a_function_that_cannot_combine_is_caught(shop):
-    edit(shop / "service.cc", "bool additive", "bool combine")
+def test_a_function_that_cannot_combine_is_caught(shop: Path) -> None:
     edit(shop / "service.cc", "++sales.orders;", "if (sales.orders.value() == 0) ++sales.orders;")
-    assert "Revenue sets combine" in refusal("test", shop, "revenue")
+    assert "Revenue::row() reads its Partial" in refusal("test", shop, "revenue")
 
 
-def test_a_function_that_is_not_additive_is_caught(shop):
-    edit(
-        shop / "service.cc",
-        "    for (auto [product, total] : rows) {",
-        '++out.by_product["all"].orders;\nfor (auto [product, total] : rows) {',
-    )
-    assert "Revenue sets additive" in refusal("test", shop, "revenue")
+@pytest.mark.parametrize("mark", ["additive", "combine"])
+def test_a_marked_function_that_is_not_additive_gets_a_warning_and_runs_plainly(shop: Path, mark: str) -> None:
+    source = shop / "service.cc"
+    edit(source, "static void row(Row<", f"static constexpr bool {mark} = true; static void partition(Rows<")
+    edit(source, "auto [product, total] = row;", '++out.by_product["all"].orders; for (auto [product, total] : row) {')
+    edit(source, "sales.revenue += total;", "sales.revenue += total; }")
+    done = tallyhost("test", shop, "revenue")
+    assert re.search(r"warning: .*Revenue.*no longer read.*static void row\(Row<", done.stderr)
+    assert done.stdout.startswith('{"all":{"orders":4,"revenue":0.00},"kettle":{"orders":3,"revenue":39.90}')
 
 
-def test_build_says_when_a_time_range_keeps_an_additive_stage_from_reuse(shop):
-    edit(shop / "service.cc", "void partition(", "void partition(const Args&, ")
+def test_build_says_when_a_time_range_keeps_a_row_stage_from_reuse(shop: Path) -> None:
+    edit(shop / "service.cc", "void row(", "void row(const Args&, ")
     assert "Args that hold a Time" in tallyhost("build", shop).stderr
-    edit(shop / "service.cc", "bool additive", "bool combine")
+    edit(
+        shop / "service.cc", "void row(const Args&, ", "bool row_args(const Args&) { return 1; } static void row(bool, "
+    )
     assert tallyhost("build", shop).stderr == ""

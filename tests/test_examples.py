@@ -145,6 +145,13 @@ def test_risk_rankings(twin, accounts, route, key):
         assert twin.post(f"risk/{route}", {**body, "k": k}) == {"top": expected}, rows[:300]
 
 
+def test_risk_of_one_merchant(twin: Twin, accounts: list[int]) -> None:
+    [busiest] = twin.sql("SELECT merchant_id AS merchant FROM activity GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 1")
+    for _, body, rows in random_selections(7, accounts, 5):
+        [expected] = twin.sql(f"SELECT count(*) AS count {rows} AND merchant_id = {busiest['merchant']}")
+        assert twin.post("risk/summary", {**body, **busiest})["count"] == expected["count"]
+
+
 def test_risk_velocity(twin, accounts):
     for rng, body, rows in random_selections(4, accounts):
         k, window_s = rng.choice([1, 20, 1000]), rng.choice([1, 60, 3600, 10**9])
@@ -248,6 +255,13 @@ def test_exposure_by_segment(twin, periods):
     assert any("payments have no account" in twin.cluster.log(node) for node in twin.cluster.ids)
 
 
+def test_overview_reads_two_tables(twin: Twin, periods: list[tuple[dict[str, str], str]]) -> None:
+    accounts = {row["segment"]: row["n"] for row in twin.sql("SELECT segment, count(*) AS n FROM accounts GROUP BY 1")}
+    for body, where in periods:
+        [large] = twin.sql(f"SELECT count(*) AS large_payments FROM payments WHERE {where} AND amount >= 25")
+        assert twin.post("payments/overview", {**body, "large": 25}) == {**large, "accounts": accounts}
+
+
 def test_top_merchants_of_the_top_accounts(twin, periods):
     for body, where in periods:
         rows = f"FROM payments WHERE {where}"
@@ -301,6 +315,13 @@ def test_sites_have_histograms_and_close_distinct_counts(twin, devices):
         bucket = "greatest(0, least(4, floor(celsius / 10) + 1))"
         counts = twin.sql(f"SELECT count(*) AS n {rows} AND celsius NOTNULL GROUP BY {bucket} ORDER BY {bucket}")
         assert [each["count"] for each in measures["celsius"]] == [row["n"] for row in counts]
+
+
+def test_balance_sees_each_partition_alone(twin: Twin, devices: list[str]) -> None:
+    counts = [row["n"] for row in twin.sql("SELECT count(celsius) AS n FROM readings GROUP BY device")]
+    answer = twin.get("sensors/balance").ok()
+    assert answer["all"] == sum(counts)
+    assert answer["fewest"] <= sum(counts) / 1200 < max(counts) <= answer["most"]
 
 
 def test_outages_come_from_ordered_rows(twin, devices):

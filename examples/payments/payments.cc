@@ -1,4 +1,4 @@
-// Four questions over payments and the accounts that made them. Both tables are partitioned by account.
+// Five questions over payments and the accounts that made them. Both tables are partitioned by account.
 
 #include <tallyhost/service.h>
 
@@ -20,14 +20,13 @@ constexpr Column<"accounts.segment", std::string> segment;
 }  // namespace accounts
 
 struct Period {
-  std::optional<Time> from, to;
+  std::optional<Instant> from, to;
   TH_FIELDS(from, to)
 
-  Filter filter() const { return payments::ts.between(from, to); }
+  Filter filter() const { return payments::ts.between(if_given(from), if_given(to)); }
 };
 
 struct OverPeriod {
-  static constexpr bool combine = true;
   static Plan handle(const Request& /*request*/, const Period& args) { return scan(args.filter()); }
 };
 
@@ -46,10 +45,9 @@ struct Spend : OverPeriod {
     TH_FIELDS(spend)
   };
 
-  static constexpr bool additive = true;
-
-  static void partition(Rows<payments::currency, payments::country, payments::amount> rows, Partial& out) {
-    for (auto [currency, country, amount] : rows) add_to_each(out.spend[std::tuple(currency, country)], amount);
+  static void row(Row<payments::currency, payments::country, payments::amount> row, Partial& out) {
+    auto [currency, country, amount] = row;
+    add_to_each(out.spend[std::tuple(currency, country)], amount);
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) {
@@ -63,7 +61,6 @@ TH_ROUTE("POST /spend", Spend);
 // A percentile of the amounts, if it lies from `lowest` to `highest`. Rows may have changed since the round that found
 // those bounds, so this one counts all of them again.
 struct ExactPercentile {
-  static constexpr bool combine = true;
   struct Args {
     std::int64_t p = 0;
     Money lowest, highest;
@@ -75,14 +72,13 @@ struct ExactPercentile {
     TH_FIELDS(total, below, within)
   };
 
-  static void partition(const Args& args, Rows<payments::amount> rows, Partial& out) {
-    for (auto [amount] : rows) {
-      ++out.total;
-      if (amount < args.lowest) {
-        ++out.below;
-      } else if (amount <= args.highest) {
-        ++out.within[amount];
-      }
+  static void row(const Args& args, Row<payments::amount> row, Partial& out) {
+    auto [amount] = row;
+    ++out.total;
+    if (amount < args.lowest) {
+      ++out.below;
+    } else if (amount <= args.highest) {
+      ++out.within[amount];
     }
   }
 
@@ -108,10 +104,9 @@ struct Percentile : OverPeriod {
     TH_FIELDS(amounts)
   };
 
-  static constexpr bool additive = true;
-
-  static void partition(Rows<payments::amount> rows, Partial& out) {
-    for (auto [amounts] : rows.chunks()) out.amounts.add(amounts);
+  static void row(Row<payments::amount> row, Partial& out) {
+    auto [amount] = row;
+    out.amounts.add(amount);
   }
 
   static Decision reduce(const Args& args, const Partial& all) {
@@ -133,10 +128,11 @@ struct Exposure : OverPeriod {
     TH_FIELDS(by_segment, orphans)
   };
 
-  static void partition(const Args& /*args*/, Rows<payments::account_id, payments::amount> rows,
-                        Lookup<accounts::account_id, accounts::segment> owners, Partial& out) {
-    for (auto [account, amount] : rows) {
-      if (const auto* owner = owners.find(account)) {
+  static void key(Group<payments::account_id, payments::amount> paid,
+                  Group<accounts::account_id, accounts::segment> owners, Partial& out) {
+    const auto owner = owners.only();
+    for (auto [amount] : paid) {
+      if (owner) {
         const auto& [segment] = *owner;
         out.by_segment[segment] += amount;
       } else {
@@ -152,6 +148,39 @@ struct Exposure : OverPeriod {
 };
 TH_ROUTE("POST /exposure", Exposure);
 
+// ---- Two tables side by side
+
+struct Overview : OverPeriod {
+  struct Args : Period {
+    Money large;
+    TH_MORE_FIELDS(Period, large)
+  };
+  struct Partial {
+    Count large_payments;
+    Tally<std::string, Count> accounts;
+    TH_FIELDS(large_payments, accounts)
+  };
+
+  using Payment = Row<payments::amount>;
+  using Account = Row<accounts::segment>;
+  using Inputs = std::tuple<Payment, Account>;
+
+  static Money row_args(const Args& args) { return args.large; }
+
+  static void row(Money large, Payment payment, Partial& out) {
+    auto [amount] = payment;
+    if (amount >= large) ++out.large_payments;
+  }
+
+  static void row(Account account, Partial& out) {
+    auto [segment] = account;
+    ++out.accounts[segment];
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all); }
+};
+TH_ROUTE("POST /overview", Overview);
+
 // ---- One ranking that picks the keys of another
 
 struct Favourites : Period {
@@ -161,16 +190,17 @@ struct Favourites : Period {
 };
 
 struct TheirMerchants {
-  static constexpr bool combine = true;
   using Args = Favourites;
   struct Partial {
     Top<std::string, Sum<Money>> spend;
     TH_FIELDS(spend)
   };
 
-  static void partition(const Args& args, Rows<payments::merchant, payments::amount> rows, Partial& out) {
-    out.spend.keep(args.k);
-    for (auto [merchants, amounts] : rows.chunks()) out.spend.add(merchants, amounts);
+  static void rank(const Args& args, Partial& out) { out.spend.keep(args.k); }
+
+  static void row(Row<payments::merchant, payments::amount> row, Partial& out) {
+    auto [merchant, amount] = row;
+    out.spend[merchant] += amount;
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(table(all.spend, "merchant", "sum")); }
@@ -183,9 +213,11 @@ struct BigSpenders : OverPeriod {
     TH_FIELDS(spend)
   };
 
-  static void partition(const Args& args, Rows<payments::account_id, payments::amount> rows, Partial& out) {
-    out.spend.keep(args.accounts);
-    for (auto [accounts, amounts] : rows.chunks()) out.spend.add(accounts, amounts);
+  static void rank(const Args& args, Partial& out) { out.spend.keep(args.accounts); }
+
+  static void row(Row<payments::account_id, payments::amount> row, Partial& out) {
+    auto [account, amount] = row;
+    out.spend[account] += amount;
   }
 
   static Plan reduce(const Args& args, const Partial& all) {

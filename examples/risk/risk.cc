@@ -18,11 +18,11 @@ constexpr Column<"activity.risk_score", std::int32_t> risk_score;
 
 // The arguments that every route takes.
 struct Selection {
-  Time from, to;
+  Instant from, to;
   Keys<std::int64_t, 10'000> accounts;
-  std::optional<std::int64_t> min_amount, min_risk;
+  std::optional<std::int64_t> min_amount, min_risk, merchant;
   std::optional<std::string> country;
-  TH_FIELDS(from, to, accounts, min_amount, min_risk, country)
+  TH_FIELDS(from, to, accounts, min_amount, min_risk, merchant, country)
 };
 
 struct Ranking : Selection {
@@ -34,7 +34,8 @@ struct RiskRoute {
   static Decision handle(const Request& /*request*/, const Selection& args) {
     if (args.from > args.to) return bad_request("from must not be after to");
     return scan(activity::ts.between(args.from, args.to), activity::amount >= args.min_amount,
-                activity::risk_score >= args.min_risk, activity::country == args.country)
+                activity::risk_score >= args.min_risk, activity::country == args.country,
+                activity::merchant_id == args.merchant)
         .keys(args.accounts);
   }
 };
@@ -53,14 +54,11 @@ struct Summary : RiskRoute {
     TH_FIELDS(min, max, by_kind)
   };
 
-  static constexpr bool additive = true;
-
-  static void partition(Rows<activity::kind, activity::amount> rows, Partial& out) {
-    for (auto [kinds, amounts] : rows.chunks()) {
-      out.min.add(amounts);
-      out.max.add(amounts);
-      out.by_kind.add(kinds, amounts);
-    }
+  static void row(Row<activity::kind, activity::amount> row, Partial& out) {
+    auto [kind, amount] = row;
+    out.min.add(amount);
+    out.max.add(amount);
+    add_to_each(out.by_kind[kind], amount);
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) {
@@ -75,22 +73,18 @@ struct Summary : RiskRoute {
 };
 TH_ROUTE("POST /summary", Summary);
 
-struct TopRoute : RiskRoute {
+struct TopAccounts : RiskRoute {
   using Args = Ranking;
-
-  static constexpr bool additive = true;
-  static std::int64_t partition_args(const Args& args) { return args.k; }
-};
-
-struct TopAccounts : TopRoute {
   struct Partial {
     LocalTop<activity::account_id, Sum<>> spend;
     TH_FIELDS(spend)
   };
 
-  static void partition(std::int64_t k, Rows<activity::account_id, activity::amount> rows, Partial& out) {
-    out.spend.keep(k);
-    for (auto [accounts, amounts] : rows.chunks()) out.spend.add(accounts, amounts);
+  static void rank(const Args& args, Partial& out) { out.spend.keep(args.k); }
+
+  static void row(Row<activity::account_id, activity::amount> row, Partial& out) {
+    auto [account, amount] = row;
+    out.spend[account] += amount;
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) {
@@ -99,15 +93,18 @@ struct TopAccounts : TopRoute {
 };
 TH_ROUTE("POST /top-accounts", TopAccounts);
 
-struct TopMerchants : TopRoute {
+struct TopMerchants : RiskRoute {
+  using Args = Ranking;
   struct Partial {
     Top<std::int64_t, Sum<>> spend;
     TH_FIELDS(spend)
   };
 
-  static void partition(std::int64_t k, Rows<activity::merchant_id, activity::amount> rows, Partial& out) {
-    out.spend.keep(k);
-    for (auto [merchants, amounts] : rows.chunks()) out.spend.add(merchants, amounts);
+  static void rank(const Args& args, Partial& out) { out.spend.keep(args.k); }
+
+  static void row(Row<activity::merchant_id, activity::amount> row, Partial& out) {
+    auto [merchant, amount] = row;
+    out.spend[merchant] += amount;
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) {
@@ -127,21 +124,18 @@ struct Velocity : RiskRoute {
     TH_FIELDS(peaks)
   };
 
-  static constexpr bool combine = true;
+  static void rank(const Args& args, Partial& out) { out.peaks.keep(args.k); }
 
-  static void partition(const Args& args, Groups<activity::account_id, activity::ts> accounts, Partial& out) {
-    out.peaks.keep(args.k);
+  static void key(const Args& args, Group<activity::account_id, activity::ts> rows, Partial& out) {
     const std::chrono::seconds length(args.window_s);
     std::deque<Time> window;
-    for (auto [account, rows] : accounts) {
-      Max<>& peak = out.peaks[account];
-      window.clear();
-      for (auto [ts] : rows) {
-        window.push_back(ts);
-        while (ts - window.front() >= length) window.pop_front();
-        peak.add(window.size());
-      }
+    std::size_t peak = 0;
+    for (auto [ts] : rows) {
+      window.push_back(ts);
+      while (ts - window.front() >= length) window.pop_front();
+      peak = std::max(peak, window.size());
     }
+    out.peaks[rows.key()].add(peak);
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) {

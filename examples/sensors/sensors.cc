@@ -16,7 +16,7 @@ constexpr Column<"readings.on_battery", bool> on_battery;
 struct Days {
   struct Args {
     std::string device;
-    std::optional<Time> since;
+    std::optional<Instant> since;
     TH_FIELDS(device, since)
   };
   struct Day {
@@ -35,8 +35,9 @@ struct Days {
     return scan(readings::ts >= args.since).keys(std::vector{args.device});
   }
 
-  static void partition(const Args& /*args*/, Rows<readings::ts, readings::celsius> rows, Partial& out) {
-    for (auto [ts, celsius] : rows) add_to_each(out.days[std::chrono::floor<std::chrono::days>(ts)], celsius);
+  static void row(Row<readings::ts, readings::celsius> row, Partial& out) {
+    auto [ts, celsius] = row;
+    add_to_each(out.days[std::chrono::floor<std::chrono::days>(ts)], celsius);
   }
 
   static Response reduce(const Args& args, const Partial& all) {
@@ -46,7 +47,6 @@ struct Days {
 TH_ROUTE("GET /devices/{device}/days", Days);
 
 struct Sites {
-  static constexpr bool combine = true;
   static constexpr Budget budget{.call_bytes = 32 << 20};  // A sketch for each site, from each host.
 
   struct Args {
@@ -68,13 +68,11 @@ struct Sites {
     return scan(readings::site.in(args.sites), readings::on_battery == args.on_battery);
   }
 
-  static void partition(const Args& /*args*/, Rows<readings::site, readings::device, readings::celsius> rows,
-                        Partial& out) {
-    for (auto [name, device, celsius] : rows) {
-      Site& site = out.sites[name];
-      site.approx_devices.add(device);
-      site.celsius.add(celsius);
-    }
+  static void row(Row<readings::site, readings::device, readings::celsius> row, Partial& out) {
+    auto [name, device, celsius] = row;
+    Site& site = out.sites[name];
+    site.approx_devices.add(device);
+    site.celsius.add(celsius);
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.sites); }
@@ -83,8 +81,6 @@ TH_ROUTE("GET /sites", Sites);
 
 // Every time that a device fell silent for long.
 struct Outages {
-  static constexpr bool combine = true;
-
   struct Args {
     Int<1, 1'000'000'000> longer_than_s = 3600;
     TH_FIELDS(longer_than_s)
@@ -101,16 +97,36 @@ struct Outages {
 
   static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(readings::celsius.not_null()); }
 
-  static void partition(const Args& args, Groups<readings::device, readings::ts> devices, Partial& out) {
-    for (auto [device, rows] : devices) {
-      std::optional<Time> last;
-      for (auto [ts] : rows) {
-        if (last && ts - *last > std::chrono::seconds(args.longer_than_s)) out.outages.push_back({*last, ts, device});
-        last = ts;
-      }
+  static void key(const Args& args, Group<readings::device, readings::ts> rows, Partial& out) {
+    std::optional<Time> last;
+    for (auto [ts] : rows) {
+      if (last && ts - *last > std::chrono::seconds(args.longer_than_s)) out.outages.push_back({*last, ts, rows.key()});
+      last = ts;
     }
   }
 
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.outages); }
 };
 TH_ROUTE("GET /outages", Outages);
+
+// How evenly the readings are spread over the partitions.
+struct Balance {
+  using Args = NoArgs;
+  struct Partial {
+    Min<> fewest;
+    Max<> most;
+    Sum<> all;
+    TH_FIELDS(fewest, most, all)
+  };
+
+  static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
+
+  static void partition(Rows<readings::celsius> rows, Partial& out) {
+    std::int64_t count = 0;
+    for (auto [celsius] : rows) count += celsius ? 1 : 0;
+    add_to_each(out, count);
+  }
+
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all); }
+};
+TH_ROUTE("GET /balance", Balance);

@@ -15,12 +15,12 @@ constexpr Column<"orders.total", Decimal<2>> total;
 struct Revenue {
   // From the JSON body or the query. A bad argument is answered with a 400 that names it.
   struct Args {
-    std::optional<Time> from, to;
+    std::optional<Instant> from, to;
     Keys<std::int64_t> customers;
     TH_FIELDS(from, to, customers)
   };
 
-  // What each partition sends back. The runtime merges these into one.
+  // What the rows add up to. The runtime merges that of all partitions into one.
   struct Sales {
     Count orders;
     Sum<Decimal<2>> revenue;
@@ -36,16 +36,12 @@ struct Revenue {
     return scan(orders::placed_at.between(args.from, args.to)).keys(args.customers);
   }
 
-  // What a row adds depends on no other row, so hosts may reuse work from earlier calls. Remove this if that changes.
-  static constexpr bool additive = true;
-
-  // Runs beside each partition's rows.
-  static void partition(Rows<orders::product, orders::total> rows, Partial& out) {
-    for (auto [product, total] : rows) {
-      Sales& sales = out.by_product[product];
-      ++sales.orders;
-      sales.revenue += total;
-    }
+  // Runs for each of those rows, on the host that has it. It can only add to the Partial.
+  static void row(Row<orders::product, orders::total> row, Partial& out) {
+    auto [product, total] = row;
+    Sales& sales = out.by_product[product];
+    ++sales.orders;
+    sales.revenue += total;
   }
 
   // Runs once, when every partition has answered.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/limits.h"
+#include "fake_turns.h"
 #include "partial/settle.h"
 
 namespace tallyhost {
@@ -12,10 +13,11 @@ namespace {
 
 struct Instance {
   std::vector<abi::Input> inputs;
-  std::vector<const test::Partition*> waiting;
+  const std::vector<test::Partition>* partitions = nullptr;
+  std::size_t current = 0;
+  std::map<test::Cell, std::size_t> homes;         // The partition of each key, made when it is first asked for.
   std::vector<std::span<const test::Row>> unread;  // By input.
   std::size_t chunk_rows = 0;
-  std::size_t chunks = 0;
   std::string output;
 };
 Instance instance;
@@ -69,15 +71,28 @@ std::string make_chunk(const abi::Input& input, std::span<const test::Row> rows)
     std::vector<std::uint8_t> nulls;
     for (const test::Row& row : rows) nulls.push_back(row[column].index() == 0 ? 1 : 0);
     if (std::ranges::count(nulls, 1) != 0) layout.back().nulls = append(chunk, nulls);
-    // Only some chunks have them, as a guest must do without.
-    if (input.columns[column].type == abi::ColumnType::int64 && layout.back().nulls == 0 && instance.chunks % 3 != 0) {
-      const auto value = [column](const test::Row& row) { return std::get<std::int64_t>(row[column]); };
-      const auto [lowest, highest] = std::ranges::minmax(rows, {}, value);
-      layout.back().bounds = append(chunk, std::vector{value(lowest), value(highest)});
-    }
   }
   std::memcpy(chunk.data(), layout.data(), layout.size() * sizeof(abi::ChunkColumn));
   return chunk;
+}
+
+void find_homes() {
+  for (std::size_t input = 0; input < instance.inputs.size(); ++input) {
+    const auto& columns = instance.inputs[input].columns;
+    for (const std::string& name : instance.inputs[input].assumed_partition_columns) {
+      const auto column = std::ranges::find(columns, name, &abi::ColumnUse::name) - columns.begin();
+      for (std::size_t partition = 0; partition < instance.partitions->size(); ++partition) {
+        for (const test::Row& row : (*instance.partitions)[partition][input])
+          instance.homes.emplace(row[column], partition);
+      }
+    }
+  }
+}
+
+// A key belongs to the first partition that has a row of it, and one without rows to the first of all.
+bool owns(const test::Cell& key) {
+  if (instance.homes.empty()) find_homes();
+  return instance.homes[key] == instance.current;
 }
 
 }  // namespace
@@ -87,10 +102,14 @@ void host::log(const char* /*data*/, std::uint32_t /*size*/) {}
 void host::fail(std::uint32_t /*failure*/, const char* data, std::uint32_t size) { throw test::Failed({data, size}); }
 
 std::uint32_t host::next_partition() {
-  if (instance.waiting.empty()) return 0;
-  instance.unread.assign(instance.waiting.back()->begin(), instance.waiting.back()->end());
-  instance.waiting.pop_back();
+  const test::Partition& partition = instance.partitions->at(instance.current);
+  instance.unread.assign(partition.begin(), partition.end());
   return 1;
+}
+
+std::uint32_t host::owns_int_key(std::uint32_t /*input*/, std::int64_t key) { return owns(key) ? 1 : 0; }
+std::uint32_t host::owns_text_key(std::uint32_t /*input*/, const char* key, std::uint32_t size) {
+  return owns(std::string(key, size)) ? 1 : 0;
 }
 
 std::uint32_t host::next_chunk(std::uint32_t input, void* buffer, std::uint32_t size) {
@@ -100,7 +119,6 @@ std::uint32_t host::next_chunk(std::uint32_t input, void* buffer, std::uint32_t 
     if (chunk.size() > size) continue;
     chunk.copy(static_cast<char*>(buffer), size);
     unread = unread.subspan(rows);
-    ++instance.chunks;
     return static_cast<std::uint32_t>(rows);
   }
   return 0;
@@ -109,13 +127,17 @@ std::uint32_t host::next_chunk(std::uint32_t input, void* buffer, std::uint32_t 
 std::string test::run_partitions(const detail::StageCall& call, const std::vector<Partition>& partitions, Split split) {
   const abi::Budget budget = th::Limits{}.default_budget;
   const detail::StageEntry& stage = detail::Registered<detail::StageEntry>::at(call.stage);
+  instance = {.inputs = stage.describe().inputs, .partitions = &partitions, .chunk_rows = split.chunk_rows};
   std::vector<th::Disclosure> hosts;
   for (std::size_t host = 0; host < split.hosts; ++host) {
-    instance = {.inputs = stage.describe().inputs, .chunk_rows = split.chunk_rows};
-    for (std::size_t i = host; i < partitions.size(); i += split.hosts) instance.waiting.push_back(&partitions[i]);
-    stage.partition(call.args);
     th::Partial partial;
-    partial.add(instance.output, budget).value();
+    partial.add("", budget).value();
+    for (instance.current = host; instance.current < partitions.size(); instance.current += split.hosts) {
+      instance.output.clear();
+      stage.start(call.args);
+      if (!stage.turns().empty()) instance.output = run_turns(stage, call, partitions[instance.current]);
+      partial.add(instance.output, budget).value();
+    }
     hosts.push_back(std::move(partial).disclose(100, budget).value());
   }
   return th::settle(hosts, budget).value().partial;

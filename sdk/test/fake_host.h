@@ -27,7 +27,7 @@ struct Split {
   std::size_t chunk_rows = abi::kChunkRows;
 };
 
-// Deals the partitions to hosts, runs one instance on each, and returns the merged partial.
+// Deals the partitions to hosts, runs the stage on each partition, and returns the merged partial.
 std::string run_partitions(const detail::StageCall& call, const std::vector<Partition>& partitions, Split split);
 
 // The body of the reducer's response.

@@ -106,6 +106,7 @@ TEST(Plans, ASecondListOfKeysNarrowsTheFirst) {
   EXPECT_THROW(std::ignore = scan().keys(List{1}).keys(std::vector{Time()}), Failed);
 }
 
+constexpr PartitionColumn<"plans.card", std::int64_t> card;
 constexpr Column<"plans.shop", std::int64_t> shop;
 constexpr PartitionColumn<"shops.id", std::int64_t> shop_id;
 
@@ -116,21 +117,17 @@ struct TwoInputs {
     Count found;
     TH_FIELDS(found)
   };
-  static void partition(Rows<shop_id> shops, Rows<shop> sales, Partial& out) {
-    Map<std::int64_t, bool> known;
-    for (auto [id] : shops) {
-      if (Joins) known[id] = true;
-    }
-    for (auto [id] : sales) {
-      if (known.find(id) == nullptr) ++out.found;
+  static void partition(const Lookup<shop_id>& shops, Rows<card, shop> sales, Partial& out) {
+    const Map<std::int64_t, bool> scratch;
+    for (auto [payer, id] : sales) {
+      if (Joins ? shops.find(id) == nullptr : scratch.find(id) == nullptr) ++out.found;
     }
   }
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.found); }
 };
 
 TEST(Plans, AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot) {
-  const Table one{{std::int64_t{1}}};
-  const std::vector<Partition> apart{{one, {}}, {{}, one}};
+  const std::vector<Partition> apart{{{{1}}, {}}, {{}, {{2, 1}}}};
   EXPECT_THROW(answer<TwoInputs<true>>(apart, {}, {.hosts = 2}), Failed);
   EXPECT_EQ(answer<TwoInputs<false>>(apart, {}, {.hosts = 2}), "1");
 }

@@ -26,11 +26,13 @@ constexpr Column<"kinds.kind", std::int64_t> kind;
 template <class Key>
 using Sales = Rows<card<Key>, shop<Key>, amount>;
 template <class Key>
-using Kinds = Rows<id<Key>, kind>;
+using CardSales = Group<card<Key>, shop<Key>, amount>;
+template <class Key>
+using CardKinds = Group<id<Key>, kind>;
 
-// A stage whose partition() is whatever `body` holds.
+// A stage whose function is whatever `body` holds.
 template <class Into, class... Inputs>
-struct Running {
+struct WithBody {
   using Args = NoArgs;
   struct Partial {
     Into into;
@@ -38,8 +40,20 @@ struct Running {
   };
   using Body = std::function<void(Inputs&..., Into&)>;
   static inline Body body;
-  static void partition(Inputs... inputs, Partial& out) { body(inputs..., out.into); }
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(table(all.into, "key", "sum")); }
+};
+
+template <class Into, class... Inputs>
+struct Running : WithBody<Into, Inputs...> {
+  using Base = WithBody<Into, Inputs...>;
+  static void partition(Inputs... inputs, typename Base::Partial& out) { Base::body(inputs..., out.into); }
+};
+
+template <class Into, class... Inputs>
+  requires((Inputs::kInputKind == detail::InputKind::group) && ...)
+struct Running<Into, Inputs...> : WithBody<Into, Inputs...> {
+  using Base = WithBody<Into, Inputs...>;
+  static void key(Inputs... inputs, typename Base::Partial& out) { Base::body(inputs..., out.into); }
 };
 
 // Sales by card and shop, and the kinds of some of the same ids. The id n is in partition n % partitions.
@@ -117,9 +131,6 @@ std::vector<std::string> joins(const World<Key>& world) {
   const auto sum_by_key = [](auto& sales, auto& sums) {
     for (const auto sale : sales) sums[std::get<Column>(sale)] += std::get<2>(sale);
   };
-  const auto index = [](auto& kinds, auto& indexed) {
-    for (const auto [key, its_kind] : kinds) indexed[key] = its_kind;
-  };
   return {
       world.template run<Sums, Sales<Key>, Lookup<id<Key>, kind>>([](auto& sales, auto& kinds, Sums& out) {
         for (const auto sale : sales) {
@@ -131,29 +142,6 @@ std::vector<std::string> joins(const World<Key>& world) {
         sum_by_key(sales, sums);
         for (const auto& [key, sum] : sums) {
           if (const auto* found = kinds.find(key)) out[std::get<0>(*found)] += sum;
-        }
-      }),
-      world.template run<Sums, Sales<Key>, Kinds<Key>>([&](auto& sales, auto& kinds, Sums& out) {
-        Map<Key, std::int64_t> indexed;
-        index(kinds, indexed);
-        for (const auto sale : sales) {
-          if (const auto* found = indexed.find(std::get<Column>(sale))) out[*found] += std::get<2>(sale);
-        }
-      }),
-      world.template run<Sums, Sales<Key>, Kinds<Key>>([&](auto& sales, auto& kinds, Sums& out) {
-        Map<Key, std::int64_t> sums;
-        sum_by_key(sales, sums);
-        for (const auto [key, its_kind] : kinds) {
-          if (const auto* sum = sums.find(key)) out[its_kind] += *sum;
-        }
-      }),
-      world.template run<Sums, Sales<Key>, Kinds<Key>>([&](auto& sales, auto& kinds, Sums& out) {
-        Map<Key, std::int64_t> sums;
-        Map<Key, std::int64_t> indexed;
-        index(kinds, indexed);
-        sum_by_key(sales, sums);
-        for (const auto& [key, sum] : sums) {
-          if (const auto* found = indexed.find(key)) out[*found] += sum;
         }
       }),
   };
@@ -169,6 +157,26 @@ TYPED_TEST(Slips, S2_AJoinIsRightOrRefused) {
   }
 }
 
+// A Map in key() holds the rows of one key alone, so what it finds does not depend on the partitions.
+TYPED_TEST(Slips, S2_AJoinThroughAMapSeesOneKey) {
+  using Key = TypeParam;
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    World<Key> world(seed);
+    const auto join = [&world](bool by_shop) {
+      return world.template run<Sums, CardSales<Key>, CardKinds<Key>>([by_shop](auto& sales, auto& kinds, Sums& out) {
+        Map<Key, std::int64_t> indexed;
+        for (const auto [its_kind] : kinds) indexed[kinds.key()] = its_kind;
+        for (const auto [payee, paid] : sales) {
+          if (const auto* found = by_shop ? indexed.find(payee) : indexed.find(sales.key())) out[*found] += paid;
+        }
+      });
+    };
+    ASSERT_EQ(join(false), world.joined(0)) << "seed " << seed;
+    std::erase_if(world.sales, [](const Row& sale) { return sale[0] != sale[1]; });
+    ASSERT_EQ(join(true), world.joined(1)) << "seed " << seed;
+  }
+}
+
 TYPED_TEST(Slips, S2_MapsThatJoinNothingAreLeftAlone) {
   using Key = TypeParam;
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
@@ -180,17 +188,19 @@ TYPED_TEST(Slips, S2_MapsThatJoinNothingAreLeftAlone) {
       Map<std::tuple<Key, Key>, bool> pairs;
       Map<Key, Map<std::int64_t, bool>> nested;
       constants[World<Key>::key(1)] = true;
-      for (const auto [key, its_kind] : kinds) {
+      const Key& key = kinds.key();
+      const Key& payer = sales.key();
+      for (const auto [its_kind] : kinds) {
         indexed[key] = its_kind;
         pairs[std::tuple(World<Key>::key(99), key)] = nested[key][its_kind] = constants.find(key) != nullptr;
       }
-      for (const auto [payer, payee, paid] : sales) {
+      for (const auto [payee, paid] : sales) {
         if (seen_shops.find(payee) == nullptr) seen_shops[payee] = constants.find(payee) != nullptr;
         pairs[std::tuple(payee, payer)] = nested[payer][paid] = true;
         if (const auto* found = indexed.find(payer)) out[*found] += paid;
       }
     };
-    ASSERT_EQ((world.template run<Sums, Sales<Key>, Kinds<Key>>(body)), world.joined(0)) << "seed " << seed;
+    ASSERT_EQ((world.template run<Sums, CardSales<Key>, CardKinds<Key>>(body)), world.joined(0)) << "seed " << seed;
   }
 }
 

@@ -154,7 +154,7 @@ struct SignalHandlers {
   }
 
   static bool install() {
-    struct sigaction action {};
+    struct sigaction action{};
     sigemptyset(&action.sa_mask);
     sigaddset(&action.sa_mask, kTickSignal);
     action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;

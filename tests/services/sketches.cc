@@ -21,13 +21,13 @@ struct Sketches {
     TH_FIELDS(by_series)
   };
 
-  static constexpr bool additive = true;
   // An eighth of the default, and less than 16 keys would need if each had a bucket for every double.
   static constexpr Budget budget{.cpu_ms = 10'000, .memory_bytes = 32 << 20};
 
   static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
-  static void partition(Rows<series, value> rows, Partial& out) {
-    for (auto [key, number] : rows) add_to_each(out.by_series[key], number);
+  static void row(Row<series, value> row, Partial& out) {
+    auto [key, number] = row;
+    add_to_each(out.by_series[key], number);
   }
   static Response reduce(const Args& /*args*/, const Partial& all) {
     std::vector<Json> answers;

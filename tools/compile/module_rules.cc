@@ -166,8 +166,7 @@ ImportUse use_of_import(std::string_view name) {
 
 std::string printable(std::string_view text) {
   std::string shown(text.substr(0, kMaxTextBytes));
-  std::ranges::replace_if(
-      shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(shown, [](char c) { return c < ' ' || c > '~'; }, '?');
   if (text.size() > kMaxTextBytes) shown += "...";
   return shown;
 }

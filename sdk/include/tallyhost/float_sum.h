@@ -34,7 +34,7 @@ class Sum<double> : public detail::Addable<Sum<double>> {
   }
 
   template <detail::Fits<double> Given>
-  void add_one(const Given& given) {
+  [[gnu::always_inline]] void add_one(const Given& given) {
     const auto bits = std::bit_cast<std::uint64_t>(detail::exactly<double>(given));
     const auto exponent = static_cast<std::int32_t>(bits >> 52 & 0x7ff);
     const std::uint64_t fraction = bits & ((std::uint64_t{1} << 52) - 1);

@@ -1,10 +1,10 @@
 #pragma once
 
-// Measures: what a partition function adds to and the runtime merges. They stand alone in a Partial, in a std::array,
+// Measures: what a stage adds to and the runtime merges. They stand alone in a Partial, in a std::array,
 // in a struct with TH_FIELDS, or under each key of a tally. A null adds nothing.
 //
 // Each measure is one column of abi/partial.h. It has kColumn, and cell() and set_cell() if that is dense, or
-// entries() and set_entry() if it is sparse. Counts and integer sums also have add_rows(), for rows summed elsewhere.
+// entries() and set_entry() if it is sparse. In row() and key() it may be remote: see detail/emit.h.
 
 #include <array>
 #include <cstdint>
@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/detail/emit.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/slice.h"
 
@@ -30,7 +31,8 @@ template <class Target, class Cell>
   static_assert(!std::ranges::range<Cell> || Stringy<Cell> || AnySlice<Cell>,
                 "a measure takes one value or a Slice: add the elements of a container one by one");
   if constexpr (AnySlice<Cell>) {
-    for (const auto each : cell) feed(target, each);
+    const auto cells = SliceAccess::cells(cell);
+    for (std::size_t row = 0; row < cells.size(); ++row) feed(target, cells[row]);
   } else if constexpr (std::is_same_v<Cell, std::nullopt_t>) {
     return;
   } else if constexpr (Optional<Cell>) {
@@ -39,7 +41,9 @@ template <class Target, class Cell>
     target.add_one(cell);
   } else {
     static_assert(Record<Target>, "this measure does not take a value of this type");
-    std::apply([&](auto&... members) { (feed(members, cell), ...); }, target.th_fields());
+    [&]<std::size_t... I>(std::index_sequence<I...>) __attribute__((always_inline)) {
+      (feed(std::get<I>(target.th_fields()), cell), ...);
+    }(std::make_index_sequence<Target::th_names().size()>{});
   }
 }
 
@@ -48,18 +52,11 @@ template <class Self>
 class Addable {
  public:
   template <class Given>
-  void add(const Given& given) {
-    Self& self = static_cast<Self&>(*this);
-    if constexpr (!AnySlice<Given>) {
-      feed(self, given);
-    } else if constexpr (const auto& cells = SliceAccess::cells(given); requires { self.add_all(cells); }) {
-      self.add_all(cells);
-    } else {
-      for (std::size_t row = 0; row < cells.size(); ++row) feed(self, cells[row]);
-    }
+  [[gnu::always_inline]] void add(const Given& given) {
+    feed(static_cast<Self&>(*this), given);
   }
   template <class Given>
-  void operator+=(const Given& given) {
+  [[gnu::always_inline]] void operator+=(const Given& given) {
     add(given);
   }
 };
@@ -70,26 +67,11 @@ concept Fits =
     std::is_same_v<Given, T> || (std::integral<T> && std::integral<Given> && sizeof(Given) <= sizeof(T)) ||
     (std::is_same_v<T, std::int64_t> && AnyInt<Given>) || (std::floating_point<T> && std::is_arithmetic_v<Given>);
 
-// Two 64-bit cells in one vector register.
-using Pair = long long __attribute__((vector_size(16), may_alias));
-
-// Whether every value is at least -bound and below bound, which is a power of two.
-template <class T>
-bool all_within(const Cells<T>& values, std::uint64_t bound) {
-  if (const abi::Extremes* given = values.extremes()) {
-    return given->lowest >= -static_cast<std::int64_t>(bound) && given->highest < static_cast<std::int64_t>(bound);
-  }
-  std::uint64_t bits = 0;
-#pragma clang loop vectorize(enable) interleave_count(8)
-  for (std::size_t row = 0; row < values.size(); ++row) bits |= static_cast<std::uint64_t>(to_int(values[row])) + bound;
-  return bits < 2 * bound;
-}
-
 }  // namespace detail
 
 // Adds one value to every measure of a struct.
 template <detail::Record Measures, class Given>
-void add_to_each(Measures& measures, const Given& value) {
+[[gnu::always_inline]] inline void add_to_each(Measures& measures, const Given& value) {
   detail::feed(measures, value);
 }
 
@@ -98,18 +80,20 @@ class Count : public detail::Addable<Count> {
  public:
   static constexpr abi::ColumnHeader kColumn{abi::Merge::sum};
 
-  std::int64_t value() const { return count_; }
-  void operator++() { ++count_; }
-  void operator++(int) { ++count_; }
+  std::int64_t value() const {
+    detail::check_readable(this);
+    return count_;
+  }
+  [[gnu::always_inline]] void operator++() { detail::is_remote(this) ? detail::emit(this, 1) : void(++count_); }
+  [[gnu::always_inline]] void operator++(int) { ++*this; }
   // `count += 5` would count one value; a Sum adds five.
   template <class Given>
   void operator+=(const Given& given) = delete;
 
   template <class Given>
-  void add_one(const Given& /*value*/) {
-    ++count_;
+  [[gnu::always_inline]] void add_one(const Given& /*value*/) {
+    ++*this;
   }
-  void add_rows(std::int64_t count, std::int64_t /*sum*/) { count_ += count; }
   abi::Wide cell() const { return {count_}; }
   void set_cell(abi::Wide cell) { count_ = cell.low; }
 
@@ -126,6 +110,7 @@ class Sum : public detail::Addable<Sum<T>> {
   static constexpr abi::ColumnHeader kColumn{abi::Merge::sum};
 
   auto value() const {
+    detail::check_readable(this);
     if constexpr (detail::AnyDecimal<T>) {
       return Decimal<T::kScale, Int128>{sum_.value()};
     } else {
@@ -134,26 +119,16 @@ class Sum : public detail::Addable<Sum<T>> {
   }
   // The sum as a T. One that does not fit ends the call with `budget`.
   T narrow() const {
+    detail::check_readable(this);
     if (!detail::fits<detail::CountOf<T>>(sum_.value())) fail("a sum does not fit its type", abi::Failure::overflow);
     return detail::from_count<T>(sum_.value());
   }
 
   template <detail::Fits<T> Given>
-  void add_one(const Given& value) {
-    sum_.add(detail::to_int(value));
+  [[gnu::always_inline]] void add_one(const Given& value) {
+    const std::int64_t amount = detail::to_int(value);
+    detail::is_remote(this) ? detail::emit(this, amount) : sum_.add(amount);
   }
-  template <detail::Fits<T> Given>
-  void add_all(const detail::Cells<Given>& values) {
-    if (!detail::all_within(values, (std::uint64_t{1} << 62) / abi::kChunkRows)) {
-      for (std::size_t row = 0; row < values.size(); ++row) add_one(values[row]);
-      return;
-    }
-    std::int64_t total = 0;
-#pragma clang loop vectorize(enable)
-    for (std::size_t row = 0; row < values.size(); ++row) total += detail::to_int(values[row]);
-    sum_.add(total);
-  }
-  void add_rows(std::int64_t /*count*/, std::int64_t sum) { sum_.add(sum); }
   abi::Wide cell() const { return sum_; }
   void set_cell(abi::Wide cell) { sum_ = cell; }
 
@@ -171,36 +146,17 @@ class Extreme : public Addable<Extreme<T, Kind>> {
   static constexpr abi::ColumnHeader kColumn{Kind};
 
   // Empty if nothing was added.
-  std::optional<T> value() const { return seen_ ? std::optional<T>(from_ordered<T>(best_)) : std::nullopt; }
+  std::optional<T> value() const {
+    check_readable(this);
+    return seen_ ? std::optional<T>(from_ordered<T>(best_)) : std::nullopt;
+  }
 
   template <Fits<T> Given>
-  void add_one(const Given& value) {
-    best_ = better(best_, ordered(value));
+  [[gnu::always_inline]] void add_one(const Given& value) {
+    const std::int64_t ordered = to_ordered(exactly<T>(value));
+    if (is_remote(this)) return emit(this, ordered);
+    best_ = kLowest ? std::min(best_, ordered) : std::max(best_, ordered);
     seen_ = true;
-  }
-  template <Fits<T> Given>
-  void add_all(const detail::Cells<Given>& values) {
-    // The shortcuts compare cells as they lie in the chunk.
-    constexpr bool kAsStored = std::is_same_v<Given, T> && Countable<T> && sizeof(T) == 8;
-    if (const abi::Extremes* given = kAsStored ? values.extremes() : nullptr) {
-      best_ = better(best_, kLowest ? given->lowest : given->highest);
-      seen_ = true;
-      return;
-    }
-    // A new extreme soon becomes rare, and testing a block for one is much faster than a chain of selects.
-    constexpr std::size_t kBlock = 32;
-    std::int64_t best = best_;
-    std::size_t row = 0;
-    for (; row + kBlock <= values.size(); row += kBlock) {
-      if constexpr (kAsStored) {
-        if (!any_beyond<kBlock>(values.data() + row, best)) continue;
-      }
-#pragma clang loop vectorize(disable) unroll_count(4)
-      for (std::size_t i = 0; i < kBlock; ++i) best = better(best, ordered(values[row + i]));
-    }
-    for (; row < values.size(); ++row) best = better(best, ordered(values[row]));
-    best_ = best;
-    seen_ = seen_ || values.size() != 0;
   }
   // Nothing is a value beyond 64 bits that loses to every other.
   abi::Wide cell() const { return seen_ ? abi::Wide{best_} : abi::Wide{0, kLowest ? 1 : -1}; }
@@ -211,22 +167,6 @@ class Extreme : public Addable<Extreme<T, Kind>> {
 
  private:
   static constexpr bool kLowest = Kind == abi::Merge::min;
-  static std::int64_t better(std::int64_t a, std::int64_t b) { return kLowest ? std::min(a, b) : std::max(a, b); }
-  template <class Given>
-  static std::int64_t ordered(const Given& value) {
-    return to_ordered(exactly<T>(value));
-  }
-
-  template <std::size_t Count>
-  static bool any_beyond(const void* values, std::int64_t best) {
-    const Pair bar{best, best};
-    Pair beyond{};
-    for (std::size_t i = 0; i < Count / 2; ++i) {
-      const Pair pair = static_cast<const Pair*>(values)[i];
-      beyond |= kLowest ? pair < bar : pair > bar;
-    }
-    return (beyond[0] | beyond[1]) != 0;
-  }
 
   std::int64_t best_ = kLowest ? INT64_MAX : INT64_MIN;
   bool seen_ = false;

@@ -18,6 +18,7 @@ struct StageCall {
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
   std::string state;
+  std::vector<abi::Rank> ranks;
 };
 
 template <class Stage>
@@ -79,8 +80,14 @@ class [[nodiscard]] Plan {
   abi::Plan finish() && {
     if (!unspent_.value) fail("keys() and run() use up a plan and return a new one: return that instead");
     if (!call_) fail("this plan names no stage: add .run<Stage>(args)");
-    abi::Plan plan{call_->stage, std::move(keys_),        {}, std::move(call_->args), std::move(call_->state),
-                   key_type_,    std::move(key_columns_), {}};
+    abi::Plan plan{call_->stage,
+                   std::move(keys_),
+                   {},
+                   std::move(call_->args),
+                   std::move(call_->state),
+                   key_type_,
+                   std::move(key_columns_),
+                   std::move(call_->ranks)};
     plan.filters.resize(call_->tables.size());
     for (const auto& [table, condition] : filter_.conditions) {
       if (std::ranges::count(call_->tables, table) == 0) {

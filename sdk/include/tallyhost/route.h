@@ -5,17 +5,13 @@
 //   handle(const Request&, const Args&)           returns a Response, a Plan or a Decision
 // and, if it reads rows itself, is a stage:
 //   Partial                                       a struct of measures and tallies with TH_FIELDS
-//   partition(const Args&, Rows<...>, Partial&)   runs once for each partition; the Args may be left out
+//   row(Row<...>, Partial&)                       runs for each row; or
+//   key(Group<...>, ..., Partial&)                runs for each partition key; or
+//   partition(Rows<...>, Partial&)                runs for each partition. Each of the three may take the Args first
 //   reduce(const Args&, const Partial&)           returns a Response, or a Plan for another stage
-//   static constexpr bool combine = true          optional: partition() only adds to its Partial and keeps no state
-//   static constexpr bool additive = true         optional: combine, and what a row adds depends on no other row
-//   partition_args(const Args&)                   optional: returns what partition() gets in place of the Args
+//   rank(const Args&, Partial&)                   optional: calls keep() on the tops
+//   row_args(const Args&), key_args, ...          optional: returns what that function gets in place of the Args
 //   static constexpr Budget budget{...}           optional: caps above the cluster's defaults
-//
-// Both marks are off by default, because a function that does not keep their terms would give other answers. Set each
-// whenever its terms hold. Without `combine`, the example's three routes took 2.6, 14.8 and 13.0 ns a row over 100
-// partitions, against 1.3, 2.7 and 3.2: journal/partials.md. With `additive`, hosts reuse their work, so a window of a
-// year costs about what an hour does. A scan of that year took 176 to 1,454 ms: journal/slices.md.
 
 #include <string_view>
 

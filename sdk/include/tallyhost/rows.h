@@ -1,6 +1,6 @@
 #pragma once
 
-// The inputs of a partition function: the rows of one partition that passed the plan's filters. Each can be read once.
+// The inputs of partition(): the rows of one partition that passed the plan's filters. Each can be read once.
 
 #include <array>
 #include <deque>
@@ -8,66 +8,30 @@
 #include <tuple>
 
 #include "tallyhost/abi/chunk.h"
-#include "tallyhost/column.h"
-#include "tallyhost/detail/join_check.h"
+#include "tallyhost/detail/input.h"
 #include "tallyhost/detail/keyed_values.h"
 #include "tallyhost/slice.h"
 
 namespace tallyhost {
 namespace detail {
 
-template <auto Column>
-using TypeOf = typename decltype(Column)::Type;
-
-enum class InputKind : std::uint8_t { rows, groups, lookup };
-
-inline std::uint64_t next_text_id = 0;
-
-// Pulls the chunks of one input into one buffer, which serves every partition of the instance.
+// Pulls the chunks of one input into one buffer.
 template <auto... Columns>
 class ChunkReader {
  public:
   using AllCells = std::tuple<Cells<TypeOf<Columns>>...>;
   using AllSlices = std::tuple<Slice<TypeOf<Columns>>...>;
-  static constexpr bool kHasPartitionColumn = (Columns.kPartition || ...);
 
-  // `notes_keys` says whether PartitionKeys is to learn the keys of every chunk.
-  ChunkReader(std::uint32_t input, bool notes_keys) : input_(input), buffer_(new Buffer) {
-    constexpr std::array kTypes{column_type<typename decltype(Columns)::Value>()...};
-    constexpr std::array kPartition{Columns.kPartition...};
+  explicit ChunkReader(std::uint32_t input) : input_(input), buffer_(new Buffer) {
     for (std::size_t i = 0; i < sizeof...(Columns); ++i) {
       ColumnState& column = buffer_->columns[i];
       column.chunk = buffer_->bytes.data();
       column.layout = array_at<abi::ChunkColumn>(column.chunk, 0) + i;
-      column.type = kTypes[i];
-      column.is_partition = kPartition[i];
-      if (kPartition[i]) key_ = &column;
-    }
-    notes_keys_ = notes_keys && key_ != nullptr && partition_keys != nullptr;
-    if (notes_keys_) partition_keys->watch(*key_);
-  }
-
-  static std::string_view table() {
-    static_assert(sizeof...(Columns) > 0, "read at least one column");
-    constexpr std::array kTables{Columns.kTable...};
-    static_assert(((Columns.kTable == kTables[0]) && ...), "the columns of one input belong to one table");
-    return kTables[0];
-  }
-
-  static abi::Input describe(InputKind kind) {
-    abi::Input input{
-        std::string(table()), {Columns.entry().use()...}, kind == InputKind::groups, {}, kind == InputKind::lookup};
-    ((Columns.kPartition ? void(input.assumed_partition_columns.emplace_back(Columns.entry().name)) : void()), ...);
-    return input;
-  }
-
-  void start_partition() {
-    started_ = false;
-    passes_ = 0;
-    if constexpr ((std::is_same_v<typename decltype(Columns)::Value, std::string> || ...)) {
-      for (ColumnState& column : buffer_->columns) column.forget_copies();
     }
   }
+
+  std::uint32_t input() const { return input_; }
+
   void start_reading() {
     if (std::exchange(started_, true)) fail("the rows of a partition can be read only once");
   }
@@ -78,24 +42,16 @@ class ChunkReader {
   }
   void note_passed() { ++passes_; }
   std::uint64_t passes() const { return passes_; }
-  // The service's loop over these rows begins.
-  void start_loop(bool has_rows) const {
-    if (has_rows) input_loops.begin(input_ + 1);
-  }
 
   // The number of rows in the next chunk, or zero at the end. The last chunk then stays in the buffer.
   std::uint32_t next() {
-    if (kHasPartitionColumn && notes_keys_ && !key_->is_noted) partition_keys->note_chunk(*key_);
-    const std::uint32_t rows = pull();
-    if (rows == 0) {
-      input_loops.end(input_ + 1);
-      return 0;
-    }
+    const std::uint32_t rows = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
+    if (rows == 0) return 0;
+    ++chunks_;
     for (ColumnState& column : buffer_->columns) {
       column.rows = rows;
-      column.id = ChunkId{next_text_id += kIdsPerColumn};
+      column.id = ChunkId{chunks_};
     }
-    if (kHasPartitionColumn && notes_keys_) key_->is_noted = false;
     return rows;
   }
 
@@ -107,18 +63,14 @@ class ChunkReader {
   }
 
  private:
-  static constexpr std::uint64_t kIdsPerColumn = 1 << 16;
   struct alignas(abi::kChunkAlignment) Buffer {
     std::array<char, abi::chunk_buffer_bytes(sizeof...(Columns))> bytes;
     std::array<ColumnState, sizeof...(Columns)> columns;
   };
 
-  std::uint32_t pull() { return host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes); }
-
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;
-  ColumnState* key_ = nullptr;
-  bool notes_keys_ = false;
+  std::uint64_t chunks_ = 0;
   bool started_ = false;
   std::uint64_t passes_ = 0;
 };
@@ -144,7 +96,6 @@ class RowCursor {
 
   void start_pass() const { reader_->start_pass(); }
   void note_passed() const { reader_->note_passed(); }
-  void start_loop() const { reader_->start_loop(rows_ != 0); }
   // A copy of a cursor is left behind when the original moves to another chunk.
   void check_chunk() const {
     if (rows_ != 0 && id_ != reader_->chunk_id()) fail("a copy of Groups was kept past its chunk of rows");
@@ -168,40 +119,10 @@ class RowCursor {
 template <class Reader>
 class RowIterator : public RowCursor<Reader> {
  public:
-  explicit RowIterator(Reader& reader) : RowCursor<Reader>(reader) { this->start_loop(); }
+  explicit RowIterator(Reader& reader) : RowCursor<Reader>(reader) {}
   RowIterator(const RowIterator&)
       __attribute__((unavailable("a copy of an iterator over Rows could outlive its chunk: copy the row's values")));
   RowIterator& operator=(const RowIterator&) = delete;
-};
-
-// A range whose iterator is the range itself. `Self` has done(), current(), advance(), and a position() that each
-// advance() changes. An iterator that another has left behind ends the call, as in a loop inside a loop.
-template <class Self>
-class OnePass {
- public:
-  struct Iterator {
-    Self* self;
-    std::uint64_t position;
-
-    void check() const {
-      if (position != self->position()) fail("these rows can be read only once, and another loop has passed them");
-    }
-    auto operator*() const {
-      check();
-      return self->current();
-    }
-    void operator++() {
-      check();
-      self->advance();
-      position = self->position();
-    }
-    bool operator==(std::default_sentinel_t /*end*/) const {
-      check();
-      return self->done();
-    }
-  };
-  Iterator begin() { return {static_cast<Self*>(this), static_cast<Self*>(this)->position()}; }
-  std::default_sentinel_t end() const { return {}; }
 };
 
 template <class Reader>
@@ -210,7 +131,6 @@ class Chunks : public OnePass<Chunks<Reader>> {
   explicit Chunks(Reader& reader) : reader_(reader) {
     reader.start_reading();
     done_ = reader.next() == 0;
-    reader.start_loop(!done_);
   }
   auto begin() {
     reader_.start_pass();
@@ -238,16 +158,15 @@ std::tuple<Rest...> without_first(const std::tuple<First, Rest...>& row) {
 
 // Rows in no particular order: `for (auto [merchant, amount] : rows)`.
 template <auto... Columns>
-class Rows {
+class Rows : public detail::InputOf<detail::InputKind::rows, Columns...> {
  public:
   using Reader = detail::ChunkReader<Columns...>;
-  static constexpr detail::InputKind kKind = detail::InputKind::rows;
   explicit Rows(Reader& reader) : reader_(reader) {}
 
   detail::RowIterator<Reader> begin() const { return detail::RowIterator<Reader>(reader_); }
   std::default_sentinel_t end() const { return {}; }
 
-  // The same rows as one Slice a column, up to 2,048 rows at a time. Measures and tallies take slices whole, faster.
+  // The same rows as one Slice a column, up to 2,048 rows at a time. Measures and tallies take slices whole.
   detail::Chunks<Reader> chunks() const { return detail::Chunks<Reader>(reader_); }
 
  private:
@@ -257,12 +176,12 @@ class Rows {
 // Each partition key with its rows, in the order of the table's order column:
 // `for (auto [account, rows] : groups) for (auto [ts, amount] : rows)`.
 template <auto Key, auto... Columns>
-class Groups : public detail::OnePass<Groups<Key, Columns...>> {
+class Groups : public detail::OnePass<Groups<Key, Columns...>>,
+               public detail::InputOf<detail::InputKind::groups, Key, Columns...> {
   static_assert(Key.kPartition, "the first column of Groups must be a PartitionColumn");
 
  public:
   using Reader = detail::ChunkReader<Key, Columns...>;
-  static constexpr detail::InputKind kKind = detail::InputKind::groups;
   explicit Groups(Reader& reader) : cursor_(reader) { take_key(); }
 
   class Group : public detail::OnePass<Group> {
@@ -297,7 +216,6 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
   std::uint64_t position() const { return number_; }
   auto current() {
     cursor_.check_chunk();
-    cursor_.start_loop();
     if constexpr (kStringKey) {
       return std::pair<detail::TypeOf<Key>&, Group>(given_keys_.emplace_back(key_), Group(*this));
     } else {
@@ -319,7 +237,6 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
     group_begun_ = false;
     if (done()) return;
     key_ = detail::own<detail::TypeOf<Key>>(std::get<0>(*cursor_));
-    if (detail::partition_keys != nullptr) detail::partition_keys->note(key_);
   }
 
   detail::RowCursor<Reader> cursor_;
@@ -332,40 +249,49 @@ class Groups : public detail::OnePass<Groups<Key, Columns...>> {
 
 // The other side of a join: a table with at most one row for each partition key, held in memory.
 template <auto Key, auto... Columns>
-class Lookup {
+class Lookup : public detail::InputOf<detail::InputKind::lookup, Key, Columns...> {
   static_assert(Key.kPartition, "the first column of Lookup must be a PartitionColumn");
 
  public:
   using Reader = detail::ChunkReader<Key, Columns...>;
   using Row = std::tuple<detail::TypeOf<Columns>...>;
-  static constexpr detail::InputKind kKind = detail::InputKind::lookup;
 
-  explicit Lookup(Reader& reader) {
+  explicit Lookup(Reader& reader) : input_(reader.input()) {
     for (const auto& row : Rows<Key, Columns...>(reader)) {
       std::apply([this](const auto& key, const auto&... cells) { this->keep(key, cells...); }, row);
     }
   }
 
-  // Null if there is no such row. `key` must come from the PartitionColumn of another input.
+  // Null if there is no such row. A key that belongs to another partition ends the call.
   template <class Given>
   const Row* find(const Given& key) const {
     const Row* const row = rows_.find(key);
-    if (row == nullptr && !detail::is_partition_key(key)) {
-      fail(
-          "Lookup::find() got a key that is not from another input's PartitionColumn, so its row may be in another "
-          "partition: tally each side in the Partial and join them in reduce()");
+    if (row == nullptr && !is_own(key)) {
+      detail::fail_in_function(
+          "is wrong: Lookup::find() got a key that belongs to another partition. A Lookup joins only by the "
+          "PartitionColumn. For any other key, write a row() for each table, and join them in reduce()");
     }
     return row;
   }
 
  private:
+  template <class Given>
+  bool is_own(const Given& key) const {
+    if constexpr (detail::Stringy<Given>) {
+      return detail::owns_key(input_, detail::borrow(key));
+    } else {
+      return detail::owns_key(input_, detail::to_int(detail::widen<detail::TypeOf<Key>>(key)));
+    }
+  }
+
   template <class Given, class... Cells>
   void keep(const Given& key, const Cells&... cells) {
     const std::size_t before = rows_.size();
     rows_[key] = Row(detail::own<detail::TypeOf<Columns>>(cells)...);
-    if (rows_.size() == before) fail("a Lookup met two rows with one key: read such a table as Rows or Groups");
+    if (rows_.size() == before) fail("a Lookup met two rows with one key: join such a table in key()");
   }
 
+  std::uint32_t input_;
   detail::KeyedValues<detail::TypeOf<Key>, Row> rows_;
 };
 

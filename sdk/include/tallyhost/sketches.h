@@ -40,7 +40,7 @@ class Histogram : public detail::Addable<Histogram<Edges...>> {
   }
 
   template <detail::Ordered Given>
-  void add_one(const Given& value) {
+  [[gnu::always_inline]] void add_one(const Given& value) {
     if constexpr (std::floating_point<Given>) {
       counts_.add((0 + ... + (value < static_cast<double>(Edges) ? 0 : 1)), 1);
     } else {
@@ -105,18 +105,22 @@ class ApproxQuantiles : public detail::Addable<ApproxQuantiles<T>> {
   }
 
   template <detail::Fits<T> Given>
-  void add_one(const Given& given) {
+  [[gnu::always_inline]] void add_one(const Given& given) {
     // Rounding an integer to a double is well within the error.
     const std::int64_t ordered =
         place_of(kFloat && detail::Integer<Given> ? static_cast<T>(given) : detail::exactly<T>(given));
-    if (ordered == 0) return void(++zeros_);
     const auto bits = static_cast<std::uint64_t>(ordered);
-    (ordered < 0 ? negative_ : positive_).add(bucket_of(ordered < 0 ? ~bits + (kFloat ? 0 : 1) : bits), 1);
+    const std::int32_t bucket = bucket_of(ordered < 0 ? ~bits + (kFloat ? 0 : 1) : bits);
+    if (detail::is_remote(this))
+      return detail::emit(this, ordered == 0 ? 0 : ordered < 0 ? -bucket - 1 : bucket + 1, 1);
+    if (ordered == 0) return void(++zeros_);
+    (ordered < 0 ? negative_ : positive_).add(bucket, 1);
   }
 
   // Index 0 counts zeros, and bucket b is index b + 1, negated for negative values.
   template <class Emit>
   void entries(Emit&& emit) const {
+    detail::check_readable(this);
     std::vector<std::pair<std::int32_t, abi::Wide>> below;
     negative_.entries([&](std::int32_t bucket, abi::Wide count) { below.emplace_back(-bucket - 1, count); });
     for (; !below.empty(); below.pop_back()) emit(below.back().first, below.back().second);
@@ -208,24 +212,27 @@ class ApproxDistinct : public detail::Addable<ApproxDistinct> {
 
   template <class Given>
     requires(detail::Ordered<Given> || detail::Stringy<Given>)
-  void add_one(const Given& value) {
+  [[gnu::always_inline]] void add_one(const Given& value) {
     std::uint64_t hash = 0;
     if constexpr (detail::Ordered<Given>) {
       hash = mix(bits_of(value));
     } else {
-      for (std::string_view rest = detail::borrow(value); !rest.empty();
-           rest.remove_prefix(std::min<std::size_t>(8, rest.size()))) {
+      const std::string_view text = detail::borrow(value);
+      for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(std::min<std::size_t>(8, rest.size()))) {
         std::uint64_t word = 0;
         std::memcpy(&word, rest.data(), std::min<std::size_t>(8, rest.size()));
         hash = mix(hash ^ word);
       }
-      hash = mix(hash ^ detail::borrow(value).size());
+      hash = mix(hash ^ text.size());
     }
-    raise(static_cast<std::uint32_t>(hash >> (64 - kBits)), std::countl_zero(hash << kBits | 1) + 1);
+    const auto index = static_cast<std::int32_t>(hash >> (64 - kBits));
+    const int rank = std::countl_zero(hash << kBits | 1) + 1;
+    detail::is_remote(this) ? detail::emit(this, index, rank) : raise(static_cast<std::uint32_t>(index), rank);
   }
 
   template <class Emit>
   void entries(Emit&& emit) const {
+    detail::check_readable(this);
     for (const std::uint32_t entry : few_) emit(static_cast<std::int32_t>(entry >> 8), abi::Wide{entry & 0xff});
     for (std::size_t i = 0; i < all_.size(); ++i) {
       if (all_[i] != 0) emit(static_cast<std::int32_t>(i), abi::Wide{all_[i]});

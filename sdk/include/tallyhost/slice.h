@@ -26,11 +26,6 @@ struct SliceAccess {
   static const char* chunk(const Slice<T>& slice) {
     return slice.column_ != nullptr ? slice.column_->chunk : nullptr;
   }
-
-  template <class T>
-  static ColumnState* column(const Slice<T>& slice) {
-    return slice.column_;
-  }
 };
 
 }  // namespace detail

@@ -1,20 +1,17 @@
 #pragma once
 
-#include <array>
 #include <numeric>
 #include <string>
 #include <vector>
 
-#include "tallyhost/detail/code_sums.h"
 #include "tallyhost/detail/columns.h"
-#include "tallyhost/detail/dense_sums.h"
-#include "tallyhost/detail/join_check.h"
+#include "tallyhost/detail/emit.h"
 #include "tallyhost/detail/keyed_values.h"
 
 namespace tallyhost {
 
 // Measures by key, like SQL's GROUP BY. It lists every key, in ascending order.
-template <class Key, class Value, class Front = detail::DenseSums>
+template <class Key, class Value>
 class Tally : protected detail::KeyedValues<Key, Value> {
   using Base = detail::KeyedValues<Key, Value>;
 
@@ -30,39 +27,39 @@ class Tally : protected detail::KeyedValues<Key, Value> {
 
   // These are as in Map.
   template <class Given>
-  Value& operator[](const Given& key) {
-    check_.fill();
-    return whole()[key];
+  [[gnu::always_inline]] Value& operator[](const Given& key) {
+    return detail::is_remote(this) ? remote_value(key) : Base::operator[](key);
   }
   template <class Given>
   const Value* find(const Given& key) const {
-    const Value* const value = whole().find(key);
-    check_.search(key, value != nullptr, Base::size(), [this](std::size_t row) { return this->key_at(row); });
-    return value;
+    return readable().find(key);
   }
-  std::size_t size() const { return whole().size(); }
-  bool empty() const { return whole().empty(); }
+  std::size_t size() const { return readable().size(); }
+  bool empty() const { return readable().empty(); }
   Iterator begin() const { return begin_in(ascending()); }
-  Iterator end() const { return whole().end(); }
+  Iterator end() const { return readable().end(); }
   std::vector<Key> keys() const { return keys_in(ascending()); }
 
-  // Adds each value to every measure of the key in the same row. Much faster than a loop over the rows.
+  // Adds each value to every measure of the key in the same row.
   template <class K, class V>
   void add(const Slice<K>& keys, const Slice<V>& values) {
-    check_alike(keys, values);
-    check_.fill();
-    add_cells(detail::SliceAccess::cells(keys), detail::SliceAccess::cells(values));
+    if (detail::SliceAccess::chunk(keys) != detail::SliceAccess::chunk(values)) {
+      fail("add() takes two slices of one chunk of rows");
+    }
+    const auto key_cells = detail::SliceAccess::cells(keys);
+    const auto value_cells = detail::SliceAccess::cells(values);
+    for (std::size_t row = 0; row < key_cells.size(); ++row) {
+      detail::feed(Base::operator[](key_cells[row]), value_cells[row]);
+    }
   }
 
-  // Says that this is a member of the Partial that partition() fills.
-  void set_depth(std::uint32_t /*depth*/, std::uint32_t /*position*/) {
-    if constexpr (std::is_same_v<Front, detail::DenseSums>) front_.allow();
-  }
+  // The rest is for the SDK.
+  using Measures = Value;
+  static constexpr abi::KeyKind kKeyKind = Base::kIntegerKey ? abi::KeyKind::integer : abi::KeyKind::bytes;
+  static constexpr abi::Ranking kRanking = abi::Ranking::none;
+  const void* site() const { return this; }
 
   void write(detail::Writer& out, abi::TallyHeader header) {
-    if constexpr (kLoneSum && std::is_same_v<Front, detail::DenseSums>) {
-      if (front_.open()) return write_densely(out, header);
-    }
     const auto& index = this->index_;
     const std::size_t columns = detail::count_columns<Value>();
     if constexpr (Tally::kIntegerKey) {
@@ -89,17 +86,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   }
 
  protected:
-  // One integer sum by an integer key is the common large tally, and gets a faster table in front of the map.
-  static constexpr bool kLoneSum = Base::kIntegerKey && detail::Measure<Value> && detail::only_sums<Value>();
-
   using typename Base::Order;
-
-  template <class K, class V>
-  static void check_alike(const Slice<K>& keys, const Slice<V>& values) {
-    if (detail::SliceAccess::chunk(keys) != detail::SliceAccess::chunk(values)) {
-      fail("add() takes two slices of one chunk of rows");
-    }
-  }
 
   // The first `most` rows by an order of rows.
   template <class Before>
@@ -112,46 +99,26 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     return std::make_shared<const std::vector<std::uint32_t>>(std::move(rows));
   }
 
-  Iterator begin_in(Order order) const {
-    check_.give_keys();
-    return {&whole(), 0, std::move(order)};
-  }
+  Iterator begin_in(Order order) const { return {&readable(), 0, std::move(order)}; }
 
   std::vector<Key> keys_in(const Order& order) const {
-    check_.give_keys();
-    if (!order) return whole().keys();
+    if (!order) return readable().keys();
     std::vector<Key> all;
     all.reserve(order->size());
     for (const std::uint32_t row : *order) all.push_back(this->key_at(row));
     return all;
   }
 
-  // What one row adds to a lone sum.
-  template <class V>
-  static std::int64_t amount_of(const V& value) {
-    Value one;
-    detail::feed(one, value);
-    return one.cell().low;
+  const Base& readable() const {
+    detail::check_readable(this);
+    return *this;
   }
 
-  // The map with everything in it.
-  Base& whole() const {
-    auto& self = const_cast<Tally&>(*this);  // The contents stay the same
-    if constexpr (kLoneSum) self.front_.drain(self.spill());
-    return self;
-  }
-
-  auto spill() {
-    return [this](std::int64_t key, std::int64_t amount) {
-      Base::operator[](detail::from_ordered<Key>(key)).add_rows(amount, amount);
-    };
-  }
-
-  Front front_;
   bool in_order_ = false;  // The runtime has filled it, so its rows are those to be listed, in their order.
 
  private:
   Order ascending() const {
+    detail::check_readable(this);
     if (in_order_) return nullptr;
     if (!ascending_ || ascending_->size() != size()) {
       ascending_ = first_rows(SIZE_MAX, [this](auto a, auto b) { return this->index_.key(a) < this->index_.key(b); });
@@ -159,63 +126,21 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     return ascending_;
   }
 
-  template <class K, class V>
-  void add_cells(const detail::Cells<K>& keys, const detail::Cells<V>& values) {
-    if constexpr (Tally::kIntegerKey) {
-      if constexpr (kLoneSum && detail::Countable<V>) {
-        if (add_in_front(keys, values)) return;
-      }
-      return add_by_integer(keys, values);
-    } else if constexpr (std::is_same_v<K, std::string> && detail::only_sums<Value>() && detail::Countable<V>) {
-      const auto total = [&](std::size_t code, std::int64_t count, std::int64_t sum) {
-        Value& value = (*this)[detail::borrow(keys.text(code))];
-        detail::each_measure<Value>([&](auto pick) { pick(value).add_rows(count, sum); });
-      };
-      if (detail::sum_by_code(keys, values, total)) return;
+  template <class Given>
+  [[gnu::always_inline]] Value& remote_value(const Given& key) {
+    std::uint32_t handle = 0;
+    if constexpr (std::is_same_v<Key, std::string> && std::is_same_v<Given, Text>) {
+      const detail::TurnCell& cell = detail::TextAccess::cell(key);
+      handle = detail::enter_cell(detail::tally_at(this), cell.input, cell.column);
+    } else {
+      std::string room;
+      handle = detail::enter(detail::tally_at(this), Base::encode(key, room));
     }
-    for (std::size_t row = 0; row < keys.size(); ++row) detail::feed((*this)[keys[row]], values[row]);
+    Value& value = detail::remote_value<Value>(this, handle);
+    detail::assume_measures(value, detail::measure_at(this), handle);
+    return value;
   }
 
-  template <class K, class V>
-  bool add_in_front(const detail::Cells<K> keys, const detail::Cells<V> values) {
-    const auto amount = [values](std::size_t i) { return amount_of(values[i]); };
-    return front_.add(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, amount, spill());
-  }
-
-  // The map's keys, then those that are only in front of it.
-  void write_densely(detail::Writer& out, const abi::TallyHeader& header) {
-    const std::size_t mapped = Base::size();
-    abi::Magnitudes keys;
-    abi::Magnitudes sums{INT32_MAX};
-    for (std::size_t row = 0; row < mapped; ++row) {
-      const std::int64_t amount = front_.take(this->index_.key(row));
-      this->values_[row].add_rows(amount, amount);
-      keys.note({this->index_.key(row)});
-      sums.note(this->values_[row].cell());
-    }
-    keys.note(front_.widest_key());
-    const std::size_t rows = mapped + front_.list();
-    const auto key = [=, this, front = front_](std::size_t i) {
-      return i < mapped ? this->index_.key(i) : front.key(i - mapped);
-    };
-    const auto sum = [=, values = this->values_.view(), front = front_](std::size_t i) {
-      return i < mapped ? values[i].cell() : abi::Wide{front.sum(i - mapped)};
-    };
-    out.tally(header, 1, rows, key, {}, keys);
-    out.column(abi::Merge::sum, rows, sum, sums);
-  }
-
-  template <class K, class V>
-  void add_by_integer(const detail::Cells<K> keys, const detail::Cells<V> values) {
-    std::array<std::uint32_t, abi::kChunkRows> rows;
-    this->index_.insert_all(keys.size(), [this, keys](std::size_t i) { return this->encode(keys[i]); }, rows.data());
-    this->values_.grow_to(this->index_.size());
-    const auto targets = this->values_.view();
-#pragma clang loop unroll_count(4)
-    for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(targets[rows[i]], values[i]);
-  }
-
-  mutable detail::TallyJoinCheck check_;
   mutable Order ascending_;  // Right for as long as no key is added.
 };
 
@@ -224,7 +149,8 @@ class Tally : protected detail::KeyedValues<Key, Value> {
 template <class Item>
 class List {
  public:
-  void push_back(const Item& item) { ++items_[std::tie(item)]; }
+  [[gnu::always_inline]] void push_back(const Item& item) { ++items_[std::tie(item)]; }
+  bool empty() const { return items_.empty(); }
 
   std::vector<Item> value() const {
     std::vector<Item> all;
@@ -234,6 +160,11 @@ class List {
     return all;
   }
 
+  // The rest is for the SDK.
+  using Measures = Count;
+  static constexpr abi::KeyKind kKeyKind = abi::KeyKind::bytes;
+  static constexpr abi::Ranking kRanking = abi::Ranking::none;
+  const void* site() const { return &items_; }
   void write(detail::Writer& out, const abi::TallyHeader& header) { items_.write(out, header); }
   void read(const abi::TallyView& tally) { items_.read(tally); }
 

@@ -57,7 +57,7 @@ class Int {
 };
 
 // An optional argument that lists values of the partition column: absent means all, and empty means none. Each host
-// gets only its own keys, through Plan::keys(), so a partition function cannot read the list.
+// gets only its own keys, through Plan::keys(), so the functions on the hosts cannot read the list.
 template <class Key = std::int64_t, std::size_t Most = 10'000>
 class Keys {
  public:
@@ -73,7 +73,7 @@ class Keys {
   }
 
   const List& list() const {
-    if (withheld_) fail("partition() cannot read Keys: use a std::vector for a list that it needs");
+    if (withheld_) detail::fail_in_function("cannot read Keys: use a std::vector for a list that it needs");
     return list_;
   }
 

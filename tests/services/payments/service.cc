@@ -1,4 +1,4 @@
-// Routes for the tests of wrong marks, shortcuts and calls under faults.
+// Routes for the tests of stages that do not add up, of shortcuts and calls under faults.
 
 #include <tallyhost/service.h>
 
@@ -20,7 +20,7 @@ struct Window {
   TH_FIELDS(from, to)
 };
 
-// Wrongly marked: the accounts with at least this many disputes do not add up. With `Mixed` they are counted into the
+// The accounts with at least this many disputes do not add up. With `Mixed` they are counted into the
 // same member as the payments.
 template <int Least, bool Mixed = false>
 struct InDispute {
@@ -29,7 +29,6 @@ struct InDispute {
     Count payments, accounts;
     TH_FIELDS(payments, accounts)
   };
-  static constexpr bool additive = true;
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
   static void partition(Rows<account, disputed> rows, Partial& out) {
     std::map<std::int64_t, int> seen;
@@ -60,7 +59,7 @@ struct DisputesOfACard : InDispute<1, true> {
 };
 TH_ROUTE("POST /disputed-card", DisputesOfACard);
 
-// It has the memory for a slice, and not for a whole partition. With `Once` it is wrongly marked.
+// It has the memory for a slice, and not for a whole partition. With `Once` it does not add up.
 template <bool Once>
 struct Hoarder : InDispute<1> {
   static constexpr Budget budget{.memory_bytes = 12 << 20};
@@ -77,20 +76,18 @@ struct Hoarder : InDispute<1> {
 TH_ROUTE("POST /hoarded-once", Hoarder<true>);
 TH_ROUTE("POST /hoarded", Hoarder<false>);
 
-// Rightly marked, though few rows or none add to its second member.
+// Few rows or none add to its second member.
 struct Disputes {
   using Args = Window;
   struct Partial {
     Count payments, disputes;
     TH_FIELDS(payments, disputes)
   };
-  static constexpr bool additive = true;
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
-  static void partition(Rows<disputed> rows, Partial& out) {
-    for (auto [is_disputed] : rows) {
-      ++out.payments;
-      if (is_disputed) ++out.disputes;
-    }
+  static void row(Row<disputed> row, Partial& out) {
+    auto [is_disputed] = row;
+    ++out.payments;
+    if (is_disputed) ++out.disputes;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.disputes); }
 };
@@ -105,10 +102,10 @@ struct Paid {
     Sum<> total;
     TH_FIELDS(total)
   };
-  static constexpr bool additive = true;
   static Plan handle(const Request&, const Args& args) { return scan(payee.in(args.payees)); }
-  static void partition(Rows<amount> rows, Partial& out) {
-    for (auto [amounts] : rows.chunks()) out.total.add(amounts);
+  static void row(Row<amount> row, Partial& out) {
+    auto [paid] = row;
+    out.total += paid;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.total); }
 };
@@ -122,11 +119,11 @@ struct Payees {
     Tally<std::string, Sum<>> spend;
     TH_FIELDS(spend)
   };
-  static constexpr bool combine = true;
   static constexpr Budget budget{.call_bytes = CallBytes};
   static Plan handle(const Request&, const Args&) { return scan(); }
-  static void partition(Rows<payee, amount> rows, Partial& out) {
-    for (auto [payees, amounts] : rows.chunks()) out.spend.add(payees, amounts);
+  static void row(Row<payee, amount> row, Partial& out) {
+    auto [name, paid] = row;
+    out.spend[name] += paid;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.spend.size()); }
 };
@@ -139,12 +136,12 @@ struct TopCard {
     Top<std::int64_t, Sum<>> spend;
     TH_FIELDS(spend)
   };
-  static constexpr bool combine = true;
   static constexpr Budget budget{.keys = 11'000};
   static Plan handle(const Request&, const Args&) { return scan(); }
-  static void partition(Rows<card, amount> rows, Partial& out) {
-    out.spend.keep(1);
-    for (auto [cards, amounts] : rows.chunks()) out.spend.add(cards, amounts);
+  static void rank(const Args&, Partial& out) { out.spend.keep(1); }
+  static void row(Row<card, amount> row, Partial& out) {
+    auto [which, paid] = row;
+    out.spend[which] += paid;
   }
   static Response reduce(const Args&, const Partial& all) { return json(table(all.spend, "card", "sum")); }
 };
@@ -161,15 +158,13 @@ struct TopCardWithAccounts {
     Top<std::int64_t, Value> top;
     TH_FIELDS(top)
   };
-  static constexpr bool additive = true;
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
-  static void partition(Rows<account, card, amount> rows, Partial& out) {
-    out.top.keep(1);
-    for (auto [who, which, spent] : rows) {
-      Value& value = out.top[which];
-      value.spend += spent;
-      value.accounts += who;
-    }
+  static void rank(const Args&, Partial& out) { out.top.keep(1); }
+  static void row(Row<account, card, amount> row, Partial& out) {
+    auto [who, which, spent] = row;
+    Value& value = out.top[which];
+    value.spend += spent;
+    value.accounts += who;
   }
   static Response reduce(const Args&, const Partial& all) { return json(table(all.top, "card")); }
 };

@@ -35,16 +35,12 @@ struct Counting {
 };
 
 struct RowCount : Counting {
-  static constexpr bool additive = true;
-  static void partition(NoArgs /*args*/, Rows<readings::site> rows, Partial& out) {
-    for (auto [sites] : rows.chunks()) out.count += static_cast<std::int64_t>(sites.size());
-  }
+  static void row(Row<readings::site> /*row*/, Partial& out) { out.count += 1; }
 };
 TH_ROUTE("POST /count", RowCount);
 
-// A slip: a device with rows in two parts counts twice.
+// If its rows were cut, a device with rows in two parts would count twice.
 struct DistinctDevices : Counting {
-  static constexpr bool additive = true;
   static void partition(NoArgs /*args*/, Rows<readings::device> rows, Partial& out) {
     std::set<std::int64_t> seen;
     for (auto [device] : rows) seen.insert(device);
@@ -53,9 +49,8 @@ struct DistinctDevices : Counting {
 };
 TH_ROUTE("POST /distinct", DistinctDevices);
 
-// A slip: it means to count its rows, but reads back what earlier partitions have added.
+// It reads its Partial back, and so needs a new one for each partition.
 struct ReadsBack : Counting {
-  static constexpr bool combine = true;
   static void partition(NoArgs /*args*/, Rows<readings::device> rows, Partial& out) {
     auto count = static_cast<std::int64_t>(out.count.value());
     for (auto [devices] : rows.chunks()) count += static_cast<std::int64_t>(devices.size());
@@ -64,7 +59,7 @@ struct ReadsBack : Counting {
 };
 TH_ROUTE("POST /reads-back", ReadsBack);
 
-// A slip that shows only for some arguments.
+// It adds up only for some arguments.
 struct RowsOrDevices {
   struct Args {
     bool devices = false;
@@ -72,7 +67,6 @@ struct RowsOrDevices {
   };
   using Partial = Counting::Partial;
 
-  static constexpr bool additive = true;
   static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
   static void partition(const Args& args, Rows<readings::device> rows, Partial& out) {
     if (args.devices) return DistinctDevices::partition({}, rows, out);
@@ -112,11 +106,11 @@ struct Levels {
     TH_FIELDS(top)
   };
 
-  static constexpr bool additive = true;
   static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
-  static void partition(const Args& args, Rows<Key, readings::level> rows, Partial& out) {
-    out.top.keep(args.k);
-    for (auto [key, level] : rows) out.top[key].add(level);
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+  static void row(Row<Key, readings::level> row, Partial& out) {
+    auto [key, level] = row;
+    out.top[key].add(level);
   }
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(table(all.top, "key", "level")); }
 };
@@ -124,7 +118,7 @@ using SitesByMin = Levels<Top<std::string, Min<>>, readings::site>;
 using SitesByMax = Levels<Top<std::string, Max<>>, readings::site>;
 using DevicesByMin = Levels<LocalTop<readings::device, Min<>>, readings::device>;
 using DevicesByMax = Levels<LocalTop<readings::device, Max<>>, readings::device>;
-// Each instance drops its losers, and only the reducer can rank the rest.
+// Only the reducer can rank this one.
 using DevicesByFloatSum = Levels<LocalTop<readings::device, Sum<double>>, readings::device>;
 TH_ROUTE("POST /device/float-sum", DevicesByFloatSum);
 TH_ROUTE("POST /site/min", SitesByMin);

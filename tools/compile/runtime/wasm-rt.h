@@ -97,7 +97,7 @@ void wasm_rt_allocate_funcref_table(wasm_rt_funcref_table_t* table, uint32_t siz
 #define wasm_rt_free_memory(memory) ((void)0)
 #define wasm_rt_free_funcref_table(table) ((void)0)
 
-#define TH_INSTANCE_OF(memory) ((uint8_t*)(memory)-offsetof(w2c_g, w2c_memory))
+#define TH_INSTANCE_OF(memory) ((uint8_t*)(memory) - offsetof(w2c_g, w2c_memory))
 #define TH_CONTROL_OF(instance) \
   ((struct ThControl*)((uint8_t*)(instance) + TH_GLOBALS_BELOW_MEMORY - TH_CONTROL_BELOW_MEMORY))
 #define TH_ADDRESS(memory, address) (TH_INSTANCE_OF(memory) + TH_GLOBALS_BELOW_MEMORY + (address))

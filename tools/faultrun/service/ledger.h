@@ -21,7 +21,6 @@ using Versions = Tally<std::int64_t, Count>;
 // `from` and `to` are microseconds since 1970.
 template <std::int64_t Version, class Stage>
 struct Route {
-  static constexpr bool additive = true;
   using Args = typename witness::Window<Version>::Args;
 
   static Plan handle(const Request& request, Args args) {
@@ -51,19 +50,17 @@ struct Tops : Route<Version, Tops<Version>> {
     TH_FIELDS(accounts, top, top_accounts, versions)
   };
 
-  static std::int64_t partition_args(const Args& args) { return args.k; }
+  static void rank(const Args& args, Partial& out) {
+    out.top.keep(args.k);
+    out.top_accounts.keep(args.k);
+  }
 
-  static void partition(std::int64_t k, Rows<account, mark, amount> rows, Partial& out) {
-    out.top.keep(k);
-    out.top_accounts.keep(k);
-    for (auto [accounts, marks, amounts] : rows.chunks()) {
-      out.top_accounts.add(accounts, amounts);
-      for (std::size_t row = 0; row < marks.size(); ++row) {
-        add_to_each(out.accounts[accounts[row]], marks[row]);
-        out.top[witness::Window<Version>::shop_of(marks[row])] += amounts[row];
-        ++out.versions[Version];
-      }
-    }
+  static void row(Row<account, mark, amount> row, Partial& out) {
+    auto [row_account, row_mark, row_amount] = row;
+    out.top_accounts[row_account] += row_amount;
+    add_to_each(out.accounts[row_account], row_mark);
+    out.top[witness::Window<Version>::shop_of(row_mark)] += row_amount;
+    ++out.versions[Version];
   }
 
   static Response reduce(const Args& args, const Partial& all) {
@@ -87,13 +84,12 @@ struct Summary : Route<Version, Summary<Version>> {
     TH_FIELDS(accounts, least, most, versions)
   };
 
-  static void partition(Rows<account, mark, amount> rows, Partial& out) {
-    for (auto [row_account, row_mark, row_amount] : rows) {
-      add_to_each(out.accounts[row_account], row_mark);
-      out.least.add(row_amount);
-      out.most.add(row_amount);
-      ++out.versions[Version];
-    }
+  static void row(Row<account, mark, amount> row, Partial& out) {
+    auto [row_account, row_mark, row_amount] = row;
+    add_to_each(out.accounts[row_account], row_mark);
+    out.least.add(row_amount);
+    out.most.add(row_amount);
+    ++out.versions[Version];
   }
 
   static Response reduce(const Args& args, const Partial& all) {
@@ -116,15 +112,13 @@ struct Fees : Route<Version, Fees<Version>> {
     TH_FIELDS(accounts, fees, versions)
   };
 
-  static std::int64_t partition_args(const Args& args) { return args.k; }
+  static void rank(const Args& args, Partial& out) { out.fees.keep(args.k); }
 
-  static void partition(std::int64_t k, Rows<account, mark, fee> rows, Partial& out) {
-    out.fees.keep(k);
-    for (auto [row_account, row_mark, row_fee] : rows) {
-      add_to_each(out.accounts[row_account], row_mark);
-      out.fees[row_account].add(row_fee);
-      ++out.versions[Version];
-    }
+  static void row(Row<account, mark, fee> row, Partial& out) {
+    auto [row_account, row_mark, row_fee] = row;
+    add_to_each(out.accounts[row_account], row_mark);
+    out.fees[row_account].add(row_fee);
+    ++out.versions[Version];
   }
 
   static Response reduce(const Args& args, const Partial& all) {

@@ -15,7 +15,13 @@ constexpr Column<"faultrun_rows.mark", std::int64_t> mark;
 constexpr Column<"faultrun_rows.bucket", std::int64_t> bucket;
 constexpr Column<"faultrun_rows.amount", std::int64_t> amount;
 
-enum class Mode : std::uint8_t { separate, combined, cached };
+// A row() or key() does not run without rows, so then there is no version of it.
+template <class Partial>
+std::vector<Json> json_versions(std::optional<std::int64_t> handler, const Partial& all, std::int64_t reducer,
+                                bool runs_without_rows) {
+  if (all.accounts.empty() && !runs_without_rows) return {handler, reducer};
+  return {handler, all.oldest, all.newest, reducer};
+}
 
 struct Marks {
   Count count;
@@ -23,11 +29,9 @@ struct Marks {
   TH_FIELDS(count, sum)
 };
 
-template <std::int64_t Version, Mode How>
+// The same question in each of the three shapes.
+template <std::int64_t Version, class Stage>
 struct Census {
-  static constexpr bool combine = How != Mode::separate;
-  static constexpr bool additive = How == Mode::cached;
-
   struct Args {
     std::string tag;
     Keys<std::int64_t, 10'000> accounts;
@@ -48,25 +52,27 @@ struct Census {
   static Plan handle(const Request& request, Args args) {
     args.accepted = accepted_at(request);
     args.handler = Version;
-    return scan().keys(args.accounts).template run<Census>(args);
+    return scan().keys(args.accounts).template run<Stage>(args);
   }
 
-  static std::int64_t partition_args(const Args& args) { return args.k; }
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
 
-  static void partition(std::int64_t k, Rows<account, mark, bucket, amount> rows, Partial& out) {
+  static void sign(Partial& out) {
     out.oldest.add(Version);
     out.newest.add(Version);
-    out.top.keep(k);
-    for (auto [row_account, row_mark, row_bucket, row_amount] : rows) {
-      add_to_each(out.accounts[row_account], row_mark);
-      out.top[row_bucket] += row_amount;
-    }
+  }
+
+  static void count(std::int64_t row_account, std::int64_t row_mark, std::int64_t row_bucket, std::int64_t row_amount,
+                    Partial& out) {
+    add_to_each(out.accounts[row_account], row_mark);
+    out.top[row_bucket] += row_amount;
   }
 
   static Response reduce(const Args& args, const Partial& all) {
     return json({{"tag", args.tag},
                  {"accepted", args.accepted},
-                 {"versions", json_versions(args, all)},
+                 {"versions", json_versions(
+                                  args.handler, all, Version, requires { &Stage::partition; })},
                  {"accounts", all.accounts},
                  {"top", table(all.top, "bucket", "sum")},
                  {"pad", padding(args)}});
@@ -78,17 +84,44 @@ struct Census {
     for (std::int64_t at = 0; at < args.pad; ++at) numbers.push_back(args.accepted->time_since_epoch().count() + at);
     return numbers;
   }
+};
 
-  static std::vector<Json> json_versions(const Args& args, const Partial& all) {
-    return {args.handler, all.oldest, all.newest, Version};
+template <std::int64_t Version>
+struct ByPartition : Census<Version, ByPartition<Version>> {
+  using Base = Census<Version, ByPartition>;
+
+  static void partition(Rows<account, mark, bucket, amount> rows, typename Base::Partial& out) {
+    Base::sign(out);
+    for (auto [row_account, row_mark, row_bucket, row_amount] : rows) {
+      Base::count(row_account, row_mark, row_bucket, row_amount, out);
+    }
+  }
+};
+
+template <std::int64_t Version>
+struct ByKey : Census<Version, ByKey<Version>> {
+  using Base = Census<Version, ByKey>;
+
+  static void key(Group<account, mark, bucket, amount> rows, typename Base::Partial& out) {
+    Base::sign(out);
+    for (auto [row_mark, row_bucket, row_amount] : rows) Base::count(rows.key(), row_mark, row_bucket, row_amount, out);
+  }
+};
+
+template <std::int64_t Version>
+struct ByRow : Census<Version, ByRow<Version>> {
+  using Base = Census<Version, ByRow>;
+
+  static void row(Row<account, mark, bucket, amount> row, typename Base::Partial& out) {
+    auto [row_account, row_mark, row_bucket, row_amount] = row;
+    Base::sign(out);
+    Base::count(row_account, row_mark, row_bucket, row_amount, out);
   }
 };
 
 // The same of the rows that pass some filters. It ranks so many keys that hosts do not tell them all.
 template <std::int64_t Version>
 struct Window {
-  static constexpr bool additive = true;
-
   struct Args {
     std::string tag;
     Keys<std::int64_t, 10'000> accounts;
@@ -118,29 +151,27 @@ struct Window {
         .template run<Window>(args);
   }
 
-  static std::int64_t partition_args(const Args& args) { return args.k; }
-
   // One of 1,024, and more often a small one.
   static std::int64_t shop_of(std::int64_t row_mark) { return (row_mark % 1024) >> (row_mark / 1024 % 4); }
 
-  static void partition(std::int64_t k, Rows<account, mark, amount> rows, Partial& out) {
+  static void rank(const Args& args, Partial& out) {
+    out.top.keep(args.k);
+    out.top_accounts.keep(args.k);
+  }
+
+  static void row(Row<account, mark, amount> row, Partial& out) {
+    auto [row_account, row_mark, row_amount] = row;
     out.oldest.add(Version);
     out.newest.add(Version);
-    out.top.keep(k);
-    out.top_accounts.keep(k);
-    for (auto [accounts, marks, amounts] : rows.chunks()) {
-      out.top_accounts.add(accounts, amounts);
-      for (std::size_t row = 0; row < marks.size(); ++row) {
-        add_to_each(out.accounts[accounts[row]], marks[row]);
-        out.top[shop_of(marks[row])] += amounts[row];
-      }
-    }
+    out.top_accounts[row_account] += row_amount;
+    add_to_each(out.accounts[row_account], row_mark);
+    out.top[shop_of(row_mark)] += row_amount;
   }
 
   static Response reduce(const Args& args, const Partial& all) {
     return json({{"tag", args.tag},
                  {"accepted", args.accepted},
-                 {"versions", std::vector<Json>{args.handler, all.oldest, all.newest, Version}},
+                 {"versions", json_versions(args.handler, all, Version, false)},
                  {"accounts", all.accounts},
                  {"top", table(all.top, "shop", "sum")},
                  {"top_accounts", table(all.top_accounts, "account", "sum")}});

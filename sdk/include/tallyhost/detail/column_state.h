@@ -7,11 +7,10 @@
 #include <vector>
 
 #include "tallyhost/abi/chunk.h"
-#include "tallyhost/abi/messages.h"
 
 namespace tallyhost::detail {
 
-// Numbers a column of a chunk, and rises from chunk to chunk. The ids of the column's strings count up from it.
+// Rises from chunk to chunk of an input.
 // As a type of its own it aliases no cell or measure, so a loop over rows need not load it again.
 enum class ChunkId : std::uint64_t {};
 
@@ -26,24 +25,15 @@ class ColumnState {
  public:
   const char* chunk = nullptr;
   const abi::ChunkColumn* layout = nullptr;
-  abi::ColumnType type = abi::ColumnType::int64;
-  bool is_partition = false;
-  bool is_noted = true;  // PartitionKeys needs nothing more of this chunk.
   std::uint32_t rows = 0;
   ChunkId id{};
 
-  // The same string of the current chunk, in a copy that lasts until forget_copies().
+  // The same string of the current chunk, in a copy that lasts as long as this.
   std::string_view lasting(std::string_view text) {
     if (copied_ != id) [[unlikely]] {
       copy_strings();
     }
     return {copy_.data() + (text.data() - original_), text.size()};
-  }
-
-  void forget_copies() {
-    copies_.clear();
-    copy_ = {};
-    copied_ = {};
   }
 
  private:

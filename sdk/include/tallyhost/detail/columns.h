@@ -23,7 +23,6 @@ template <class Value, class Visit, class Pick = std::identity>
       each_measure<typename Value::value_type>(visit, [pick, i](auto& root) -> auto& { return pick(root)[i]; });
     }
   } else {
-    static_assert(Record<Value>, "a partial holds measures, such as Sum<> or Count, and structs and arrays of them");
     using Members = decltype(std::declval<Value&>().th_fields());
     check_fields<Value>();
     [&]<std::size_t... I>(std::index_sequence<I...>) {
@@ -32,17 +31,6 @@ template <class Value, class Visit, class Pick = std::identity>
        ...);
     }(std::make_index_sequence<std::tuple_size_v<Members>>{});
   }
-}
-
-// Whether the count and the sum of some rows are all that a Value needs of them.
-template <class Value>
-constexpr bool only_sums() {
-  if constexpr (Record<Value>) {
-    return []<class... Members>(std::type_identity<std::tuple<Members&...>> /*members*/) {
-      return (only_sums<Members>() && ...);
-    }(std::type_identity<decltype(std::declval<Value&>().th_fields())>{});
-  }
-  return requires(Value value) { value.add_rows(0, 0); };
 }
 
 template <class Value>
@@ -57,11 +45,46 @@ const auto& first_measure(const Value& value) {
 }
 
 template <class Value>
-std::size_t count_columns() {
-  std::size_t columns = 0;
-  each_measure<Value>([&](auto /*pick*/) { ++columns; });
-  if (columns > abi::kMaxTallyColumns) fail("a member of a partial has over 1,024 measures: use a Tally for so many");
-  return columns;
+constexpr std::size_t count_measures() {
+  if constexpr (Measure<Value>) {
+    return 1;
+  } else if constexpr (StdArray<Value>) {
+    return std::tuple_size_v<Value> * count_measures<typename Value::value_type>();
+  } else {
+    static_assert(Record<Value>, "a partial holds measures, such as Sum<> or Count, and structs and arrays of them");
+    return []<class... Members>(std::type_identity<std::tuple<Members&...>> /*members*/) {
+      return (std::size_t{0} + ... + count_measures<Members>());
+    }(std::type_identity<decltype(std::declval<Value&>().th_fields())>{});
+  }
+}
+
+template <class Value>
+constexpr std::size_t count_columns() {
+  static_assert(count_measures<Value>() <= abi::kMaxTallyColumns,
+                "a member of a partial has over 1,024 measures: use a Tally for so many");
+  return count_measures<Value>();
+}
+
+// Tells the optimiser the numbers of the measures in a remote value, and their entry's handle. See emit.h.
+template <class Value>
+[[gnu::always_inline]] inline void assume_measures(Value& value, std::uint32_t first, std::uint32_t handle) {
+  // A longer array is indexed by a variable, so nothing would come of it.
+  constexpr std::size_t kMostElements = 8;
+  const auto assume_each = [&](auto&& parts) __attribute__((always_inline)) {
+    [&]<std::size_t... I>(std::index_sequence<I...>) __attribute__((always_inline)) {
+      ((assume_measures(std::get<I>(parts), first, handle),
+        first += count_measures<std::remove_reference_t<decltype(std::get<I>(parts))>>()),
+       ...);
+    }(std::make_index_sequence<std::tuple_size_v<std::remove_cvref_t<decltype(parts)>>>{});
+  };
+  if constexpr (Measure<Value>) {
+    assume_equal(measure_at(&value), first);
+    if (is_entry(&value)) assume_equal(handle_at(&value), handle);
+  } else if constexpr (Record<Value>) {
+    assume_each(value.th_fields());
+  } else if constexpr (std::tuple_size_v<Value> <= kMostElements) {
+    assume_each(value);
+  }
 }
 
 using Writer = abi::PartialWriter<std::reference_wrapper<Output>>;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tallyhost/abi/partial.h"
+#include "tallyhost/detail/emit.h"
 
 namespace tallyhost::detail {
 
@@ -19,11 +20,15 @@ class Counters {
  public:
   static constexpr abi::ColumnHeader kColumn{abi::Merge::sum, true};
 
-  void add(std::int32_t index, std::int64_t amount) { increase(at(index), amount); }
+  // In a remote measure (emit.h), this is its first member.
+  [[gnu::always_inline]] void add(std::int32_t index, std::int64_t amount) {
+    is_remote(this) ? detail::emit(this, index, amount) : increase(at(index), amount);
+  }
 
   // Calls emit(index, value) for each sum that is not zero, in ascending order.
   template <class Emit>
   void entries(Emit&& emit) const {
+    check_readable(this);
     const auto give = [&](std::int32_t index, Cell sum) {
       if (sum != Cell{}) emit(index, abi::Wide{sum});
     };

@@ -2,6 +2,7 @@
 
 // The module's exports (abi/messages.h), and what the C++ library needs so that it imports nothing from WASI.
 
+#include <cerrno>
 #include <new>
 
 #include "tallyhost/abi/codec.h"
@@ -18,7 +19,12 @@ inline abi::Manifest manifest() {
         {std::string(route.method), std::string(route.path), route.budget, std::string(route.stage)});
   }
   for (std::uint32_t i = 0; i < Registered<StageEntry>::count; ++i) {
-    manifest.stages.push_back(Registered<StageEntry>::at(i).describe());
+    const StageEntry& entry = Registered<StageEntry>::at(i);
+    abi::Stage& stage = manifest.stages.emplace_back(entry.describe());
+    // In WebAssembly, a pointer to a function is its index in the table.
+    for (const Turn turn : entry.turns()) {
+      stage.functions.push_back(static_cast<std::uint32_t>(reinterpret_cast<std::uintptr_t>(turn)));
+    }
   }
   for (std::uint32_t i = 0; i < Registered<ColumnEntry>::count; ++i) {
     const ColumnEntry& column = Registered<ColumnEntry>::at(i);
@@ -72,7 +78,13 @@ TH_EXPORT("th_handle") void th_handle(std::uint32_t index, const char* data, std
 
 TH_EXPORT("th_partition") void th_partition(std::uint32_t stage, const char* data, std::uint32_t size) {
   using namespace tallyhost::detail;
-  Registered<StageEntry>::at(stage).partition({data, size});
+  Registered<StageEntry>::at(stage).start({data, size});
+}
+
+TH_EXPORT("th_prepare") int* th_prepare(std::uint32_t stage, const char* data, std::uint32_t size) {
+  using namespace tallyhost::detail;
+  Registered<StageEntry>::at(stage).start({data, size});
+  return &errno;
 }
 
 TH_EXPORT("th_reduce") void th_reduce(std::uint32_t stage, const char* data, std::uint32_t size) {
@@ -88,6 +100,16 @@ __attribute__((weak)) void* operator new(std::size_t size) {
 }
 __attribute__((weak)) void* operator new(std::size_t size, std::align_val_t alignment) {
   return tallyhost::detail::allocate(size, static_cast<std::size_t>(alignment));
+}
+// The library's own would call malloc(), which row() and key() cannot. std::stable_sort() uses these.
+__attribute__((weak)) void* operator new(std::size_t size, const std::nothrow_t&) noexcept {
+  return operator new(size);
+}
+__attribute__((weak)) void* operator new[](std::size_t size, const std::nothrow_t&) noexcept {
+  return operator new(size);
+}
+__attribute__((weak)) void* operator new(std::size_t size, std::align_val_t alignment, const std::nothrow_t&) noexcept {
+  return operator new(size, alignment);
 }
 __attribute__((weak)) void operator delete(void* memory) noexcept { tallyhost::detail::release(memory); }
 __attribute__((weak)) void operator delete(void* memory, std::align_val_t) noexcept {

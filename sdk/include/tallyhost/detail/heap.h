@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "tallyhost/detail/host.h"
+#include "tallyhost/detail/turn_heap.h"
 
 namespace tallyhost::detail {
 
@@ -21,6 +22,7 @@ inline FirstBlock first_block;
 
 // The alignment is a power of two.
 inline void* allocate(std::size_t size_bytes, std::size_t alignment) {
+  if (TurnHeap* const heap = TurnHeap::current()) return heap->allocate(size_bytes, alignment);
   size_bytes = std::max<std::size_t>(size_bytes, 1);
   char* const next = first_block.bytes.data() + first_block.used_bytes;
   const std::size_t padding = -reinterpret_cast<std::uintptr_t>(next) & (alignment - 1);
@@ -35,6 +37,7 @@ inline void* allocate(std::size_t size_bytes, std::size_t alignment) {
 }
 
 inline void release(void* memory) {
+  if (TurnHeap* const heap = TurnHeap::current()) return heap->release(memory);
   const auto offset = reinterpret_cast<std::uintptr_t>(memory) - reinterpret_cast<std::uintptr_t>(&first_block.bytes);
   if (offset >= first_block.bytes.size()) std::free(memory);
 }

@@ -22,7 +22,8 @@ namespace tallyhost::host {
 TH_IMPORT("output") void output(const char* data, std::uint32_t size);
 TH_IMPORT("next_partition") std::uint32_t next_partition();
 TH_IMPORT("next_chunk") std::uint32_t next_chunk(std::uint32_t input, void* buffer, std::uint32_t size);
-TH_IMPORT("offer_rows") std::uint32_t offer_rows(const abi::Offer* offer);
+TH_IMPORT("owns_int_key") std::uint32_t owns_int_key(std::uint32_t input, std::int64_t key);
+TH_IMPORT("owns_text_key") std::uint32_t owns_text_key(std::uint32_t input, const char* key, std::uint32_t size);
 TH_IMPORT("log") void log(const char* data, std::uint32_t size);
 [[noreturn]] TH_IMPORT("fail") void fail(std::uint32_t failure, const char* data, std::uint32_t size);
 
@@ -39,15 +40,17 @@ namespace detail {
 
 inline void output(std::string_view bytes) { host::output(bytes.data(), static_cast<std::uint32_t>(bytes.size())); }
 
-// Whether the runtime took them. A native build has no addresses that fit an Offer.
-inline bool offer_rows([[maybe_unused]] std::uint32_t tally, [[maybe_unused]] const std::int64_t* keys,
-                       [[maybe_unused]] const std::int64_t* values, [[maybe_unused]] std::size_t rows) {
-#ifdef __wasm__
-  const abi::Offer offer{tally, rows, reinterpret_cast<std::uintptr_t>(keys), reinterpret_cast<std::uintptr_t>(values)};
-  return host::offer_rows(&offer) != 0;
-#else
-  return false;
-#endif
+// Such as "Summary" and "::row()".
+struct FunctionName {
+  std::string_view stage;
+  std::string_view function;
+};
+inline FunctionName running_function;
+
+// `mistake` continues a sentence that begins with the name of the function that reads the rows.
+[[noreturn, gnu::noinline, gnu::cold]] inline void fail_in_function(const char* mistake,
+                                                                    abi::Failure failure = abi::Failure::trap) {
+  fail(std::string(running_function.stage).append(running_function.function).append(" ").append(mistake), failure);
 }
 
 // Gathers short pieces of output, since each call of the runtime is a switch of stacks.
