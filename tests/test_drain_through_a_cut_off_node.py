@@ -7,10 +7,8 @@ import pytest
 from harness import Ports, eventually, tallyhost
 from test_rescue_past_heard_nodes import put_behind_proxy
 
-STALE = pytest.mark.xfail(reason="the command judges by that node's old catalog", raises=AssertionError, strict=False)
 
-
-@pytest.mark.parametrize("first", [pytest.param(4, marks=STALE), 1], ids=["cut_off", "in_touch"])
+@pytest.mark.parametrize("first", [4, 1], ids=["cut_off", "in_touch"])
 def test_a_refused_drain_drains_none(start_cluster, first):
     cluster = start_cluster(nodes=5, partitions=10)
     cuts = []

@@ -4,7 +4,6 @@ import shutil
 import time
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 
@@ -85,7 +84,6 @@ def test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled(
     assert len(cluster.retrying("GET", "/v1/tables/t/rows?key=1").ok()["rows"]) == 1
 
 
-@pytest.mark.xfail(reason="declare-lost names only the disks that a catalog knows", raises=AssertionError, strict=True)
 def test_a_rescue_gives_up_a_disk_that_every_catalog_has_forgotten(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
     survivor, *lost = cluster.await_healthy()["catalog"]["replicas"]

@@ -85,6 +85,16 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"partitions", std::move(partitions)}};
 }
 
+// Those that a request about one node names with it.
+Result<std::vector<NodeId>> other_nodes(std::string_view body) {
+  if (body.empty()) return {};
+  const Json others = TH_TRY(parse_object(body, {"with"})).value("with", Json::array());
+  if (!others.is_array()) return fail(Code::bad_request, "bad_field", "with must be a list of nodes' ids");
+  std::set<NodeId> distinct;
+  for (const Json& other : others) distinct.emplace(TH_TRY(count_field({{"each of with", other}}, "each of with")));
+  return std::vector(distinct.begin(), distinct.end());
+}
+
 }  // namespace
 
 Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
@@ -141,7 +151,8 @@ Result<> drain_node(ApiParts& parts, Exchange& exchange) {
     return response;
   };
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  parts.cluster.change(DrainNode{node}, exchange.answer<Unheard>(render), std::move(origin));
+  const DrainNode drain{node, TH_TRY(other_nodes(exchange.request.body))};
+  parts.cluster.change(drain, exchange.answer<Unheard>(render), std::move(origin));
   return {};
 }
 
@@ -149,13 +160,7 @@ Result<> lose_node(ApiParts& parts, Exchange& exchange) {
   const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   origin.given_up = exchange.request.given_up;
-  if (!exchange.request.body.empty()) {
-    const Json others = TH_TRY(parse_object(exchange.request.body, {"with"})).value("with", Json::array());
-    if (!others.is_array()) return fail(Code::bad_request, "bad_field", "with must be a list of nodes' ids");
-    std::set<NodeId> distinct;
-    for (const Json& other : others) distinct.emplace(TH_TRY(count_field({{"each of with", other}}, "each of with")));
-    origin.lost_with.assign(distinct.begin(), distinct.end());
-  }
+  origin.lost_with = TH_TRY(other_nodes(exchange.request.body));
   parts.cluster.change(DeclareLost{node}, exchange.answer<Unheard>(render_unheard), std::move(origin));
   return {};
 }

@@ -18,8 +18,8 @@ bool admin_has(const Catalog& catalog, const Digest& hash) {
 // Then somebody has the token, and the nodes' secret alone must not be enough to get it.
 bool is_in_use(const Catalog& catalog) {
   const PrincipalInfo& admin = catalog.principals.at(kAdmin);
-  return catalog.last_table || catalog.ever_deployed || catalog.last_ordinal() != admin.ordinal() ||
-         admin.tokens.size() > 1;
+  return catalog.has_had_tables() || catalog.ever_deployed || !catalog.drawn_principals.empty() ||
+         catalog.last_ordinal() != admin.ordinal() || admin.tokens.size() > 1;
 }
 
 void replace_stand_in(ApiParts& parts, const std::string& token, Done<std::string> done) {

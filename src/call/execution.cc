@@ -1,6 +1,7 @@
 #include "call/execution.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/log.h"
 #include "catalog/restore.h"
 
@@ -44,6 +45,8 @@ void Execution::resolve(bool catalog_is_fresh) {
                                   }));
   }
   if (unknown) return refuse({Code::not_found, "unknown_service", "there is no service named " + name});
+  if (contains(scope_.catalog->disputed_services, name))
+    return refuse({Code::unavailable, "disputed", "the service must be deployed again; see tallyhost status"});
   scope_.version = &service->second.versions.back();
   if (auto program = parts_.artifacts.find(scope_.version->native)) return match(std::move(program));
   parts_.artifacts.load(scope_.version->native, NodeId{},

@@ -34,7 +34,7 @@ bool Catalog::is_closing(std::string_view table) const {
 }
 
 bool Catalog::has_dropped(TableId table) const {
-  return !restoring && table <= last_table &&
+  return !restoring && (table <= last_table || disowns_forgotten_tables || contains(drawn_tables, table)) &&
          std::ranges::none_of(tables, [&](const auto& each) { return each.second.id == table; }) &&
          std::ranges::none_of(table_jobs,
                               [&](const auto& each) { return each.second.table.id == table && !each.second.drop; });
@@ -53,6 +53,11 @@ void Catalog::note_declaration(std::vector<Member> named) {
     return;
   std::erase_if(declarations, [&](const auto& one) { return includes_all(named, one); });
   declarations.push_back(std::move(named));
+}
+
+const TableInfo& Catalog::coming_table(const std::string& name) const {
+  const auto job = table_jobs.find(name);
+  return job != table_jobs.end() ? job->second.table : tables.at(name);
 }
 
 const KeyedChange* Catalog::find(const ChangeKey& key) const {
@@ -86,6 +91,11 @@ std::vector<NodeId> Catalog::current_nodes() const {
 bool Catalog::names(Member member) const {
   const NodeInfo* info = find(member.node);
   return info != nullptr && info->incarnation == member.incarnation;
+}
+
+bool Catalog::remembers(Member member) const {
+  const NodeInfo* info = find(member.node);
+  return names(member) || (info != nullptr && contains(info->former, member.incarnation));
 }
 
 bool Catalog::prefers(GroupId group, NodeId node) const {

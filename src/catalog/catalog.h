@@ -107,9 +107,8 @@ struct PrincipalInfo {
   std::optional<std::uint32_t> other_ordinal;
   bool stands_in = false;  // A restore made this admin, and nobody has put a principal of its name since.
 
-  // Its place among the principals in the order in which they were made, on which the digests of its keyed writes rest.
-  // That is its id, unless a restore or SkipIds has spent ids. So principals that are made again in their first order
-  // get their first ordinals, though never an id under which the backup may hold someone else's results.
+  // What the digests of its keyed writes rest on. It is a hash of its name, so a principal that is made again after a
+  // rescue or a restore doubles no rows. Releases before 0.7.0 numbered principals in the order of their making.
   std::uint32_t ordinal() const { return other_ordinal.value_or(id.value); }
   // What an admin has that a restore made. Counting never reaches it.
   std::uint32_t stand_in_ordinal() const { return ~id.value; }
@@ -190,7 +189,7 @@ struct Catalog {
   std::map<GroupId, std::vector<NodeId>> moving;  // Groups not yet where `placement` says, and where they were.
   std::vector<Member> lost;
   std::map<std::string, TableJob> table_jobs;
-  TableId last_table;
+  TableId last_table;  // Of the ids that were counted, as for the next. See catalog/ids.h.
   PrincipalId last_principal;
   std::vector<ChangeOutcome> outcomes;  // Of every change after version `forgotten`, oldest first.
   std::uint64_t forgotten = 0;
@@ -226,8 +225,15 @@ struct Catalog {
   // The tables as they were before the first change by release 0.5.0 or later. Releases before 0.3.0 kept a write's key
   // only under its table's id, so a repeat must find that id after a drop.
   std::optional<std::map<std::string, TableId>> old_tables;
+  std::vector<TableId> drawn_tables;  // Every id that was ever drawn, oldest first, as for the next.
+  std::vector<PrincipalId> drawn_principals;
+  // A table was made since the last rescue, so no later copy of the catalog can bring back one that it forgot.
+  bool disowns_forgotten_tables = false;
+  // On these, two copies differed that a release before 0.3.0 had split. They wait for the operator. See reconcile().
+  std::vector<std::string> disputed_tables;
+  std::vector<std::string> disputed_services;
 
-  TableId next_table() const { return std::max(last_table, skipped_table).next(); }
+  bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   bool holds_expiry() const { return time_us < expiry_hold.until_us; }
@@ -237,12 +243,14 @@ struct Catalog {
   // Whether an intent names the table, or the service.
   bool is_closing(std::string_view table) const;
   bool is_switching(std::string_view service) const;
-  // Whether a drop of the table has been recorded. It may not have reached every partition.
+  // Whether the table was dropped, or is forgotten for good. Some partitions may still have it.
   bool has_dropped(TableId table) const;
 
   // Notes that one command has named these disks, as far as they are in `lost`.
   void note_declaration(std::vector<Member> named);
 
+  // One of `tables`, as it will be once its job has ended.
+  const TableInfo& coming_table(const std::string& name) const;
   // Null if no change is remembered under the key's id.
   const KeyedChange* find(const ChangeKey& key) const;
   // Code::not_found unless the service has such a version.
@@ -253,6 +261,8 @@ struct Catalog {
   std::vector<NodeId> current_nodes() const;
   // Whether this life of the node's disk is the one on record.
   bool names(Member member) const;
+  // Whether it is that one, or one of the node's former ones.
+  bool remembers(Member member) const;
   // Whether the node is the group's preferred leader.
   bool prefers(GroupId group, NodeId node) const;
   // The group's placement, as the voters that it should have.

@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <ranges>
 
 #include "base/contains.h"
 #include "catalog/commands.h"
+#include "catalog/ids.h"
 #include "catalog/restore.h"
 
 namespace th {
@@ -42,7 +44,7 @@ Result<> check_alteration(const std::string& name, const Schema& now, const Sche
   return {};
 }
 
-Result<> run(Catalog& catalog, const DefineTable& define) {
+Result<> run(Catalog& catalog, const DefineTable& define, std::uint64_t id_seed) {
   TH_TRY(validate(define.schema));
   if (const auto job = catalog.table_jobs.find(define.name); job != catalog.table_jobs.end()) {
     if (!job->second.drop && job->second.table.schema == define.schema) return {};
@@ -52,8 +54,8 @@ Result<> run(Catalog& catalog, const DefineTable& define) {
   if (existing == catalog.tables.end()) {
     TH_TRY(check_room(catalog.tables, define.name, "tables"));
     TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
-    catalog.last_table = catalog.next_table();
-    catalog.table_jobs[define.name] = {.table = {catalog.last_table, 1, define.schema, define.keeps_sources}};
+    catalog.table_jobs[define.name] = {
+        .table = {new_table_id(catalog, id_seed), 1, define.schema, define.keeps_sources}};
     return {};
   }
   const TableInfo& table = existing->second;
@@ -143,13 +145,12 @@ bool takes_away(const Rights& before, const Rights& after) {
 
 std::uint64_t note_narrowing(Catalog& catalog) { return catalog.narrowed_at = catalog.version + 1; }
 
-Result<> run(Catalog& catalog, const PutPrincipal& put) {
+Result<> run(Catalog& catalog, const PutPrincipal& put, std::uint64_t id_seed) {
   TH_TRY(check_room(catalog.principals, put.name, "principals"));
   if (!put.rights.admin) TH_TRY(check_other_admin(catalog, put.name));
   PrincipalInfo& principal = catalog.principals[put.name];
   if (!principal.id) {
-    principal.id = catalog.last_principal = catalog.last_principal.next();
-    if (catalog.spent_ids != 0) principal.other_ordinal = catalog.last_ordinal();
+    principal = new_principal(catalog, put.name, id_seed);
   } else if (std::exchange(principal.stands_in, false)) {
     // It takes a place in the count, but keeps its ordinal, on which the repeats of its writes rest.
     --catalog.spent_ids;
@@ -197,12 +198,18 @@ std::unexpected<Error> unknown_node(NodeId node) {
   return fail(Code::not_found, "unknown_node", "there is no node {}", node);
 }
 
+bool is_leaving(const NodeInfo& node) { return node.state == NodeState::draining || node.state == NodeState::removed; }
+bool names(const DrainNode& drain, NodeId node) { return node == drain.node || contains(drain.with, node); }
+
 Result<> run(Catalog& catalog, const DrainNode& drain) {
-  const NodeInfo* node = catalog.find(drain.node);
-  if (node == nullptr) return unknown_node(drain.node);
-  if (node->state == NodeState::draining || node->state == NodeState::removed) return {};
+  if (catalog.find(drain.node) == nullptr) return unknown_node(drain.node);
+  for (const NodeId other : drain.with) {
+    if (catalog.find(other) == nullptr) return unknown_node(other);
+  }
   TH_TRY(check_nodes_left(catalog, drain, {NodeState::active}));
-  catalog.nodes[drain.node].state = NodeState::draining;
+  for (auto& [id, node] : catalog.nodes) {
+    if (names(drain, id) && !is_leaving(node)) node.state = NodeState::draining;
+  }
   return {};
 }
 
@@ -216,21 +223,22 @@ void repeat_table_jobs(Catalog& catalog) {
     if (!name.starts_with('#')) covered.insert(job.table.id);
   }
   std::size_t drops = 0;
-  for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) {
-    if (covered.contains(id)) continue;
-    queue_drop_again(catalog, id);
-    ++drops;
-  }
+  const auto repeat = [&](TableId id) {
+    if (!covered.contains(id) && drops++ < kMostDrops) queue_drop_again(catalog, id);
+  };
+  std::ranges::for_each(catalog.drawn_tables | std::views::reverse, repeat);
+  for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) repeat(id);
 }
 
 Result<> run(Catalog& catalog, const DeclareLost& declared) {
   const std::vector<Member> members = TH_TRY(lost_members(catalog, declared));
-  const NodeInfo& node = catalog.nodes.at(declared.node);
+  NodeInfo& node = catalog.nodes.at(declared.node);
   if (declared.on_record && node.incarnation != declared.on_record && node.incarnation != declared.running) {
     return fail(Code::unavailable, "node_rejoined", "node {} has joined with another disk meanwhile", declared.node);
   }
   for (const Member& member : members) {
     if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
+    if (!catalog.remembers(member)) node.former.push_back(member.incarnation);
   }
   std::vector<Member> named = catalog.lost;
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
@@ -247,6 +255,14 @@ Result<> run(Catalog& catalog, const AcceptTime& accept) {
   catalog.time_us = accept.time_us;
   catalog.expiry_hold = {};
   return {};
+}
+
+void settle_dispute(Catalog& catalog, const CatalogChange& change) {
+  if (const auto* define = std::get_if<DefineTable>(&change)) std::erase(catalog.disputed_tables, define->name);
+  if (const auto* remove = std::get_if<RemoveTable>(&change)) std::erase(catalog.disputed_tables, remove->name);
+  if (const auto* activate = std::get_if<ActivateService>(&change))
+    std::erase(catalog.disputed_services, activate->name);
+  if (const auto* remove = std::get_if<RemoveService>(&change)) std::erase(catalog.disputed_services, remove->name);
 }
 
 template <class Change>
@@ -266,17 +282,17 @@ void set_state(Catalog& catalog, NodeId node, NodeState state) {
 }
 
 Result<> check_nodes_left(const Catalog& catalog, const DrainNode& drain, std::initializer_list<NodeState> counted) {
-  const NodeInfo* node = catalog.find(drain.node);
-  if (node == nullptr || node->profile.role != NodeRole::data || node->state == NodeState::draining ||
-      node->state == NodeState::removed)
-    return {};
-  const auto others = std::ranges::count_if(catalog.nodes, [&](const auto& other) {
-    return other.first != drain.node && other.second.profile.role == NodeRole::data &&
-           contains(counted, other.second.state);
-  });
-  if (others >= catalog.replicas) return {};
+  std::uint32_t others = 0;
+  bool takes_data_node = false;
+  for (const auto& [id, node] : catalog.nodes) {
+    if (node.profile.role != NodeRole::data || is_leaving(node)) continue;
+    takes_data_node |= names(drain, id);
+    others += !names(drain, id) && contains(counted, node.state) ? 1 : 0;
+  }
+  if (!takes_data_node || others >= catalog.replicas) return {};
   return fail(Code::conflict, "too_few_nodes",
-              "that would leave {} active data nodes for {} replicas; add a node first", others, catalog.replicas);
+              "that would leave {} active data nodes for {} replicas, so none was drained; add a node first", others,
+              catalog.replicas);
 }
 
 Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLost& declared) {
@@ -284,6 +300,7 @@ Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLo
   if (node == nullptr) return unknown_node(declared.node);
   std::vector<Member> members{{declared.node, node->incarnation}};
   for (const Incarnation former : node->former) members.push_back({declared.node, former});
+  for (const Incarnation forgotten : declared.forgotten) members.push_back({declared.node, forgotten});
   std::erase(members, Member{declared.node, declared.running});
   if (members.empty()) {
     return fail(Code::conflict, "node_running", "node {} is running on its disk; drain it instead", declared.node);
@@ -291,13 +308,18 @@ Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLo
   return members;
 }
 
-Result<> apply_change(Catalog& catalog, const CatalogChange& change) {
-  return std::visit(
-      [&]<class Change>(const Change& asked) -> Result<> {
-        if (!kAllowedWhileRestoring<Change>) TH_TRY(check_whole(catalog));
-        return run(catalog, asked);
-      },
-      change);
+Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64_t id_seed) {
+  const auto apply = [&]<class Change>(const Change& asked) -> Result<> {
+    if (!kAllowedWhileRestoring<Change>) TH_TRY(check_whole(catalog));
+    if constexpr (requires { run(catalog, asked, id_seed); }) {
+      return run(catalog, asked, id_seed);
+    } else {
+      return run(catalog, asked);
+    }
+  };
+  TH_TRY(std::visit(apply, change));
+  settle_dispute(catalog, change);
+  return {};
 }
 
 }  // namespace th

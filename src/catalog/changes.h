@@ -54,6 +54,7 @@ struct RevokeToken {
 // Moves everything off the node, then marks it removed.
 struct DrainNode {
   NodeId node;
+  std::vector<NodeId> with;  // More nodes. All are drained, or none.
 };
 // The node's disk is gone for good. If the node runs on a new disk, this speaks of its earlier ones.
 struct DeclareLost {
@@ -61,6 +62,7 @@ struct DeclareLost {
   Incarnation running;          // Filled in by Cluster::change(), as are the rest.
   Incarnation on_record;        // When `running` was found out. A disk that joins afterwards is not declared lost.
   std::vector<NodeId> command;  // All that the operator's command names. Empty in entries of format 4 and earlier.
+  std::vector<Incarnation> forgotten;  // Disks of the node that groups list, and that the catalog has no record of.
 };
 
 // Closes a new cluster to all but the restore of this backup.

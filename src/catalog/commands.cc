@@ -101,7 +101,7 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
   const PrincipalId author = request.author ? TH_TRY(identify(catalog, *request.author)) : PrincipalId();
   TH_TRY(take_first_step(catalog, request, announced));
   if (request.notes_old_tables) note_old_tables(catalog);
-  Result<> outcome = apply_change(catalog, request.change);
+  Result<> outcome = apply_change(catalog, request.change, request.draws_ids ? request.id : 0);
   if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
   remember(catalog.keyed_changes,
@@ -174,6 +174,7 @@ Result<> run(Catalog& catalog, const Govern& govern) {
   for (const auto& [node, silent_us] : govern.silences_us) catalog.nodes.at(node).silent_us = silent_us;
   for (const auto& [node, room] : govern.rooms) catalog.nodes.at(node).room = room;
   for (const std::uint64_t intent : govern.abandoned) catalog.intents.erase(intent);
+  if (govern.may_have_forgotten) catalog.disowns_forgotten_tables = false;
   if (govern.lease) catalog.lease = *govern.lease;
   for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
   if (govern.time_us) catalog.time_us = *govern.time_us;
@@ -248,6 +249,19 @@ Result<> run(Catalog& catalog, const SkipIds& skip) {
   const std::uint32_t last_ordinal = catalog.last_ordinal();
   catalog.last_principal = std::max(catalog.last_principal, skip.last_principal);
   catalog.spent_ids = catalog.last_principal.value - last_ordinal;
+  ++catalog.version;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RecallTable& recall) {
+  const auto named = std::ranges::find(catalog.tables, recall.table, [](const auto& one) { return one.second.id; });
+  if (named == catalog.tables.end()) return {};
+  TableInfo table = catalog.coming_table(named->first);
+  if (recall.version <= table.version) return {};
+  TH_TRY(validate(recall.schema));
+  table.version = recall.version;
+  table.schema = recall.schema;
+  catalog.table_jobs[named->first] = {std::move(table)};
   ++catalog.version;
   return {};
 }

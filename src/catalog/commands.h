@@ -28,6 +28,7 @@ struct RequestChange {
   std::uint64_t intent = 0;       // The id of the first entry.
   std::int64_t wall_us = 0;       // On the clock of the node that asks.
   bool notes_old_tables = false;  // See Catalog::old_tables. False in the entries of earlier releases.
+  bool draws_ids = false;         // With `id` as the seed. False likewise.
 };
 inline constexpr const char* kAnnounced = "announced";
 
@@ -53,11 +54,12 @@ struct Govern {
   std::vector<NodeId> lapsed;  // No lease is as old as their dismissal or replacement.
   std::optional<LeaseTerm> lease;
   std::vector<std::uint64_t> abandoned;  // Intents.
+  bool may_have_forgotten = false;       // The group may have gone on from an old disk.
 
   bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
   bool changes_anything() const {
     return concerns_nodes() || time_us || lineage_seed != 0 || !silences_us.empty() || !rooms.empty() ||
-           !lapsed.empty() || lease || !abandoned.empty();
+           !lapsed.empty() || lease || !abandoned.empty() || may_have_forgotten;
   }
 };
 
@@ -92,23 +94,29 @@ struct RepeatDrop {
   TableId table;
 };
 
-// The catalog's group may have lost the creation of tables that partitions still hold. A new table with the id of one
-// would have its rows. They count as dropped only from the next creation on, since a later copy may yet bring them
-// back. Likewise, a new principal with the id of a forgotten one would have its results and its idempotency keys.
+// Only releases that counted their ids wrote this, after a rescue.
 struct SkipIds {
   TableId last_table;
   PrincipalId last_principal;  // None in the entries of 0.5.0.
 };
 
+// A partition has a later definition of the table than the catalog, which has forgotten it in a rescue. Rows may have
+// values in its columns, and those are known by their positions, so the catalog takes the definition back.
+struct RecallTable {
+  TableId table;
+  std::uint64_t version = 0;
+  Schema schema;
+};
+
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds>;
+                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds, RecallTable>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.
 Result<> apply_command(Catalog& catalog, const CatalogCommand& command);
 
-// Leaves the catalog as it was if it fails.
-Result<> apply_change(Catalog& catalog, const CatalogChange& change);
+// Leaves the catalog as it was if it fails. For `id_seed`, see catalog/ids.h.
+Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64_t id_seed = 0);
 
 // What the change must announce first. Nothing if it takes one entry, or will be refused.
 std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change);

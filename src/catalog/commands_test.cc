@@ -61,6 +61,68 @@ TEST_F(Commands, SkippedIdsOfPrincipalsTakeNoOrdinals) {
   }
 }
 
+TEST_F(Commands, NoIdIsDrawnTwiceAndAPrincipalThatIsMadeAgainKeepsItsOrdinal) {
+  const auto draw = [&](const CatalogChange& change) {  // All of these seeds give one id.
+    ASSERT_EQ(run(RequestChange{.id = (1ULL << 60U) + ++last_id_, .change = change, .draws_ids = true}), "");
+  };
+  std::set<TableId> tables;
+  std::set<PrincipalId> principals;
+  std::set<std::uint32_t> ordinals;
+  for (const char* name : {"a", "b", "a"}) {
+    draw(DefineTable{name, schema_with()});
+    finish(name);
+    const TableId table = *tables.insert(catalog().tables.at(name).id).first;
+    EXPECT_FALSE(catalog().has_dropped(table));
+    draw(RemoveTable{name});
+    finish(name);
+    EXPECT_TRUE(catalog().has_dropped(table));
+    EXPECT_FALSE(catalog().has_dropped(table.next()));
+    draw(PutPrincipal{name});
+    principals.insert(catalog().principals.at(name).id);
+    ordinals.insert(catalog().principals.at(name).ordinal());
+    draw(RemovePrincipal{name});
+  }
+  EXPECT_EQ(std::tuple(tables.size(), principals.size(), ordinals.size()), std::tuple(3U, 3U, 2U));
+}
+
+TEST_F(Commands, ARecalledDefinitionOvertakesAnEarlierJobButNoLaterOne) {
+  const Column first{.id = ColumnId(2), .name = "first", .nullable = true};
+  const Column second{.id = ColumnId(3), .name = "second", .nullable = true};
+  ask(DefineTable{"t", schema_with()});
+  finish("t");
+  ask(DefineTable{"t", schema_with({first})});
+  run(RecallTable{TableId(1), 3, schema_with({first, second})});
+  run(RecallTable{TableId(1), 2, schema_with({first})});
+  finish("t");
+  EXPECT_EQ(catalog().tables.at("t").version, 3);
+  EXPECT_EQ(catalog().tables.at("t").schema, schema_with({first, second}));
+}
+
+TEST_F(Commands, ADrainOfSeveralNodesDrainsAllOrNone) {
+  const auto draining = [&] {
+    return std::ranges::count(catalog().nodes, NodeState::draining, [](const auto& one) { return one.second.state; });
+  };
+  EXPECT_EQ(ask(DrainNode{NodeId(1), {NodeId(2)}}), "too_few_nodes");
+  EXPECT_EQ(ask(DrainNode{NodeId(1), {NodeId(9)}}), "unknown_node");
+  EXPECT_EQ(draining(), 0);
+  run(JoinNode{{NodeId(5), Incarnation(10)}});
+  EXPECT_EQ(ask(DrainNode{NodeId(1), {NodeId(2)}}), "");
+  EXPECT_EQ(draining(), 2);
+}
+
+TEST_F(Commands, ARunOfCommandsEndsAsTheyDoOneByOne) {
+  const Bytes define = encode(CatalogCommand(RequestChange{1, 1, DefineTable{"t", schema_with()}}));
+  const Bytes govern = encode(CatalogCommand(Govern{.seen_version = 2, .lineage_seed = 1}));
+  const Bytes refused = encode(CatalogCommand(RequestChange{2, 1, RemoveTable{"t"}}));
+  const std::vector<std::string_view> commands{define, "", define, govern, govern, refused};
+  CatalogHistory together = history_;
+  const std::vector<Result<>> outcomes = together.apply_all(commands);
+  for (std::size_t at = 0; at < commands.size(); ++at)
+    EXPECT_EQ(encode(std::optional(outcomes.at(at))), encode(history_.apply(commands[at])));
+  EXPECT_EQ(encode(*together.catalog()), encode(catalog()));
+  EXPECT_EQ(together.since(1).commands, (std::vector{define, govern, refused}));
+}
+
 TEST_F(Commands, OnlyTheDropOfADroppedTableIsRepeated) {
   const auto repeats = [&](std::uint32_t id) {
     run(RepeatDrop{TableId(id)});

@@ -20,20 +20,33 @@ void extend_lineage(std::vector<std::uint64_t>& lineage, const CatalogCommand& c
 }  // namespace
 
 std::optional<Result<>> CatalogHistory::apply(std::string_view command) {
-  const auto decoded = decode<CatalogCommand>(command);
-  if (!decoded) return std::nullopt;
+  std::vector<Result<>> outcomes = apply_all({&command, 1});
+  return outcomes.empty() ? std::nullopt : std::optional(std::move(outcomes.front()));
+}
+
+std::vector<Result<>> CatalogHistory::apply_all(std::span<const std::string_view> commands) {
+  std::vector<Result<>> outcomes;
   auto next = std::make_shared<Catalog>(*catalog_);
-  Result<> outcome = apply_command(*next, *decoded);
-  if (next->version == catalog_->version) return outcome;
-  if (std::holds_alternative<FoundCatalog>(*decoded) || std::holds_alternative<ReplaceCatalog>(*decoded)) {
-    reset(std::move(*next));
-  } else {
-    extend_lineage(next->lineage, *decoded, command);
-    catalog_ = std::move(next);
-    commands_.emplace_back(command);
-    if (commands_.size() > kCommandsKept) commands_.pop_front();
+  for (const std::string_view command : commands) {
+    if (command.empty()) {
+      outcomes.emplace_back();
+      continue;
+    }
+    const auto decoded = decode<CatalogCommand>(command);
+    if (!decoded) break;
+    const std::uint64_t before = next->version;
+    outcomes.push_back(apply_command(*next, *decoded));
+    if (next->version == before) continue;
+    if (std::holds_alternative<FoundCatalog>(*decoded) || std::holds_alternative<ReplaceCatalog>(*decoded)) {
+      commands_.clear();
+    } else {
+      extend_lineage(next->lineage, *decoded, command);
+      commands_.emplace_back(command);
+      if (commands_.size() > kCommandsKept) commands_.pop_front();
+    }
   }
-  return outcome;
+  if (next->version != catalog_->version) catalog_ = std::move(next);
+  return outcomes;
 }
 
 void CatalogHistory::reset(Catalog catalog) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 
 #include "catalog/catalog.h"
 
@@ -25,6 +26,9 @@ class CatalogHistory {
 
   // Runs an encoded CatalogCommand and gives its outcome, or nothing if it cannot be read.
   std::optional<Result<>> apply(std::string_view command);
+  // Likewise for several, with one copy of the catalog for all. It stops before the first that cannot be read. An empty
+  // command succeeds.
+  std::vector<Result<>> apply_all(std::span<const std::string_view> commands);
   void reset(Catalog catalog);
 
   CatalogUpdate since(std::uint64_t version) const;

@@ -28,15 +28,18 @@ Result<> CatalogMachine::restore(const Checkpoint& checkpoint) {
   return {};
 }
 
+// Only this and restore() change the history, so it is read without the lock, for which the loop would wait.
 Result<std::vector<Bytes>> CatalogMachine::apply(std::span<const Command> commands) {
+  std::vector<std::string_view> encoded;
+  std::ranges::transform(commands, std::back_inserter(encoded), &Command::bytes);
+  CatalogHistory next = history_;
   std::vector<Bytes> outcomes;
-  for (const Command& command : commands) {
-    const std::lock_guard lock(mutex_);
-    const std::optional<Result<>> outcome = command.bytes.empty() ? Result<>() : history_.apply(command.bytes);
-    if (!outcome) return fail(Code::failed, kNewerFormat, "catalog entry {} is of a newer release", command.index);
-    outcomes.push_back(encode(*outcome));
-    applied_ = command.index;
-  }
+  for (const Result<>& outcome : next.apply_all(encoded)) outcomes.push_back(encode(outcome));
+  if (outcomes.size() < commands.size())
+    return fail(Code::failed, kNewerFormat, "catalog entry {} is of a newer release", commands[outcomes.size()].index);
+  const std::lock_guard lock(mutex_);
+  std::swap(history_, next);
+  if (!commands.empty()) applied_ = commands.back().index;
   return outcomes;
 }
 

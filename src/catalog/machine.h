@@ -8,7 +8,7 @@
 
 namespace th {
 
-inline constexpr std::uint32_t kCatalogFormat = 7;  // Of its checkpoints, and of each node's copy.
+inline constexpr std::uint32_t kCatalogFormat = 8;  // Of its checkpoints, and of each node's copy.
 
 // The state machine of kCatalogGroup. A checkpoint is one file that holds the whole catalog.
 class CatalogMachine final : public StateMachine {

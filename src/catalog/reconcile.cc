@@ -84,6 +84,45 @@ void keep_only_access_of(Catalog& merged, const Catalog& group) {
   });
 }
 
+template <class Item>
+void add_missing(std::vector<Item>& items, const std::vector<Item>& more) {
+  std::set<Item> known(items.begin(), items.end());
+  std::ranges::copy_if(more, std::back_inserter(items), [&](const Item& item) { return known.insert(item).second; });
+}
+
+template <class Named>
+std::vector<std::string> differences(const Named& one, const Named& other) {
+  std::vector<std::string> names;
+  for (const auto& [name, value] : one) {
+    if (!other.contains(name) || encode(value) != encode(other.at(name))) names.push_back(name);
+  }
+  for (const auto& [name, value] : other) {
+    if (!one.contains(name)) names.push_back(name);
+  }
+  return names;
+}
+
+// Nothing tells which side changed a table or a service, and unlike a right it has no side that is safe.
+void dispute_differences(Catalog& merged, const Catalog& group, const Catalog& copy) {
+  add_missing(merged.disputed_tables, differences(group.tables, copy.tables));
+  add_missing(merged.disputed_services, differences(group.services, copy.services));
+  for (const Catalog* side : {&group, &copy}) merged.services.insert(side->services.begin(), side->services.end());
+  std::erase_if(merged.disputed_tables, [&](const std::string& name) { return !merged.tables.contains(name); });
+}
+
+// A table that only the copy lists would lose its rows. If the group has another of its name, it gets a second name.
+void keep_tables_of(Catalog& mended, const Catalog& copy) {
+  for (const auto& [name, table] : copy.tables) {
+    if (std::ranges::any_of(mended.tables, [&](const auto& known) { return known.second.id == table.id; })) continue;
+    std::erase_if(mended.table_jobs, [&](const auto& job) { return job.second.table.id == table.id; });
+    const bool is_taken = mended.tables.contains(name) || mended.table_jobs.contains(name);
+    const std::string kept = is_taken ? fmt::format("split_{}", table.id) : name;
+    mended.tables[kept] = table;
+    add_missing(mended.disputed_tables, {kept});
+  }
+  mended.last_table = std::max(mended.last_table, copy.last_table);
+}
+
 // The partitions may have gone back in time as well, so they are told again of every table that differs.
 void take_tables(Catalog& merged, const Catalog& group, const Catalog& copy) {
   merged.tables = copy.tables;
@@ -182,9 +221,11 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.lineage = {seed | 1U};
   merged.intents.clear();
   merged.last_table = std::max(group.last_table, copy.last_table);
+  add_missing(merged.drawn_tables, copy.drawn_tables);
   merged.skipped_table = std::max(group.skipped_table, copy.skipped_table);
   merged.last_principal = std::max(group.last_principal, copy.last_principal);
   merged.spent_ids = merged.last_principal.value - std::max(group.last_ordinal(), copy.last_ordinal());
+  add_missing(merged.drawn_principals, copy.drawn_principals);
   merged.narrowed_at = merged.version;
   merged.chosen.clear();
   if (is_early_fork(copy, group)) return merged;
@@ -202,9 +243,13 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.ever_deployed = copy.ever_deployed;
   merged.former_keys = copy.former_keys;
   merged.principals = copy.principals;
+  merged.disputed_tables = copy.disputed_tables;
+  merged.disputed_services = copy.disputed_services;
   // Releases without a lineage did not note their last edit either.
-  if (is_split(copy, group) || (copy.lineage.empty() && has_outcome_unknown_to(group, copy)))
+  if (is_split(copy, group) || (copy.lineage.empty() && has_outcome_unknown_to(group, copy))) {
     keep_only_access_of(merged, group);
+    dispute_differences(merged, group, copy);
+  }
   merged.keyed_changes = copy.keyed_changes;
   merged.last_edit = copy.last_edit;
   merged.last_edit_us = copy.last_edit_us;
@@ -219,11 +264,11 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
 }
 
 std::optional<Catalog> mend_split(const Catalog& group, const Catalog& copy, std::uint64_t seed) {
-  if (!is_split(copy, group) || encode(copy.tables) != encode(group.tables) ||
-      encode(copy.services) != encode(group.services))
-    return std::nullopt;
+  if (!is_split(copy, group)) return std::nullopt;
   Catalog mended = reconcile(group, group, seed);
   keep_only_access_of(mended, copy);
+  keep_tables_of(mended, copy);
+  dispute_differences(mended, group, copy);
   return mended;
 }
 

@@ -19,8 +19,8 @@ bool overshadows(const Catalog& copy, const Catalog& group);
 Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed);
 
 // If an earlier release has left `copy` with other contents under the group's version: a later catalog that is the
-// group's, with only the tokens and rights that both have. Nothing if their tables or services differ too, since
-// every node takes that catalog, and the rows of a table that only the copy lists would be erased.
+// group's, with only the tokens and rights that both have, and with the tables and services of either. Those on which
+// the two differ are disputed.
 std::optional<Catalog> mend_split(const Catalog& group, const Catalog& copy, std::uint64_t seed);
 
 }  // namespace th

@@ -1,6 +1,5 @@
 #include "catalog/reconcile.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/commands.h"
@@ -147,11 +146,29 @@ TEST_F(Frozen, RightsThatOnlyTheGroupNarrowedStayNarrow) {
   EXPECT_TRUE(reconcile(group, copy, 1).principals.at("reader").rights.read.empty());
 }
 
-// Expected to fail: see journal/bugs/upgrade-leaves-a-frozen-catalog-split.md.
-TEST_F(Frozen, AServiceThatOnlyTheGroupRemovedStaysRemoved) {
+// The two services differ only in name. See journal/bugs/upgrade-leaves-a-frozen-catalog-split.md.
+TEST_F(Frozen, AServiceThatOnlyOneSideHasWaitsForTheOperator) {
   copy.services["removed"] = {};
-  const bool gone = !reconcile(group, copy, 1).services.contains("removed");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gone), "gone");
+  group.services["deployed"] = {};
+  for (Catalog merged : {reconcile(group, copy, 1), mend_split(group, copy, 1).value_or(group)}) {
+    EXPECT_EQ(merged.disputed_services, (std::vector<std::string>{"deployed", "missed", "removed"}));
+    ASSERT_TRUE(apply_change(merged, RemoveService{"removed"}));
+    ASSERT_TRUE(apply_change(merged, ActivateService{"missed"}));
+    EXPECT_EQ(merged.disputed_services, std::vector<std::string>{"deployed"});
+    EXPECT_FALSE(merged.services.contains("removed"));
+    EXPECT_TRUE(merged.services.contains("deployed"));
+  }
+}
+
+TEST_F(Frozen, MendingDropsNoTableOfEitherSide) {
+  group.tables = {{"both", {TableId(1)}}, {"clash", {TableId(2)}}};
+  group.last_table = TableId(2);
+  copy.tables = {{"both", {TableId(1)}}, {"clash", {TableId(3)}}, {"own", {TableId(4)}}};
+  copy.last_table = TableId(4);
+  const Catalog mended = mend_split(group, copy, 1).value_or(group);
+  EXPECT_EQ(mended.disputed_tables, (std::vector<std::string>{"split_3", "own", "clash"}));
+  EXPECT_EQ(mended.last_table, TableId(4));
+  for (TableId id(1); id <= mended.last_table; id = id.next()) EXPECT_FALSE(mended.has_dropped(id));
 }
 
 TEST_F(Frozen, APrincipalKeepsTheRightsThatBothSidesGiveIt) {

@@ -65,6 +65,11 @@ Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored
 }
 
 void note_later_principals(Catalog& saved, const Catalog& later) {
+  for (const auto& [name, one] : later.principals) {
+    if (contains(later.drawn_principals, one.id))
+      saved.principals.try_emplace(name, PrincipalInfo{.id = one.id, .other_ordinal = one.other_ordinal});
+  }
+  saved.drawn_principals = later.drawn_principals;
   std::uint32_t last_ordinal = saved.last_ordinal();
   for (;; ++last_ordinal) {
     const auto next =
@@ -88,7 +93,8 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
   }
   if (catalog.restoring) return refuse("holds a part of backup " + catalog.restoring->backup);
   if (catalog.restored_from == begin.backup) return refuse("has already been restored from this backup");
-  if (catalog.last_table || catalog.ever_deployed || catalog.principals.size() > 1 || !catalog.restored_from.empty()) {
+  if (catalog.has_had_tables() || catalog.ever_deployed || catalog.principals.size() > 1 ||
+      !catalog.restored_from.empty()) {
     return refuse("has or has had tables, services or further principals");
   }
   if (begin.partitions != catalog.partitions) {
@@ -124,6 +130,8 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   // The time of a spare cluster stands still while it is stopped, and would show no row as overdue.
   if (catalog.holds_expiry()) catalog.time_us = std::max(catalog.time_us, finish.now_us);
   catalog.last_table = saved.last_table;
+  catalog.drawn_tables = saved.drawn_tables;
+  catalog.drawn_principals = saved.drawn_principals;
   catalog.old_tables = saved.old_tables;
   catalog.principals = saved.principals;
   catalog.last_principal = saved.last_principal;

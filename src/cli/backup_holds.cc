@@ -41,11 +41,14 @@ std::optional<std::string> find_replaced_table(const Catalog& before, const Cata
   std::map<TableId, std::string> made;
   for (const auto& [name, table] : after.tables) made.emplace(table.id, name);
   for (const auto& [name, job] : after.table_jobs) made.emplace(job.table.id, name);
-  made.erase(made.begin(), made.upper_bound(before.last_table));
-  TableId expected = before.next_table();
-  for (const auto& [id, name] : made) {
-    if (id != expected || before.tables.contains(name) || before.table_jobs.contains(name)) return name;
-    expected = expected.next();
+  bool one_has_gone = false;
+  for (std::size_t at = before.drawn_tables.size(); at < after.drawn_tables.size(); ++at) {
+    const auto table = made.find(after.drawn_tables[at]);
+    if (table == made.end()) {
+      one_has_gone = true;
+    } else if (one_has_gone || before.tables.contains(table->second) || before.table_jobs.contains(table->second)) {
+      return table->second;
+    }
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
@@ -45,43 +46,20 @@ Result<> await_removal(Client& client, const std::vector<std::uint32_t>& ids, st
   }
 }
 
-// The cluster judges one node at a time, and the drains before a refused one could not be undone.
-Result<> check_all(const ClusterView& view, const std::vector<std::uint32_t>& ids) {
-  for (const std::uint32_t id : ids) {
-    if (std::ranges::find(view.nodes, NodeId(id), &ClusterView::Node::id) == view.nodes.end())
-      return fail(Code::not_found, "unknown_node", "there is no node {}, so none was drained", id);
-  }
-  std::size_t left = 0;
-  bool takes_data_node = false;
-  for (const ClusterView::Node& node : view.nodes) {
-    if (node.role != "data" || node.state == "draining" || node.state == "removed") continue;
-    const bool named = contains(ids, node.id.value);
-    takes_data_node = takes_data_node || named;
-    left += !named && node.state == "active" ? 1 : 0;
-  }
-  if (!takes_data_node || left >= view.replicas) return {};
-  return fail(Code::conflict, "too_few_nodes",
-              "that would leave {} active data nodes for {} replicas, so none was drained; add a node first, or "
-              "start those that are away",
-              left, view.replicas);
-}
-
 Result<> drain(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
-  if (arguments.nodes.size() > 1) TH_TRY(check_all(TH_TRY(view_cluster(client, kPatience)), arguments.nodes));
+  HttpRequest request{.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", arguments.nodes.front())};
+  if (arguments.nodes.size() > 1) request.body = nlohmann::json{{"with", arguments.nodes}}.dump();
+  const HttpResponse answer = TH_TRY(client.send_retrying(request, kPatience));
   std::uint64_t drained_at = 0;
-  for (const std::uint32_t id : arguments.nodes) {
-    const HttpResponse answer =
-        TH_TRY(client.send_retrying({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", id)}, kPatience));
-    // This header also shows that the answer is a node's.
-    if (!absl::SimpleAtoi(std::string(header_value(answer.headers, "tallyhost-catalog-version").value_or("")),
-                          &drained_at))
-      return fail(Code::failed, "bad_answer",
-                  "{} did not say in which catalog node {} is draining. It is a proxy, or a node before 0.3.0, which "
-                  "has begun the drain; see: tallyhost status",
-                  client.url(), id);
-    fmt::print("node {} is draining\n", id);
-  }
+  // This header also shows that the answer is a node's.
+  if (!absl::SimpleAtoi(std::string(header_value(answer.headers, "tallyhost-catalog-version").value_or("")),
+                        &drained_at))
+    return fail(Code::failed, "bad_answer",
+                "{} did not say in which catalog node {} is draining. It is a proxy, or a node before 0.3.0, which "
+                "has begun the drain; see: tallyhost status",
+                client.url(), arguments.nodes.front());
+  for (const std::uint32_t id : arguments.nodes) fmt::print("node {} is draining\n", id);
   if (arguments.no_wait) return {};
   std::fflush(stdout);
   TH_TRY(await_removal(client, arguments.nodes, drained_at));

@@ -60,6 +60,15 @@ Incarnation running_on(NodeId node, const Sweeper::Beats& beats) {
   return beat != beats.end() ? beat->member.incarnation : Incarnation();
 }
 
+void note_forgotten(DeclareLost& declared, const Sweeper::Beats& beats) {
+  for (const Beat& beat : beats) {
+    for (const Member disk : beat.forgotten) {
+      if (disk.node == declared.node && !contains(declared.forgotten, disk.incarnation))
+        declared.forgotten.push_back(disk.incarnation);
+    }
+  }
+}
+
 std::size_t count_failures(const std::vector<Result<Bytes>>& outcomes) {
   return std::ranges::count_if(outcomes, [](const Result<Bytes>& one) { return !one; });
 }
@@ -87,8 +96,7 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
   if (std::holds_alternative<AcceptTime>(job->change) && !repeated) return check_clocks(std::move(job));
   // An announcement that cannot reach every partition would close the table for nothing. An alteration would leave the
   // other partitions ahead of the nodes, which refuses some writes, and could not be taken back.
-  if (!repeated && changes_a_table(*context_.catalog, job->change))
-    return raise_table_floors(std::move(job), /*version=*/0);
+  if (!repeated && changes_a_table(*context_.catalog, job->change)) return ask_definitions(std::move(job));
   if (!repeated && awaits_absent_nodes(*context_.catalog, job->change)) {
     return job->done(fail(Code::unavailable, "nodes_absent",
                           "that would leave too few data nodes while some are absent; start those, or add a node"));
@@ -143,7 +151,10 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
   job->repeater.emplace(context_.env.loop);
   repeat_loss(*job, *lost);
   sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
-                 [this, job = std::move(job)](const Sweeper::Beats& /*beats*/) mutable { commit(std::move(job)); });
+                 [this, job = std::move(job)](const Sweeper::Beats& told) mutable {
+                   note_forgotten(std::get<DeclareLost>(job->change), told);
+                   commit(std::move(job));
+                 });
 }
 
 void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
@@ -151,6 +162,24 @@ void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
     if (time_left(job) == 0ms || (job.origin.given_up && *job.origin.given_up)) return;
     sweeper_.sweep({.lost = lost}, context_.catalog->current_nodes(), [](const Sweeper::Beats& /*beats*/) {});
     repeat_loss(job, lost);
+  });
+}
+
+// So the change is judged against every definition that a partition has, also one that the catalog has forgotten.
+void Changer::ask_definitions(JobPtr job) {
+  const TableInfo& table = context_.catalog->coming_table(*table_of(job->change));
+  const AskDefinition ask{table.id, table.version};
+  tell_partitions(std::move(job), encode(PartitionCommand(ask)), [this, ask](JobPtr job, const auto& outcomes) {
+    RecallTable recall{ask.table, ask.known_version};
+    for (const Result<Bytes>& outcome : outcomes) {
+      const auto later = decode<std::optional<PutTable>>(*outcome).value_or(std::nullopt);
+      if (later && later->version > recall.version) recall = {ask.table, later->version, later->schema};
+    }
+    if (recall.version == ask.known_version) return commit(std::move(job));
+    const Instant deadline = job->deadline;
+    submit_command(proposer_, recall, deadline, [this, job = std::move(job)](const Result<>& recalled) mutable {
+      recalled ? commit(std::move(job)) : job->done(std::unexpected(recalled.error()));
+    });
   });
 }
 
@@ -163,7 +192,8 @@ void Changer::commit(JobPtr job) {
                               .guarded = true,
                               .intent = job->intent,
                               .wall_us = context_.env.loop.wall_us(),
-                              .notes_old_tables = true};
+                              .notes_old_tables = true,
+                              .draws_ids = true};
   const Instant deadline = job->deadline;
   auto given_up = job->origin.given_up;
   auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
@@ -211,17 +241,23 @@ void Changer::raise_table_floors(JobPtr job, std::uint64_t version) {
   // Another drop has come first. A later table of the name is closed from its start, for as long as the intent lasts.
   if (table == catalog.tables.end()) return commit(std::move(job));
   const Bytes command = encode(PartitionCommand(RaiseTableFloor{table->second.id, version}));
+  tell_partitions(std::move(job), command, [this](JobPtr job, const auto& /*outcomes*/) { commit(std::move(job)); });
+}
+
+void Changer::tell_partitions(JobPtr job, const Bytes& command,
+                              Fn<void(JobPtr, const std::vector<Result<Bytes>>&)> next) {
   std::vector<Proposal> proposals;
-  for (PartitionId id; id.value < catalog.partitions; id = id.next())
+  for (PartitionId id; id.value < context_.catalog->partitions; id = id.next())
     proposals.push_back({group_of(id), command, /*from_reserve=*/true});
   const Instant deadline = job->deadline;
-  proposer_.submit(std::move(proposals), deadline, [this, job = std::move(job)](const auto& outcomes) mutable {
-    const std::size_t missed = count_failures(outcomes);
-    if (missed == 0) return commit(std::move(job));
-    job->done(fail(Code::unavailable, "not_everywhere",
-                   "the change was not made, as {} of {} partitions did not answer; send it again", missed,
-                   outcomes.size()));
-  });
+  proposer_.submit(std::move(proposals), deadline,
+                   [job = std::move(job), next = std::move(next)](const auto& outcomes) mutable {
+                     const std::size_t missed = count_failures(outcomes);
+                     if (missed == 0) return next(std::move(job), outcomes);
+                     job->done(fail(Code::unavailable, "not_everywhere",
+                                    "the change was not made, as {} of {} partitions did not answer; send it again",
+                                    missed, outcomes.size()));
+                   });
 }
 
 void Changer::await_effect(JobPtr job) {

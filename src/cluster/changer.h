@@ -32,9 +32,12 @@ class Changer {
   void check_clocks(JobPtr job);
   void spread_loss(JobPtr job, const Sweeper::Beats& beats);
   void repeat_loss(Job& job, std::vector<Member> lost);
+  void ask_definitions(JobPtr job);
   void commit(JobPtr job);
   void announce(JobPtr job);
   void raise_table_floors(JobPtr job, std::uint64_t version);
+  // Fails the job unless every partition answers.
+  void tell_partitions(JobPtr job, const Bytes& command, Fn<void(JobPtr, const std::vector<Result<Bytes>>&)> next);
   void await_effect(JobPtr job);
   void outlast_leases(JobPtr job);
   void await_floors(JobPtr job, std::uint64_t version, Unheard unheard);

@@ -12,7 +12,7 @@ Schema timed_schema(std::int64_t retention_s = 0) {
           .retention_s = retention_s};
 }
 
-const Bytes kPutTable = encode(PartitionCommand(PutTable{TableId(1), 1, timed_schema()}));
+Bytes put_table(TableId table) { return encode(PartitionCommand(PutTable{table, 1, timed_schema()})); }
 
 TEST(Changes, ReachEveryNodesDiskBeforeTheyAreAcknowledged) {
   TestBed bed;
@@ -117,16 +117,17 @@ TEST(Tables, StayHiddenWhileAPartitionIsDownAndAreFinishedByTheNextLeader) {
   ASSERT_TRUE(bed.eventually([&] { return bed.catalog().tables.contains("t"); }));
   bed.boot(leader);
   ASSERT_TRUE(bed.settle());
-  EXPECT_EQ(bed.copies_of(kPutTable), 72);
+  EXPECT_EQ(bed.copies_of(put_table(bed.catalog().tables.at("t").id)), 72);
 }
 
 TEST(Tables, ADropIsInEveryLogWhenItIsAcknowledged) {
   TestBed bed;
   ASSERT_TRUE(bed.start(1, 24));
   ASSERT_TRUE(bed.change(1, DefineTable{"t", timed_schema()}));
-  EXPECT_EQ(bed.copies_of(kPutTable), 24);
+  const TableId table = bed.catalog().tables.at("t").id;
+  EXPECT_EQ(bed.copies_of(put_table(table)), 24);
   ASSERT_TRUE(bed.change(1, RemoveTable{"t"}));
-  EXPECT_EQ(bed.copies_of(encode(PartitionCommand(DropTable{TableId(1)}))), 24);
+  EXPECT_EQ(bed.copies_of(encode(PartitionCommand(DropTable{table}))), 24);
 }
 
 TEST(Tables, AClockThatRunsAheadExpiresNoRowEarly) {

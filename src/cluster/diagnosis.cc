@@ -59,6 +59,7 @@ class Examiner {
     undeclared();
     leaderless();
     unsound();
+    disputed();
     artifacts();
     certificates();
     failing_calls();
@@ -199,6 +200,18 @@ class Examiner {
     about_groups("warning", fmt::format("A replica on {} is damaged", listed("node", nodes)),
                  "It is copied again from a peer. Stop no other node until it is, and check that disk.",
                  [&](GroupId, const GroupReport& group) { return !group.damaged.empty() && !ruined(group); });
+  }
+
+  void disputed() {
+    constexpr const char* kCause = "A rescue under a release before 0.3.0 left two accounts of ";
+    if (!catalog_.disputed_services.empty()) {
+      add("critical", kCause + listed("service", catalog_.disputed_services),
+          "Calls are refused. Deploy the version that should be live, or remove the service.");
+    }
+    if (!catalog_.disputed_tables.empty()) {
+      add("warning", kCause + listed("table", catalog_.disputed_tables),
+          "The rows are kept. Put the schema that the table should have, or drop it.");
+    }
   }
 
   void artifacts() {

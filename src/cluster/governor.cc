@@ -20,12 +20,6 @@ constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
 constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
 constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
 
-// Far more tables or principals than are made while a replica of the catalog is away and not replaced.
-constexpr std::uint32_t kLeastIdsSkipped = 10'000;
-// Up to this many more are skipped at random, so that two rescues from one copy of a disk go on with different ids.
-constexpr std::uint32_t kIdsSkippedAtRandom = 100'000;
-constexpr std::uint32_t kLastSkippedId = 1U << 31U;  // The ids must not run out.
-
 // Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
 // and each move of a small replica the second. See journal/balance.md.
 constexpr int kUncountedPercent = 30;
@@ -33,12 +27,6 @@ constexpr int kPercentForAMove = 10;
 
 std::size_t moves_for(std::uint32_t slack_percent) {
   return std::max((static_cast<int>(slack_percent) - kUncountedPercent) / kPercentForAMove, 1);
-}
-
-SkipIds skip_ids(const Catalog& catalog, std::uint64_t random) {
-  const auto count = static_cast<std::uint32_t>(kLeastIdsSkipped + random % kIdsSkippedAtRandom);
-  const auto past = [count](std::uint32_t id) { return id < kLastSkippedId - count ? id + count : 0; };
-  return {TableId(past(catalog.next_table().value)), PrincipalId(past(catalog.last_principal.value))};
 }
 
 Bytes roster_of(const Catalog& catalog) {
@@ -182,7 +170,8 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (look_into_strangers(beats)) return;
   const bool may_have_forgotten = may_lack_changes();
   vetted_term_ = term_;
-  if (may_have_forgotten) return commit(skip_ids(*context_.catalog, context_.env.loop.random()));
+  if (may_have_forgotten && context_.catalog->disowns_forgotten_tables)
+    return commit(Govern{.seen_version = context_.catalog->version, .may_have_forgotten = true});
   if (with_samples) weigh(beats);
   if (with_samples && plan_due()) plan();
   advance();

@@ -15,7 +15,7 @@ std::string refusal(const Result<>& outcome) { return outcome ? "" : outcome.err
 bool writes(TestBed& bed, std::uint32_t node, GroupId group, std::uint64_t catalog_version) {
   RowBatchBuilder batch(kSchema);
   batch.append(std::array{Value(std::int64_t{1})});
-  const WriteRows write{.table = TableId(1),
+  const WriteRows write{.table = bed.catalog(node).drawn_tables.front(),
                         .on_conflict = OnConflict::replace,
                         .rows = std::move(batch).finish(),
                         .catalog_version = catalog_version};

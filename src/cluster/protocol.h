@@ -131,6 +131,7 @@ struct Beat {
   NodeRoom room = NodeRoom::ample;
   std::int64_t token_lease_us = 0;  // Its own limit.
   bool looping = false;             // See Restarts.
+  std::vector<Member> forgotten;    // For News::lost: the members of its groups that its catalog has no record of.
 };
 
 struct Swept {

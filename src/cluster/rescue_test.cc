@@ -120,7 +120,8 @@ TEST(Rescue, MendsACopyThatAnEarlierReleaseSplitThoughTheLeadersIsSound) {
     for (const std::uint32_t id : bed.running()) {
       const std::vector<TokenInfo>& tokens = bed.catalog(id).principals.at("reader").tokens;
       EXPECT_EQ(tokens.front().hash, sha256("kept"));
-      EXPECT_EQ(tokens.size(), has_other_table ? 2 : 1) << id;
+      EXPECT_EQ(tokens.size(), 1) << id;
+      EXPECT_EQ(contains(bed.catalog(id).disputed_tables, "other"), has_other_table);
     }
   }
 }

@@ -33,6 +33,16 @@ bool all_placed_here(const Context& context, Test holds) {
   return true;
 }
 
+std::vector<Member> forgotten_disks(const Context& context) {
+  std::set<Member> disks;
+  for (const GroupId group : context.replicas.groups()) {
+    for (const Member member : context.replicas.status(group)->members.all()) {
+      if (!context.catalog->remembers(member)) disks.insert(member);
+    }
+  }
+  return {disks.begin(), disks.end()};
+}
+
 NodeRoom room_of(const Replicas& replicas) {
   if (replicas.has_room(GroupKind::partition)) return NodeRoom::ample;
   return replicas.has_room(GroupKind::results) ? NodeRoom::no_rows : NodeRoom::no_results;
@@ -83,6 +93,7 @@ Beat Steward::hear(const News& news) {
             .hash = context_.catalog->stamp().hash,
             .room = room_of(context_.replicas),
             .token_lease_us = context_.env.limits.token_lease.count()};
+  if (!news.lost.empty()) beat.forgotten = forgotten_disks(context_);
   if (!news.bulletin || !context_.catalog->includes(news.stamp)) {
     beat.stock.checked = false;
     return beat;

@@ -18,11 +18,14 @@ TableKeeper::TableKeeper(Env& env, Replicas& replicas, Cluster& cluster)
 
 void TableKeeper::sweep() {
   for (const GroupId group : replicas_.groups()) compare(group);
-  std::vector<Proposal> drops;
+  std::vector<Proposal> repairs;
   for (const TableId table : std::exchange(strays_, {}))
-    drops.push_back({kCatalogGroup, encode(CatalogCommand(RepeatDrop{table}))});
+    repairs.push_back({kCatalogGroup, encode(CatalogCommand(RepeatDrop{table}))});
+  for (const auto& [table, recall] : std::exchange(recalls_, {}))
+    repairs.push_back({kCatalogGroup, encode(CatalogCommand(recall))});
   const Duration interval = env_.limits.sweep_interval;
-  if (!drops.empty()) cluster_.proposer().submit(std::move(drops), interval, [](const std::vector<Result<Bytes>>&) {});
+  if (!repairs.empty())
+    cluster_.proposer().submit(std::move(repairs), interval, [](const std::vector<Result<Bytes>>&) {});
   timer_.start(interval, [this] { sweep(); });
 }
 
@@ -31,9 +34,12 @@ void TableKeeper::compare(GroupId group) {
   if (catalog.lost.empty() || kind_of(group) != GroupKind::partition || !replicas_.leads(group)) return;
   const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
   if (!partition) return;
-  std::map<TableId, std::uint64_t> versions = partition->version()->table_versions();
+  const auto stored = partition->version();
+  std::map<TableId, std::uint64_t> versions = stored->table_versions();
   for (const auto& [name, table] : catalog.tables) {
     const auto known = versions.extract(table.id);
+    if (known && known.mapped() > catalog.coming_table(name).version)
+      recalls_[table.id] = {table.id, known.mapped(), stored->find(table.id)->layout->shape->schema};
     if (known && known.mapped() >= table.version) continue;
     TH_PROBE("node.table_put_again");
     replicas_.propose(

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "catalog/commands.h"
 #include "cluster/cluster.h"
 
 namespace th {
 
 // A change of a table reaches each partition once, but after `declare-lost` a partition may go on from a replica that
-// had missed it. So from then on, the partitions that this node leads are compared with the catalog. Loop thread only.
+// had missed it, and so may the catalog. So from then on, the partitions that this node leads are compared with the
+// catalog, and whichever is behind is told. Loop thread only.
 //
 // Neither a copy of the catalog nor a replica need be current for that. A PutTable that is not needed changes nothing,
 // and whether a table is dropped is left to the catalog's group.
@@ -24,6 +26,7 @@ class TableKeeper {
   Cluster& cluster_;
   Timer timer_;
   std::set<TableId> strays_;
+  std::map<TableId, RecallTable> recalls_;
 };
 
 }  // namespace th

@@ -100,6 +100,12 @@ struct PutTable {
   Schema schema;
 };
 
+// Changes nothing. Its outcome is an encoded std::optional<PutTable>: the table's definition, if that is later.
+struct AskDefinition {
+  TableId table;
+  std::uint64_t known_version = 0;
+};
+
 struct DropTable {
   TableId table;
 };
@@ -136,7 +142,8 @@ struct HoldState {
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a dropped table gives
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
-using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
-                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource, UseSources>;
+using PartitionCommand =
+    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey,
+                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition>;
 
 }  // namespace th

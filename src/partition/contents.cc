@@ -223,6 +223,12 @@ void drop_table(Contents& contents, TableId table) {
   if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
 
+std::optional<PutTable> later_definition(const Contents& contents, const AskDefinition& ask) {
+  const auto table = contents.tables.find(ask.table);
+  if (table == contents.tables.end() || table->second.version <= ask.known_version) return std::nullopt;
+  return PutTable{ask.table, table->second.version, table->second.rows.shape().schema};
+}
+
 Outcome raise_floor(Contents& contents, const RaiseTableFloor& raise) {
   const auto table = contents.tables.find(raise.table);
   if (table == contents.tables.end()) return unknown_table(raise.table);
@@ -281,6 +287,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
                         [&](const UseSources& use) -> Applied { return use_sources(*this, use); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
+                        [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
                         [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },

@@ -1,0 +1,37 @@
+#include "catalog/ids.h"
+
+#include "base/contains.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint32_t kHighBit = 1U << 31U;
+
+// Ids up to `counted` are taken too.
+template <class SomeId>
+SomeId draw(std::vector<SomeId>& drawn, SomeId counted, std::uint64_t seed) {
+  SomeId id = std::max(SomeId(seed >> 33U), counted.next());
+  while (contains(drawn, id)) id = id.next();
+  return drawn.emplace_back(id);
+}
+
+}  // namespace
+
+TableId new_table_id(Catalog& catalog, std::uint64_t seed) {
+  catalog.last_table = std::max(catalog.last_table, catalog.skipped_table);
+  if (seed == 0) return catalog.last_table = catalog.last_table.next();
+  catalog.disowns_forgotten_tables = !catalog.lost.empty();
+  return draw(catalog.drawn_tables, catalog.last_table, seed);
+}
+
+PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed) {
+  if (seed != 0) {
+    return {.id = draw(catalog.drawn_principals, catalog.last_principal, seed),
+            .other_ordinal = static_cast<std::uint32_t>(checksum(name)) | kHighBit};
+  }
+  PrincipalInfo principal{.id = catalog.last_principal = catalog.last_principal.next()};
+  if (catalog.spent_ids != 0) principal.other_ordinal = catalog.last_ordinal();
+  return principal;
+}
+
+}  // namespace th

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "catalog/catalog.h"
+
+// Rows, results and keys are stored under the ids of their table and principal. A catalog that goes on from an old disk
+// forgets its latest ids, so a counter would give them out again. They are therefore drawn from 31 bits: never one that
+// the catalog remembers, and a forgotten one once in two billion times.
+//
+// The `seed` is random, and comes with the log entry. It is zero in the entries of releases before 0.7.0, which count.
+namespace th {
+
+TableId new_table_id(Catalog& catalog, std::uint64_t seed);
+
+// Without rights or tokens.
+PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed);
+
+}  // namespace th
