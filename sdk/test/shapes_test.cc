@@ -316,6 +316,20 @@ TEST(Row, OneForEachTableAddsToOnePartial) {
   EXPECT_THROW(answer<TwoTables>({{{{1, "a", 10}}, {}}}, {.factor = INT64_MAX}), Failed);
 }
 
+struct OneWithoutItsKey : TwoTables {
+  using Inputs = std::tuple<tallyhost::Row<amount>, Owner>;
+
+  static void row(tallyhost::Row<amount> row, Partial& out) {
+    if (const auto [its_amount] = row; its_amount != 0) out.sums[its_amount] += 1;
+  }
+  static void row(Owner row, Partial& out) { TwoTables::row(row, out); }
+};
+
+TEST(Row, OneThatDoesNotReadItsKeyCannotAddToALocalTop) {
+  EXPECT_EQ(outcome<OneWithoutItsKey>({{{0}}, {{1, "retail"}}}), R"({"1":6})");
+  EXPECT_THAT(outcome<OneWithoutItsKey>({{{1}}, {{1, "retail"}}}), HasSubstr("a LocalTop got"));
+}
+
 TEST(Row, CallsWithAnotherKShipTheSameArguments) {
   const detail::StageCall call = detail::call_stage<TwoTables>({.k = 7});
   EXPECT_EQ(call.args, detail::call_stage<TwoTables>({.k = 9}).args);

@@ -19,6 +19,8 @@ class Row  // If the service has a Row of its own, rename that or write ::Row fo
       public detail::InputOf<detail::InputKind::row, Columns...> {
  public:
   using Cells = std::tuple<detail::CellOf<Columns>...>;
+  static constexpr std::uint32_t kKeyMark =
+      std::max({detail::key_mark<std::conditional_t<Columns.kPartition, detail::TypeOf<Columns>, void>>()...});
 
   // Must outlive the Row.
   class Reader {

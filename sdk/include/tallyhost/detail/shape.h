@@ -235,7 +235,7 @@ template <class Stage, class Member, class Inputs = InputsOf<Stage>>
 constexpr bool lacks_key_of() {
   if constexpr (requires { typename Member::PartitionKey; }) {
     const auto reads_key = []<class Input> { return Input::template kReadsKeyOfType<typename Member::PartitionKey>; };
-    return Inputs::count(reads_key) < (kShapeOf<Stage> == abi::Shape::row ? Inputs::kSize : 1);
+    return Inputs::count(reads_key) == 0;
   }
   return false;
 }

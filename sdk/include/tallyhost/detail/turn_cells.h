@@ -9,7 +9,7 @@
 #include <string>
 
 #include "tallyhost/abi/shapes.h"
-#include "tallyhost/values.h"
+#include "tallyhost/column.h"
 
 namespace tallyhost::detail {
 
@@ -35,9 +35,16 @@ template <class T>
 template <auto Column>
 using CellOf = decltype(read_cell<typename decltype(Column)::Type>(std::declval<TurnCell&>()));
 
+// Tells the types of partition keys apart, and is never zero. `void` is for a row() that does not read its key.
+template <class Key>
+constexpr std::uint32_t key_mark() {
+  return std::is_void_v<Key> ? 1 : 2 + static_cast<std::uint32_t>(column_type<Key>());
+}
+
 // Whether this is the partition key of the current row or key, which is of type Key.
 template <class Key, class Given>
 [[gnu::always_inline]] inline bool is_key_of_turn(std::uint32_t key_input, const Given& key) {
+  if (const std::uint32_t mark = TurnHeap::current()->key_mark; mark != 0 && mark != key_mark<Key>()) return false;
   if constexpr (std::is_same_v<Key, std::string>) {
     if constexpr (std::is_same_v<Given, Text>) {
       if (TextAccess::cell(key).column == 0) return true;

@@ -118,6 +118,7 @@ class TurnStage<Stage, Types<Functions...>, Types<Inputs...>> {
   static void row() {
     host::each_row();
     assume_equal(key_input(), 0);
+    if constexpr (sizeof...(Inputs) > 1) TurnHeap::current()->key_mark = Input::kKeyMark;
     typename Input::Reader reader;
     if constexpr (Function::kHasArgs) {
       [[clang::always_inline]] Stage::row(pass_args<Function>(args), reader.read(), Out::open());
