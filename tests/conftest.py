@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import json
 import shutil
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -11,9 +12,24 @@ from typing import Any
 
 import native_cache
 import pytest
-from harness import Cluster
+from harness import ROOT, Cluster
+from scheduling import Scheduling
 
 StartCluster = Callable[..., Cluster]
+
+# A test may import from one in any other folder.
+sys.path += sorted({str(test.parent) for test in (ROOT / "tests").rglob("test_*.py")})
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--failures-at-once", action="store_true", help="show each failure when it happens, too")
+    parser.addoption(
+        "--quickest", type=float, metavar="SECONDS", help="run only tests that take about this long in all"
+    )
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(Scheduling(config))
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -22,6 +22,7 @@ ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("TALLYHOST_BUILD", ROOT / "build"))
 TALLYHOST = BUILD / "bin" / "tallyhost"
 RISK_SERVICE = BUILD / "services" / "risk.wasm"
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tallyhost"
 
 # How long to wait for something that should happen. No test asserts how long it took.
 PATIENCE_S = 300.0 if os.environ.get("TALLYHOST_SANITIZED") else 90.0

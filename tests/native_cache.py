@@ -11,7 +11,9 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tallyhost" / "native"
+import harness
+
+CACHE = harness.CACHE / "native"
 # All that clang reads outside its working folder.
 TOOLCHAIN = ["clang-19", "libclang-common-19-dev", "libllvm19", "lld-19", "libsimde-dev"]
 

@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Settings and helpers for all commands of ./dev.
 
-conda_env=${XDG_CACHE_HOME:-$HOME/.cache}/tallyhost/env
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/tallyhost
+conda_env=$cache/env
 
 say() { printf '\n==> %s\n' "$*"; }
 

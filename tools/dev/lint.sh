@@ -25,11 +25,11 @@ check_python_types() {
 
 check_tidy() {
   configure build
-  "$conda_env/bin/python" tools/dev/tidy.py --build build --passed "$conda_env/../tidy-passed" --jobs "$jobs" "$@"
+  "$conda_env/bin/python" tools/dev/tidy.py --build build --passed "$cache/tidy-passed" --jobs "$jobs" "$@"
 }
 
 # Runs every check, so that one run shows all findings.
-lint() {
+lint_style() {
   local files status=0
   files=$(project_files "$@")
   [[ -n $files ]] || die "no file of the project matches: $*"
@@ -38,7 +38,15 @@ lint() {
   on_files '\.py$' python_tool ruff check --quiet <<<"$files" || status=1
   on_files '\.py$' check_python_types <<<"$files" || status=1
   on_files '(\.sh|^dev|/run)$' check_shell <<<"$files" || status=1
-  on_files '\.cc$' check_tidy <<<"$files" || status=1
+  return "$status"
+}
+
+lint_tidy() { project_files "$@" | on_files '\.cc$' check_tidy; }
+
+lint() {
+  local status=0
+  lint_style "$@" || status=1
+  lint_tidy "$@" || status=1
   return "$status"
 }
 

@@ -1,0 +1,1 @@
+"""Runs the stages of `./dev test` as one graph."""
