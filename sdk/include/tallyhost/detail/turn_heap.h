@@ -49,7 +49,9 @@ class alignas(16) TurnHeap {
     header->next_free = std::exchange(free_[header->size_class % free_.size()], header);
   }
 
-  LateKeys* late_keys;  // See emit.h. A turn can write to no global, so this is where it is found.
+  // A turn can write to no global, so these are found here.
+  LateKeys* late_keys;     // See emit.h.
+  std::uint32_t key_mark;  // Only in a stage with several row()s: the key_mark() of the current one's partition column.
 
  private:
   static constexpr std::uint32_t kMostBytes = 1U << 30;  // The ceiling of the cap `memory_bytes`.
