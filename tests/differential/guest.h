@@ -19,15 +19,15 @@ struct Question {
   std::optional<std::vector<std::string>> strings;
   Keys<Key> keys;
   std::int64_t k, skip;
-  std::optional<Time> until;
+  std::optional<Instant> until;
   std::optional<std::int64_t> absent;  // No call gives it.
   TH_FIELDS(conditions, integers, floats, strings, keys, k, skip, until, absent)
 };
 
 struct Tuning {
-  std::int64_t k, skip;
-  std::optional<Time> until;
-  TH_FIELDS(k, skip, until)
+  std::int64_t skip;
+  std::optional<Instant> until;
+  TH_FIELDS(skip, until)
 };
 
 template <class Args>
@@ -66,7 +66,7 @@ Filter condition(Column column, std::int64_t comparison, std::int64_t count, Sou
   return comparison == 4 ? column > operand : column >= operand;
 }
 
-// A cell that outlives its chunk.
+// A cell that outlives its row.
 template <class T, class Cell>
 T kept(const Cell& cell) {
   if constexpr (IsOptional<T>) {

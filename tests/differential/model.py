@@ -18,6 +18,7 @@ from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Stage
 
 QUANTILES = (0.0, 0.5, 0.875, 1.0)
 WORD = 2**64 - 1
+MARK_COUNTS = Member(Holder.TALLY, (1,), (Measure(Kind.COUNT, KEY),))  # Over the second table.
 
 
 class Compare(IntEnum):
@@ -177,6 +178,11 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
     if stage.skips and question.skip:
         rows = [row for row in rows if row[SERIAL] % question.skip]
     members = [member_answer(member, rows, question.k) for member in stage.members]
+    if stage.counts_marks:
+        owners: list[Row] = list(marks.items())
+        if question.keys is not None:
+            owners = passing(owners, Condition(KEY, Compare.IN, question.keys))
+        members.append(member_answer(MARK_COUNTS, owners, question.k))
     if stage.then is None:
         return members
     if stage.bound:

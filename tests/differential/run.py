@@ -245,7 +245,8 @@ class Run:
             self.outcome.counts["refused_for_budget"] += 1
             return
         self.outcome.counts["answers"] += 1
-        self.outcome.counts["answers_of_two_tables"] += stage.joins_owners
+        self.outcome.counts["answers_of_two_tables"] += stage.joins_owners or stage.counts_marks
+        self.outcome.counts[f"answers_of_{stage.function.value}"] += 1
         self.outcome.counts["answers_of_lookups"] += stage.join == LOOKUP
         self.outcome.counts["answers_of_no_rows"] += right[-1] == self._model([], question)
         if response.status != 200:

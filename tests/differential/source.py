@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .schema import AXIS, KEY, LABEL, OWNERS, SERIAL, TABLE, Column, Schema, Type
-from .stages import HISTOGRAM_EDGES, LOOKUP, Filling, Holder, Kind, Measure, Member, Mode, Reading, Stage
+from .stages import HISTOGRAM_EDGES, LOOKUP, Filling, Function, Holder, Kind, Measure, Member, Reading, Stage
 
 VALUE_TYPES = {
     Type.INT32: "std::int32_t",
@@ -140,43 +140,68 @@ def reading(schema: Schema, member: Member, name: str) -> str:
     return f"by_own_copy<{holder}<{key_type(schema, member)}, decltype(all.{name})::mapped_type>>(all.{name})"
 
 
-def first_input(stage: Stage) -> str:
-    """The parameter of `partition` that its rows are joined with, if any."""
-    if not stage.joins_owners:
-        return f"Rows<t::c{KEY}, t::c{LABEL}> labels, " if stage.join else ""
-    return f"{LOOKUP if stage.join == LOOKUP else 'Rows'}<owners::key, owners::mark> labels, "
+def loop_columns(stage: Stage) -> list[int]:
+    """Those of which the loop, or a Row, gives the cells."""
+    return stage.columns[1:] if stage.function is Function.KEY else stage.columns
+
+
+def inputs(stage: Stage) -> str:
+    """The function's parameters: `rows`, after the `labels` that they are joined with, if any."""
+    columns = ", ".join(f"t::c{at}" for at in stage.columns)
+    if stage.function is Function.ROW:
+        return f"Row<{columns}> cells"
+    if stage.function is Function.PARTITION:
+        lookup = "Lookup<owners::key, owners::mark> labels, " if stage.join else ""
+        return f"{lookup}{'Groups' if stage.grouped else 'Rows'}<{columns}> rows"
+    labels = "owners::key, owners::mark" if stage.joins_owners else f"t::c{KEY}, t::c{LABEL}"
+    return f"{f'Group<{labels}> labels, ' if stage.join else ''}Group<{columns}> rows"
 
 
 def joining(schema: Schema, stage: Stage) -> tuple[str, str]:
-    """The loop over the first input, and the test that skips a row of the second."""
+    """The statements that read the first input, and the test that skips a row of the second."""
     if stage.join is None:
         return "", ""
     wanted = 'label && label->starts_with("in")' if stage.joins_owners else "label % 2 == 0"
+    counting = "++out.marks[label]; " if stage.counts_marks else ""
     if stage.join == LOOKUP:
-        found = f"const auto* owner = labels.find(c{KEY}); if (!owner) continue; "
-        return "", f"{found}const auto& [label] = *owner; if (!({wanted})) continue; "
+        test = f"if (!owner) continue; const auto& [label] = *owner; if (!({wanted})) continue; "
+        if stage.function is Function.PARTITION:
+            return "", f"const auto* owner = labels.find(c{KEY}); {test}"
+        counting = counting and f"if (owner) {{ const auto& [label] = *owner; {counting}}} "
+        return f"const auto owner = labels.only(); {counting}", test
     key = kept(schema, KEY, "")
     return (
         f"using Key = {value_type(schema.columns[KEY])}; {stage.join} wanted;"
-        f" for (auto [c{KEY}, label] : labels) if ({wanted}) wanted[{key}]; ",
-        f"if (wanted.find({key}) == {'wanted.end()' if stage.join.startswith('std::') else 'nullptr'}) continue; ",
+        f" for (auto [label] : labels) {{ {counting}if ({wanted}) wanted[{key}]; }} ",
+        f"if (wanted.find({key}) == {'wanted.end()' if stage.join.startswith('std::') else 'nullptr'}) break; ",
     )
+
+
+def rises(schema: Schema, stage: Stage) -> str:
+    order = value_type(schema.columns[stage.members[0].measures[0].column])
+    body = (
+        f"std::optional<{order}> last; auto& rises = out.m0[key];"
+        " for (auto [value] : group) { rises.add(last && *last < value ? 1 : 0); last = value; }"
+    )
+    if stage.function is Function.KEY:
+        return f"const auto key = rows.key(); auto& group = rows; {body}"
+    return f"for (auto [key, group] : rows) {{ {body} }}"
 
 
 def loop(schema: Schema, stage: Stage) -> str:
     if stage.grouped:
-        order = value_type(schema.columns[stage.members[0].measures[0].column])
-        return (
-            f"for (auto [key, group] : rows) {{ std::optional<{order}> last; auto& rises = out.m0[key];"
-            " for (auto [value] : group) { rises.add(last && *last < value ? 1 : 0); last = value; } }"
-        )
-    cells = ", ".join(f"c{at}" for at in stage.columns)
+        return rises(schema, stage)
+    cells = ", ".join(f"c{at}" for at in loop_columns(stage))
     named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
     if not any(member.by_slices for member in stage.members):
-        skip = f"if (args.skip != 0 && c{SERIAL} % args.skip == 0) continue; " if stage.skips else ""
+        leave = "return" if stage.function is Function.ROW else "continue"
+        skip = f"if (args.skip != 0 && c{SERIAL} % args.skip == 0) {leave}; " if stage.skips else ""
+        body = skip + " ".join(adding(schema, *each, "") for each in named)
+        if stage.function is Function.ROW:
+            return f"auto [{cells}] = cells; {body}"
+        key = f"[[maybe_unused]] const auto c{KEY} = rows.key(); " if stage.function is Function.KEY else ""
         first, unjoined = joining(schema, stage)
-        body = " ".join(adding(schema, *each, "") for each in named)
-        return f"{first}for (auto [{cells}] : rows) {{ {unjoined}{skip}{body} }}"
+        return f"{key}{first}for (auto [{cells}] : rows) {{ {unjoined}{body} }}"
     whole = " ".join(adding(schema, member, name, "") for member, name in named if member.by_slices)
     single = " ".join(adding(schema, member, name, "[i]") for member, name in named if not member.by_slices)
     if single:
@@ -184,38 +209,59 @@ def loop(schema: Schema, stage: Stage) -> str:
     return f"for (auto [{cells}] : rows.chunks()) {{ {whole} }}"
 
 
+def functions(schema: Schema, stage: Stage) -> list[str]:
+    """The lines that say what the hosts run."""
+    named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
+    keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
+    before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
+    name, lines = stage.function.value, []
+    if not stage.keeps_inside:
+        lines.append(f"static Tuning {name}_args(const Args& args) {{ return {{args.skip, args.until}}; }}")
+    if keeps and not stage.keeps_inside:
+        lines.append(f"static void rank(const Args& args, Partial& out) {{ {keeps}}}")
+    if stage.counts_marks and stage.function is Function.ROW:
+        lines += [
+            f"using Inputs = std::tuple<Row<owners::mark>, {inputs(stage).removesuffix(' cells')}>;",
+            "static void row(const Tuning&, Row<owners::mark> cells, Partial& out) { ++out.marks[std::get<0>(cells)]; }",
+        ]
+    return [
+        *lines,
+        f"static void {name}(const {'Args' if stage.keeps_inside else 'Tuning'}& args, {inputs(stage)}, Partial& out) {{",
+        f"  {keeps if stage.keeps_inside else ''}{before}{loop(schema, stage)}{after}",
+        "}",
+    ]
+
+
 def stage_source(schema: Schema, stage: Stage, number: int) -> str:
     names = [f"m{at}" for at in range(len(stage.members))]
     named = list(zip(stage.members, names, strict=True))
-    keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
-    rows = f"{'Groups' if stage.grouped else 'Rows'}<{', '.join(f't::c{at}' for at in stage.columns)}>"
-    before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
+    declarations = [declaration(schema, *each) for each in named]
+    readings = [reading(schema, *each) for each in named]
+    if stage.counts_marks:
+        names.append("marks")
+        declarations.append("Tally<std::optional<std::string>, Count> marks;")
+        readings.append("printed(all.marks)")
     if stage.then is None:
-        outcome, result = "Response", f"json(list({{{', '.join(reading(schema, *each) for each in named)}}}))"
+        outcome, result = "Response", f"json(list({{{', '.join(readings)}}}))"
     elif stage.bound:
-        # The copies are made after the measure was read, which may have been a null.
-        bound = f"t::c{stage.members[0].measures[0].column} >= all.m0.value()"
-        plan = f"scan(bound, filter(Asked(args))).keys(args.keys).run<S{stage.then}>(Asked(args))"
-        outcome, result = "Plan", f"[&](const Filter& bound) {{ return {plan}; }}({bound})"
+        column = f"t::c{stage.members[0].measures[0].column}"
+        bound = f"all.m0.value() ? {column} >= all.m0.value() : {column}.in({{}})"
+        outcome, result = "Plan", f"scan({bound}, filter(args)).keys(args.keys).run<S{stage.then}>(args)"
     else:
         outcome, result = "Plan", f"scan(filter(args)).keys(all.m0.keys()).run<S{stage.then}>(args)"
     lines = [
         "using Args = Asked;",
         "struct Partial {",
-        *(f"  {declaration(schema, *each)}" for each in named),
+        *(f"  {each}" for each in declarations),
         f"  TH_FIELDS({', '.join(names)})",
         "};",
-        *([] if stage.mode is Mode.PLAIN else [f"static constexpr bool {stage.mode.value} = true;"]),
         *(
             ["static constexpr Budget budget{.keys = 16'000'000, .call_bytes = 64 << 20};"]
             if stage.asks_for_room
             else []
         ),
         "static Plan handle(const Request&, const Args& args) { return scan(filter(args)).keys(args.keys); }",
-        "static Tuning partition_args(const Args& args) { return {args.k, args.skip, args.until}; }",
-        f"static void partition(const Tuning& args, {first_input(stage)}{rows} rows, Partial& out) {{",
-        f"  {keeps}{before}{loop(schema, stage)}{after}",
-        "}",
+        *functions(schema, stage),
         f"static {outcome} reduce(const Args& args, const Partial& all) {{ return {result}; }}",
     ]
     routes = "".join(f'TH_ROUTE("{method} /s{number}", S{number});\n' for method in ("GET", "POST"))
@@ -232,7 +278,7 @@ def service_source(schema: Schema, stages: list[Stage]) -> str:
             f"    if (at[i] == {at}) all = all && condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
         )
     key, mark = schema.owners().columns
-    until = f" && t::c{AXIS} < args.until" if schema.columns[AXIS].type is Type.TIME else ""
+    until = f" && t::c{AXIS} < if_given(args.until)" if schema.columns[AXIS].type is Type.TIME else ""
     return f"""{Path(__file__).with_name("guest.h").read_text()}
 namespace t {{
 {columns}}}
@@ -243,7 +289,7 @@ constexpr Column<"{OWNERS}.{mark.name}", {cell_type(mark)}> mark;
 using Asked = Question<{value_type(schema.columns[KEY])}>;
 
 Filter filter(const Asked& args) {{
-  Filter all = t::c{SERIAL} >= args.absent{until};
+  Filter all = t::c{SERIAL} >= if_given(args.absent){until};
   Operands operands(args);
   const auto at = args.conditions.value_or(std::vector<std::int64_t>());
   for (std::size_t i = 0; i < at.size(); i += 3) {{

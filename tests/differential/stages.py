@@ -28,14 +28,14 @@ class Holder(Enum):
     LIST = "List"
 
 
-class Mode(Enum):
-    PLAIN = "plain"
-    COMBINE = "combine"
-    ADDITIVE = "additive"
+class Function(Enum):
+    ROW = "row"
+    KEY = "key"
+    PARTITION = "partition"
 
 
 class Filling(Enum):
-    """How `partition` gets a row into a keyed member. None of the ways changes the answer."""
+    """How the function gets a row into a keyed member. None of the ways changes the answer."""
 
     DIRECT = "direct"
     REFERENCES = "references"  # It keeps a reference to each row's entry, and adds through them after the loop.
@@ -67,7 +67,7 @@ TAKES = {
 RANKING_KINDS: dict[Kind, float] = {Kind.SUM: 4, Kind.COUNT: 1, Kind.MIN: 3, Kind.MAX: 2, Kind.DISTINCT: 1}
 ALL_KINDS = {**RANKING_KINDS, Kind.COUNT: 2, Kind.HISTOGRAM: 1, Kind.QUANTILES: 1}
 JOINS = ("Map<Key, bool>", "Tally<Key, Count>", "std::map<Key, bool>")
-LOOKUP = "Lookup"
+LOOKUP = "Lookup"  # In `key`, this is the only() row of a Group.
 HOLDERS = {Holder.ALONE: 4, Holder.TALLY: 3, Holder.TOP: 4, Holder.LOCAL_TOP: 2, Holder.LIST: 0.5}
 HISTOGRAM_EDGES = (-(2**40), -100, 0, 1, 100, 2**31)
 
@@ -94,7 +94,7 @@ class Member:
 
 @dataclass(frozen=True)
 class Stage:
-    mode: Mode
+    function: Function
     members: tuple[Member, ...]
     skips: bool = False  # It leaves out the rows whose serial number is a multiple of an argument.
     then: int | None = None  # Its reducer runs this earlier stage on the partition keys that won.
@@ -103,6 +103,8 @@ class Stage:
     join: str | None = None
     # That input is the second table, and the keys are those whose mark starts with "in". `join` may then be LOOKUP.
     joins_owners: bool = False
+    counts_marks: bool = False  # A last member counts the rows of the second table by their mark.
+    keeps_inside: bool = False  # `partition` calls keep() itself, in place of `rank`.
 
     @property
     def grouped(self) -> bool:
@@ -111,12 +113,16 @@ class Stage:
     @property
     def columns(self) -> list[int]:
         read = {at for member in self.members for at in (*member.keys, *(each.column for each in member.measures))}
-        return sorted(read | ({SERIAL} if self.skips else set()) | ({KEY} if self.join else set()))
+        if self.join or self.function is Function.KEY:
+            read.add(KEY)
+        if self.skips or (self.function is Function.KEY and read == {KEY}):
+            read.add(SERIAL)
+        return sorted(read)
 
     @property
     def asks_for_room(self) -> bool:
         """A lone Top keeps the default budget, which a seed may shrink to force rounds and the shuffle."""
-        return [member.holder for member in self.members] != [Holder.TOP] or self.then is not None
+        return [member.holder for member in self.members] != [Holder.TOP] or self.then is not None or self.counts_marks
 
 
 def draw_column_of(random: Random, schema: Schema, types: tuple[Type, ...]) -> int:
@@ -160,44 +166,56 @@ def draw_uses(random: Random, schema: Schema, member: Member) -> Member:
     )
 
 
-def draw_lone_sum(random: Random, schema: Schema, holder: Holder) -> Stage:
+def draw_lone_sum(random: Random, schema: Schema, holder: Holder, function: Function = Function.ROW) -> Stage:
     """The top by one exact sum, for which the SDK and the hosts have the most short cuts."""
     key = KEY if holder is Holder.LOCAL_TOP else random.choice([LABEL, LABEL, LABEL, LABEL, 4, 6])
     measure = Measure(
         weighted(random, {Kind.SUM: 5, Kind.COUNT: 1}), random.choice([at for at in (LABEL, 4, 5) if at != key])
     )
-    return Stage(Mode.ADDITIVE, (Member(holder, (key,), (measure,), random.random() < 0.8),))
+    return Stage(function, (Member(holder, (key,), (measure,), function is Function.PARTITION),))
+
+
+def draw_members(random: Random, schema: Schema, may_slice: bool = False) -> tuple[Member, ...]:
+    count = weighted(random, {1: 5, 2: 2, 3: 1})
+    return tuple(draw_member(random, schema, weighted(random, HOLDERS), may_slice) for _ in range(count))
 
 
 def draw_stage(random: Random, schema: Schema, earlier: list[Stage]) -> Stage:
-    mode = weighted(random, {Mode.ADDITIVE: 6, Mode.COMBINE: 1, Mode.PLAIN: 1})
-    if mode is not Mode.ADDITIVE and schema.order_by is not None and random.random() < 0.4:
+    function = weighted(random, {Function.ROW: 6, Function.KEY: 2.5, Function.PARTITION: 1.5})
+    whole = function is Function.PARTITION
+    if function is not Function.ROW and schema.order_by is not None and random.random() < 0.3:
         holder = random.choice([Holder.TALLY, Holder.TOP, Holder.LOCAL_TOP])
-        return Stage(mode, (Member(holder, (KEY,), (Measure(Kind.RISES, schema.order_by),)),))
+        return Stage(function, (Member(holder, (KEY,), (Measure(Kind.RISES, schema.order_by),)),))
+    if function is not Function.ROW and random.random() < 0.15:
+        return draw_lone_sum(random, schema, random.choice([Holder.TOP, Holder.LOCAL_TOP]), function)
     if random.random() < 0.16:
         then = random.choice([at for at, stage in enumerate(earlier) if stage.then is None])
         if random.random() < 0.5:
             extreme = Measure(random.choice([Kind.MIN, Kind.MAX]), draw_column_of(random, schema, TAKES[Kind.MIN]))
-            return Stage(mode, (Member(Holder.ALONE, (), (extreme,)),), then=then, bound=True)
-        return Stage(mode, (draw_member(random, schema, Holder.LOCAL_TOP, True),), then=then)
+            return Stage(function, (Member(Holder.ALONE, (), (extreme,)),), then=then, bound=True)
+        return Stage(function, (draw_member(random, schema, Holder.LOCAL_TOP, whole),), then=then)
     skips = random.random() < 0.15
-    count = weighted(random, {1: 5, 2: 2, 3: 1})
-    joins = random.random() < 0.12
-    may_slice = not skips and not joins and random.random() < 0.8
-    members = tuple(draw_member(random, schema, weighted(random, HOLDERS), may_slice) for _ in range(count))
-    if joins:
-        return Stage(random.choice([Mode.PLAIN, Mode.COMBINE]), members, skips, join=random.choice(JOINS))
-    return Stage(mode, members, skips)
+    if random.random() < 0.12:
+        return Stage(Function.KEY, draw_members(random, schema), skips, join=random.choice(JOINS))
+    return Stage(
+        function,
+        draw_members(random, schema, whole and not skips and random.random() < 0.8),
+        skips,
+        counts_marks=function is Function.ROW and random.random() < 0.12,
+        keeps_inside=whole and random.random() < 0.5,
+    )
 
 
 def draw_join_with_owners(random: Random, schema: Schema) -> Stage:
-    members = tuple(draw_member(random, schema, weighted(random, HOLDERS), False) for _ in range(random.randint(1, 2)))
-    join = LOOKUP if random.random() < 0.6 else random.choice(JOINS)
-    return Stage(random.choice([Mode.PLAIN, Mode.COMBINE]), members, join=join, joins_owners=True)
+    members = draw_members(random, schema)
+    if random.random() < 0.35:
+        return Stage(Function.PARTITION, members, join=LOOKUP, joins_owners=True)
+    join = LOOKUP if random.random() < 0.5 else random.choice(JOINS)
+    return Stage(Function.KEY, members, join=join, joins_owners=True, counts_marks=random.random() < 0.6)
 
 
 # The first stage of every service. It tells when rows have expired.
-CENSUS = Stage(Mode.PLAIN, (Member(Holder.ALONE, (), (Measure(Kind.COUNT, SERIAL),), True),))
+CENSUS = Stage(Function.PARTITION, (Member(Holder.ALONE, (), (Measure(Kind.COUNT, SERIAL),), True),))
 
 
 def draw_stages(random: Random, schema: Schema, count: int) -> list[Stage]:
