@@ -9,7 +9,7 @@ namespace th {
 namespace {
 
 // A stage with many measures gets shorter columns, so that all stay within a core's second cache.
-constexpr std::size_t kRowsOfAllColumns = 32768;
+constexpr std::size_t kRowsOfAllColumns = 49152;
 constexpr std::size_t kFewestRows = 128;
 static_assert(kFewestRows > TH_LATEST_SLOT + 1, "there is room beside the entries that are made again");
 // For a chunk's worth of short keys.
@@ -38,7 +38,7 @@ T* EmitColumns::cut(std::size_t count) {
 }
 
 Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
-  std::size_t columns = 1;  // For the bounds of byte keys.
+  std::size_t columns = 2;  // The spare one, and one for the bounds of byte keys.
   for (const abi::TallyLayout& tally : tallies) columns += tally.columns.size() + (tally.scalar ? 0 : 1);
   const auto rows = static_cast<std::uint32_t>(
       std::clamp<std::size_t>(kRowsOfAllColumns / columns / kAlignment * kAlignment, kFewestRows, Emitted::kMostRows));
@@ -46,12 +46,13 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   TH_TRY(lease_.grow_to(arena_bytes_));
   arena_ = std::make_unique_for_overwrite<std::byte[]>(arena_bytes_);
 
+  auto* const spare = cut<std::int64_t>(rows);
   tallies_.reserve(std::max<std::size_t>(tallies.size(), TH_LEAST_ELEMENTS));
   measures_.reserve(std::max<std::size_t>(columns, TH_LEAST_ELEMENTS));
   for (const abi::TallyLayout& tally : tallies) {
     const auto owner = static_cast<std::uint32_t>(tally.scalar ? std::size_t{TH_SCALAR} : tallies_.size());
     tallies_.push_back(
-        {.keys = tally.scalar ? nullptr : cut<std::int64_t>(rows), .capacity = rows, .form = key_form(tally)});
+        {.keys = tally.scalar ? spare : cut<std::int64_t>(rows), .capacity = rows, .form = key_form(tally)});
     for (const abi::ColumnHeader& column : tally.columns) {
       measures_.push_back({.values = cut<std::int64_t>(rows),
                            .entries = tally.scalar ? nullptr : cut<std::uint16_t>(rows),
@@ -64,8 +65,8 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   values_.resize(measures_.size());
   turns_.tally_count = static_cast<std::uint32_t>(tallies_.size());
   turns_.measure_count = static_cast<std::uint32_t>(measures_.size());
-  tallies_.resize(std::max<std::size_t>(tallies_.size(), TH_LEAST_ELEMENTS));
-  measures_.resize(std::max<std::size_t>(measures_.size(), TH_LEAST_ELEMENTS));
+  tallies_.resize(std::max<std::size_t>(tallies_.size(), TH_LEAST_ELEMENTS), {.keys = spare});
+  measures_.resize(std::max<std::size_t>(measures_.size(), TH_LEAST_ELEMENTS), {.values = spare});
   turns_.tallies = tallies_.data();
   turns_.measures = measures_.data();
   turns_.byte_keys = {.bounds = cut<std::uint32_t>(rows + 1), .capacity = rows};

@@ -73,8 +73,7 @@ struct ThFunction {
   const char* name;
 };
 
-// Exported as `tallyhost_module`. The library imports nothing. Since release 0.5.0 it also exports `tallyhost_numbers`:
-// the int64_t values that the guest compares its rows with, up to an INT64_MIN.
+// Exported as `tallyhost_module`. The library imports nothing.
 struct ThModule {
   uint32_t format;  // First in every format.
   uint32_t globals_bytes;

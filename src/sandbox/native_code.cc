@@ -44,8 +44,6 @@ Result<std::unique_ptr<NativeCode>> NativeCode::open(std::string_view library) {
   if (code->module_->format != TH_NATIVE_FORMAT) {
     return fail(Code::failed, kOtherNativeFormat, "the service was compiled by another release");
   }
-  const auto* number = static_cast<const std::int64_t*>(dlsym(code->library_, "tallyhost_numbers"));
-  while (number != nullptr && *number != INT64_MIN) code->numbers_.push_back(*number++);
   code->loops_ = static_cast<const ThLoop*>(dlsym(code->library_, "tallyhost_loops"));
   code->by_address_.assign(code->module_->functions, code->module_->functions + code->module_->function_count);
   std::ranges::sort(code->by_address_, {}, start_of);

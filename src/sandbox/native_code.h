@@ -21,7 +21,6 @@ class NativeCode {
   ~NativeCode();
 
   const ThModule& module() const { return *module_; }
-  std::span<const std::int64_t> compared_numbers() const { return numbers_; }
   // The name of the guest's function at this address; empty for glue code.
   std::string_view function_at(std::uintptr_t address) const;
   // The function that the instruction before this address calls directly. Empty if there is no such call.
@@ -36,7 +35,6 @@ class NativeCode {
   void* library_ = nullptr;
   const ThModule* module_ = nullptr;
   const ThLoop* loops_ = nullptr;
-  std::vector<std::int64_t> numbers_;
   std::vector<ThFunction> by_address_;
 };
 

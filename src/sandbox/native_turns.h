@@ -15,7 +15,7 @@ enum {
   TH_MAX_STRING_BYTES = 4096,
   TH_KEY_INPUT = 16,
   // The arrays of columns, tallies and measures are at least this long, so a small constant index needs no check. To
-  // use one of the spare elements traps.
+  // use one of the spare elements traps, in the end: until then, the keys or values of all go to one spare column.
   TH_LEAST_ELEMENTS = 16,
 };
 

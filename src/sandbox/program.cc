@@ -14,7 +14,6 @@
 #include "sandbox/guest_messages.h"
 #include "sandbox/instance_pool.h"
 #include "sandbox/invocation.h"
-#include "sandbox/literals.h"
 #include "sandbox/meter.h"
 #include "sandbox/turn_run.h"
 #include "tallyhost/abi/partial.h"
@@ -119,7 +118,6 @@ struct Program::Parts {
     if (const auto started = run(TH_INITIALIZE); !started) return failed_to_start(started.error());
     const bool of_sdk = is_of_sdk(open_memory(*instance));
     image = instance->capture(code->module().globals_bytes, guard_for(*instance, of_sdk));
-    literals = find_literals(open_memory(*instance));
     const auto output = run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
@@ -184,7 +182,6 @@ struct Program::Parts {
   Image image;
   abi::Manifest manifest;
   bool needs_rebuild = false;
-  std::vector<std::string> literals;
   MemoryAccount::Lease resident;  // For the code and the image.
   InstancePool handlers;
   std::deque<StagePools> stages;
@@ -211,10 +208,6 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Te
 const abi::Manifest& Program::manifest() const { return parts_->manifest; }
 
 bool Program::needs_rebuild() const { return parts_->needs_rebuild; }
-
-const std::vector<std::string>& Program::literals() const { return parts_->literals; }
-
-std::span<const std::int64_t> Program::compared_numbers() const { return parts_->code->compared_numbers(); }
 
 Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
                                       const Allowance& allowance) const {

@@ -69,10 +69,6 @@ class Program {
   const abi::Manifest& manifest() const;
   // Whether the C++ SDK built it before a wrong answer was mended there.
   bool needs_rebuild() const;
-  // Short strings in its initial memory, which its code may compare cells with.
-  const std::vector<std::string>& literals() const;
-  // Numbers that pass the tests in its code. None if a release before 0.5.0 compiled it.
-  std::span<const std::int64_t> compared_numbers() const;
 
   // A returned plan has a stage of the manifest and one filter list for each of its inputs. A returned response has
   // a status and content type that are safe to send.

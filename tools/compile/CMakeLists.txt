@@ -6,7 +6,7 @@ file(CREATE_LINK ${TH_CONDA_PREFIX}/include/wabt ${CMAKE_CURRENT_BINARY_DIR}/inc
 
 set(embedded "")
 foreach(path IN ITEMS runtime/wasm-rt.h runtime/glue.c runtime/memory.c runtime/switch.s runtime/simd_fixes.h
-                      runtime/barrier.h runtime/turn_imports.h runtime/loops.h
+                      runtime/barrier.h runtime/turn.h runtime/lockstep.h runtime/turn_imports.h runtime/loops.h
                       ${PROJECT_SOURCE_DIR}/src/sandbox/native_abi.h ${PROJECT_SOURCE_DIR}/src/sandbox/native_turns.h)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   get_filename_component(name ${path} NAME)
@@ -16,7 +16,7 @@ endforeach()
 file(CONFIGURE OUTPUT sources.cc @ONLY
      CONTENT "#include \"sources.h\"\nth::Sources th::runtime_sources() { return {\n@embedded@}; }\n")
 
-add_executable(tallyhost-compile main.cc clang.cc compared_numbers.cc module_rules.cc translate.cc barred_code.cc
+add_executable(tallyhost-compile main.cc clang.cc module_rules.cc translate.cc barred_code.cc
                                  call_graph.cc turn_loops.cc ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
 target_include_directories(tallyhost-compile PRIVATE . ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(tallyhost-compile SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)

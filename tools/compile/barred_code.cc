@@ -49,7 +49,8 @@ struct Statement {
 };
 
 std::string with_turn_lent(const std::string& call, bool lends) {
-  return lends ? fmt::format("th_lend_turn(instance, turn); {} th_take_turn_back(instance, turn);", call) : call;
+  if (!lends) return call;
+  return fmt::format("TH_LEND_TURN {} th_take_turn_back(instance, turn);", call);
 }
 
 }  // namespace
@@ -73,26 +74,27 @@ std::string BarredCode::declaration(wabt::Index function) const {
 
 Result<std::string> BarredCode::definition(wabt::Index function) {
   const std::string body = TH_TRY(bar_body(function, false));
-  return fmt::format("{} {{\nThTurn* const turn = TH_SHARED_TURN(instance);{}}}\n", declaration(function), body);
+  return fmt::format("{} {{\nThTurn* const turn = TH_SHARED_TURN(instance);\nenum {{ mode = TH_ANYWHERE }};{}}}\n",
+                     declaration(function), body);
 }
 
 Result<std::string> BarredCode::turn_definition(wabt::Index function) {
   const std::string body = TH_TRY(bar_body(function, true));
-  return fmt::format("TH_ALWAYS_INLINE void th_turn_f{}(w2c_g* instance, ThTurn* turn) {{{}}}\n", function, body);
+  return fmt::format("TH_ALWAYS_INLINE void th_turn_f{}(TH_TURN) {{{}}}\n", function, body);
 }
 
-Result<std::string> BarredCode::bar_body(wabt::Index function, bool lends_turn) {
+Result<std::string> BarredCode::bar_body(wabt::Index function, bool in_loop) {
   std::string barred;
   for (const auto range : std::views::split(functions_.at(function).body, '\n')) {
     std::string_view line(range);
     line.remove_prefix(std::min(line.find_first_not_of(' '), line.size()));
-    barred += line.contains("instance") ? TH_TRY(bar_statement(line, lends_turn)) : std::string(line);
+    barred += line.contains("instance") ? TH_TRY(bar_statement(line, in_loop)) : std::string(line);
     barred += '\n';
   }
   return barred;
 }
 
-Result<std::string> BarredCode::bar_statement(std::string_view statement, bool lends_turn) {
+Result<std::string> BarredCode::bar_statement(std::string_view statement, bool in_loop) {
   const auto [target, expression, name, rest] = Statement(statement);
   const auto unknown = [&] {
     return fail(Code::internal, "wrong_wabt", "this version of wabt writes `{}`", statement);
@@ -102,13 +104,14 @@ Result<std::string> BarredCode::bar_statement(std::string_view statement, bool l
   if (name.starts_with(kFunction)) {
     const wabt::Index callee = leading_number(name.substr(kFunction.size()));
     return with_turn_lent(fmt::format("{}th_barred_f{}{}", target, callee, rest),
-                          lends_turn && need_turn_.contains(callee));
+                          in_loop && need_turn_.contains(callee));
   }
-  if (name == "CALL_INDIRECT") return with_turn_lent(fmt::format("{}TH_BARRED_{}", target, expression), lends_turn);
+  if (name == "CALL_INDIRECT") return with_turn_lent(fmt::format("{}TH_BARRED_{}", target, expression), in_loop);
   if (name.starts_with(kImport) && rest.starts_with(kImportArgument)) {
     const std::string_view import = name.substr(kImport.size());
     if (use_of_import(import) == ImportUse::outside_turns) return "wasm_rt_trap(TH_TRAP_NOT_IN_TURN);";
-    return fmt::format("{}th_{}(instance, turn{}", target, import, rest.substr(kImportArgument.size()));
+    return fmt::format("{}th_{}(instance, turn, mode{}{}", target, import, rest.substr(kImportArgument.size()),
+                       in_loop ? " if (turn->out_of_step) return;" : "");
   }
   if (name.contains("_store")) return fmt::format("TH_STORE({}, {}, {}", stored_bytes(name), name, rest.substr(1));
   if (name == "memory_fill" || name == "memory_copy" || name == "memory_init") return fmt::format("th_{}", expression);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -25,6 +26,8 @@ class BarredCode {
   // Of th_turn_f<function>, which takes and returns nothing and is inlined into its loop.
   Result<std::string> turn_definition(wabt::Index function);
 
+  // Roughly, in instructions.
+  std::size_t size(wabt::Index function) const { return std::ranges::count(functions_.at(function).body, '\n'); }
   // The members of the instance that the definitions so far assign to.
   const std::set<std::string>& set_globals() const { return set_globals_; }
 
@@ -34,8 +37,8 @@ class BarredCode {
     std::string_view body;
   };
 
-  Result<std::string> bar_body(wabt::Index function, bool lends_turn);
-  Result<std::string> bar_statement(std::string_view statement, bool lends_turn);
+  Result<std::string> bar_body(wabt::Index function, bool in_loop);
+  Result<std::string> bar_statement(std::string_view statement, bool in_loop);
 
   std::map<wabt::Index, Function> functions_;
   CallGraph::Functions need_turn_;

@@ -14,7 +14,6 @@
 #include <memory>
 #include <utility>
 
-#include "compared_numbers.h"
 #include "module_rules.h"
 #include "turn_loops.h"
 
@@ -168,8 +167,6 @@ Result<Sources> translate(std::string_view wasm) {
   wabt::Module module;
   TH_TRY(read_module(without_custom_sections(wasm), false, module));
   TH_TRY(check_module(module));
-  std::string numbers;
-  for (const std::int64_t number : compared_numbers(module)) numbers += fmt::format("{}LL,\n", number);
   TH_TRY(impose_names(module));
 
   wabt::MemoryStream body;
@@ -185,8 +182,7 @@ Result<Sources> translate(std::string_view wasm) {
   return Sources{{"guest.c", source},
                  {"guest.h", with_vector_type(text_of(header))},
                  {"loops.inc", loops.source},
-                 {"functions.inc", function_table(wasm, module, loops.symbols)},
-                 {"numbers.inc", numbers}};
+                 {"functions.inc", function_table(wasm, module, loops.symbols)}};
 }
 
 }  // namespace th

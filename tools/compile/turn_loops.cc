@@ -9,6 +9,10 @@ namespace {
 
 using Functions = CallGraph::Functions;
 
+// The loop in lockstep is one more copy to compile. It saves a few cycles an emit, which a longer function would not
+// feel.
+constexpr std::size_t kMostLockstepInstructions = 2000;
+
 Functions marked_by(std::string_view marker, const wabt::Module& module, const CallGraph& graph) {
   const Functions markers = graph.imports_named(marker);
   Functions marked;
@@ -74,8 +78,10 @@ Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view 
   }
   for (const wabt::Index function : turns) {
     text += TH_TRY(code.turn_definition(function));
-    text +=
-        fmt::format("TH_{0}_LOOP(th_loop_f{1}, th_turn_f{1})\n", by_key.contains(function) ? "KEY" : "ROW", function);
+    const bool tries_lockstep = code.size(function) <= kMostLockstepInstructions;
+    text += by_key.contains(function)
+                ? fmt::format("TH_KEY_LOOP(th_loop_f{0}, th_turn_f{0})\n", function)
+                : fmt::format("TH_ROW_LOOP(th_loop_f{0}, th_turn_f{0}, {1})\n", function, tries_lockstep);
     loops.symbols.push_back({fmt::format("th_loop_f{}", function), function});
   }
   loops.source = fmt::format("{}#pragma clang section text = \"th_guest\"\n{}#pragma clang section text = \"\"\n{}",

@@ -10,7 +10,6 @@ namespace th::turns {
 namespace {
 
 constexpr std::string_view kFunctions = R"(
-  (data (i32.const 2000) "purchase")
   (func $summary (local $amount i64) (local $slot i32)
     (call $each_row)
     (local.set $amount (call $cell_i64 (i32.const 0) (i32.const 2)))
@@ -30,6 +29,13 @@ constexpr std::string_view kFunctions = R"(
     (i64.store (local.get $key) (call $cell_i64 (i32.const 0) (i32.const 0)))
     (i64.store offset=8 (local.get $key) (call $cell_i64 (i32.const 0) (i32.const 2)))
     (call $add (i32.const 2) (call $entry_bytes (i32.const 1) (local.get $key) (i32.const 16)) (i64.const 1)))
+  (func $out_of_step (local $amount i64)
+    (call $each_row)
+    (local.set $amount (call $cell_i64 (i32.const 0) (i32.const 2)))
+    (if (i64.eqz (i64.and (call $cell_i64 (i32.const 0) (i32.const 0)) (i64.const 2047)))
+      (then (call $add (i32.const 0) (i32.const -1) (local.get $amount))))
+    (call $add (i32.const 4) (call $entry_int (i32.const 2) (call $cell_i64 (i32.const 0) (i32.const 0)))
+               (local.get $amount)))
   (func $sum_of_key (local $sum i64)
     (call $each_key)
     (loop $rows (if (call $next_row (i32.const 0)) (then
@@ -45,12 +51,12 @@ std::shared_ptr<const Program> load_functions() {
                                {.key_kind = abi::KeyKind::bytes, .columns = {{sum}, {sum}}},
                                {.columns = {{sum}}}}};
   std::vector<abi::Stage> stages;
-  for (std::uint32_t function = 0; function < 5; ++function) {
+  for (std::uint32_t function = 0; function < 6; ++function) {
     stage.shape = function == 4 ? abi::Shape::key : abi::Shape::row;
     stage.functions = {function};
     stages.push_back(stage);
   }
-  return load(stages, kFunctions, "$summary $by_integer $through_a_call $by_tuple $sum_of_key").value();
+  return load(stages, kFunctions, "$summary $by_integer $through_a_call $by_tuple $sum_of_key $out_of_step").value();
 }
 
 struct NoSink : EmitSink {
@@ -75,6 +81,7 @@ void run(benchmark::State& state, std::uint32_t stage, std::int64_t count, std::
 BENCHMARK_CAPTURE(run, one_row, 0, 1, 1);
 BENCHMARK_CAPTURE(run, summary, 0, 65536, 1);
 BENCHMARK_CAPTURE(run, by_integer, 1, 65536, 1);
+BENCHMARK_CAPTURE(run, by_integer_out_of_step, 5, 65536, 1);
 BENCHMARK_CAPTURE(run, through_a_call, 2, 65536, 1);
 BENCHMARK_CAPTURE(run, by_tuple, 3, 65536, 1);
 BENCHMARK_CAPTURE(run, keys_of_1_row, 4, 65536, 1);

@@ -315,6 +315,45 @@ TEST(Rows, ReadEveryTypeOfEachInputAndANullShowsNoOtherRow) {
   for (const std::size_t chunk_rows : {1, 2, 3}) EXPECT_EQ(run(*program, 0, rows, chunk_rows).value(), expected);
 }
 
+TEST(Rows, EmitTheSameInStepAndOutOfIt) {
+  // Each bit of the first cell asks for one of these. What they add is 1 only if the scratch was wiped.
+  const std::string one = "(i64.load (call $scratch))";
+  const std::string by_text = "(call $entry_cell (i32.const 2) (i32.const 0) (i32.const 1))";
+  const std::vector<std::pair<std::string, Sums>> emits{
+      {"$add (i32.const 0) (i32.const -1)", {{"0/", 1}}},
+      {"$add (i32.const 1) (call $entry_int (i32.const 1) (i64.const 7))", {{"1:7", 0}, {"1/7", 1}}},
+      {"$add (i32.const 3) " + by_text, {{"2:a", 0}, {"3/a", 1}}},
+      {"$add (i32.const 0) (i32.const -1)", {{"0/", 1}}},
+      {"$add (i32.const 1) (call $entry_int (i32.const 1) (i64.const 8)) (drop " + by_text + ")",
+       {{"1:8", 0}, {"1/8", 1}, {"2:a", 0}}},
+      {"$add_sparse (i32.const 2) (call $entry_int (i32.const 1) (i64.const 9)) (i32.const 4)",
+       {{"1:9", 0}, {"2/9/4", 1}}},
+      {"$add (i32.const 3) (call $entry_bytes (i32.const 2) (i32.const 0) (i32.const 0))", {{"2:", 0}, {"3/", 1}}},
+      {"$note_wide", {{"0/", 1}}}};
+  std::string body = "(i64.store (call $scratch) (i64.add " + one + " (i64.const 1)))";
+  for (std::size_t bit = 0; bit < emits.size(); ++bit) {
+    body += fmt::format(
+        "(if (i32.and (i32.wrap_i64 (call $cell_i64 (i32.const 0) (i32.const 0))) (i32.const {})) (then (call {} {})))",
+        1 << bit, emits[bit].first, one);
+  }
+  const auto program =
+      load_bodies(abi::Shape::row, {body}, "(func $note_wide (param i64) (call $note (i32.wrap_i64 (local.get 0))))");
+  std::mt19937 random(1);
+  for (int round = 0; round < 3000; ++round) {
+    const std::array<std::uint64_t, 3> choices{random() & random() & 255, 0, random() & random() & 255};
+    Rows rows(round % 500 == 0 ? 5000 : random() % 12);
+    Sums expected;
+    for (Row& row : rows) {
+      const std::uint64_t bits = choices[random() % 4 == 0 ? random() % 3 : 0];
+      row = {static_cast<std::int64_t>(bits), "a"};
+      for (std::size_t bit = 0; bit < emits.size(); ++bit) {
+        for (const auto& [name, sum] : (bits >> bit & 1) != 0 ? emits[bit].second : Sums()) expected[name] += sum;
+      }
+    }
+    ASSERT_EQ(run(*program, 0, {rows}, round % 2 == 0 ? abi::kChunkRows : 4).value(), expected) << round;
+  }
+}
+
 // For each key it emits a hash of the first input's values in order, under each of the second's first two texts.
 constexpr std::string_view kJoin = R"(
     (func $enter (result i32)

@@ -145,10 +145,6 @@ static const struct ThFunction th_functions[] = {
 #include "functions.inc"
 };
 
-__attribute__((visibility("default"))) const int64_t tallyhost_numbers[] = {
-#include "numbers.inc"
-    INT64_MIN};
-
 // Defined by the linker.
 extern const char __ehdr_start[] __attribute__((visibility("hidden")));
 extern const char _etext[] __attribute__((visibility("hidden")));

@@ -2,7 +2,6 @@
 
 // The loops that give each row or key its turn. TH_EACH_SET_GLOBAL lists the globals that barred functions set.
 
-#include "barrier.h"
 #include "turn_imports.h"
 
 // Keys. Each input's chunks hold the rows of a key together, and with several inputs in ascending order.
@@ -67,7 +66,7 @@ TH_ALWAYS_INLINE bool th_key_ends_chunk(const struct ThInput* input) {
   return input->end == input->rows && input->rows != 0;
 }
 
-TH_ALWAYS_INLINE u32 th_next_row(w2c_g* instance, ThTurn* turn, u32 number) {
+TH_ALWAYS_INLINE u32 th_next_row(TH_TURN, u32 number) {
   th_require(number < turn->all->input_count, TH_TRAP_BAD_CELL);  // There are none in `row`.
   struct ThInput* input = turn->all->inputs + number;
   if (input->next == input->end) {
@@ -106,22 +105,39 @@ TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) 
   TH_SET_STACK_POINTER(all->scratch);                                                         \
   TH_EACH_SET_GLOBAL(TH_FREEZE_GLOBAL)
 
-#define TH_TAKE_TURN(function) \
-  function(instance, &turn);   \
-  th_undo_writes(instance);    \
+#define TH_TAKE_TURN(function, mode) \
+  function(instance, &turn, mode);   \
+  th_undo_writes(instance);          \
   TH_EACH_SET_GLOBAL(TH_RESTORE_GLOBAL)
 
-// Over one chunk.
-#define TH_ROW_LOOP(name, function)                                    \
-  static void name(w2c_g* instance) {                                  \
-    TH_BEGIN_LOOP                                                      \
-    for (u64 row = 0, rows = all->inputs[0].rows; row < rows; ++row) { \
-      ThTurn turn = fresh;                                             \
-      turn.has_row = true;                                             \
-      turn.row = row;                                                  \
-      turn.emits_left = TH_MAX_ROW_EMITS;                              \
-      TH_TAKE_TURN(function)                                           \
-    }                                                                  \
+// Over one chunk. The emitted columns start empty.
+#define TH_ROW_LOOP(name, function, tries_lockstep)                 \
+  static void name(w2c_g* instance) {                               \
+    TH_BEGIN_LOOP                                                   \
+    const u64 rows = all->inputs[0].rows;                           \
+    u64 row = 0;                                                    \
+    if (tries_lockstep && rows <= all->measures[0].capacity) {      \
+      u64 steps = 0;                                                \
+      u64 pattern = 0;                                              \
+      for (; row < rows; ++row) {                                   \
+        ThTurn turn = fresh;                                        \
+        turn.row = row;                                             \
+        turn.steps = steps;                                         \
+        TH_TAKE_TURN(function, TH_LOCKSTEP)                         \
+        if (turn.out_of_step) break;                                \
+        if (turn.pattern == 0) continue;                            \
+        if (UNLIKELY(turn.pattern != pattern) && steps != 0) break; \
+        pattern = turn.pattern;                                     \
+        ++steps;                                                    \
+      }                                                             \
+      th_end_lockstep(all, pattern, steps);                         \
+    }                                                               \
+    for (; row < rows; ++row) {                                     \
+      ThTurn turn = fresh;                                          \
+      turn.row = row;                                               \
+      turn.emits_left = TH_MAX_ROW_EMITS;                           \
+      TH_TAKE_TURN(function, TH_ROWS)                               \
+    }                                                               \
   }
 
 // Over one partition, of which each input has its first chunk.
@@ -131,7 +147,7 @@ TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) 
     for (bool first = true; th_next_key(all, first); first = false) { \
       ThTurn turn = fresh;                                            \
       turn.emits_left = UINT64_MAX;                                   \
-      TH_TAKE_TURN(function)                                          \
+      TH_TAKE_TURN(function, TH_ANYWHERE)                             \
       th_pass_unread_rows(instance, all);                             \
     }                                                                 \
   }

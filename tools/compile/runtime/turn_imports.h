@@ -3,40 +3,7 @@
 // The imports of tallyhost/abi/shapes.h as barred functions call them. None returns anything that depends on a row's
 // place, on its chunk or on an earlier turn.
 
-// What changes in each turn, and the pointers that every emit needs. A loop has its own, which its inlined function
-// shares and which the compiler keeps in registers or folds away. Other functions work on a copy in memory.
-typedef struct {
-  struct ThTurns* all;
-  struct ThTally* tallies;
-  struct ThMeasure* measures;
-  bool has_row;  // The next two stand for all->inputs[0], and there is no other input.
-  const struct ThColumn* columns;
-  u64 row;
-  u64 emits_left;
-  u32 slots;
-  u32 latest_tally;  // These two repeat the last of all->slots.
-  u32 latest_place;
-} ThTurn;
-
-#define TH_SHARED_TURN(instance) ((ThTurn*)TH_CONTROL_OF(instance)->shared_turn)
-
-// A loop's function brackets with these each call that may read cells or emit.
-TH_ALWAYS_INLINE void th_lend_turn(w2c_g* instance, const ThTurn* turn) {
-  ThTurn* shared = TH_SHARED_TURN(instance);
-  if (turn->has_row) turn->all->inputs[0].row = turn->row;
-  shared->emits_left = turn->emits_left;
-  shared->slots = turn->slots;
-  shared->latest_tally = turn->latest_tally;
-  shared->latest_place = turn->latest_place;
-}
-
-TH_ALWAYS_INLINE void th_take_turn_back(w2c_g* instance, ThTurn* turn) {
-  const ThTurn* shared = TH_SHARED_TURN(instance);
-  turn->emits_left = shared->emits_left;
-  turn->slots = shared->slots;
-  turn->latest_tally = shared->latest_tally;
-  turn->latest_place = shared->latest_place;
-}
+#include "lockstep.h"
 
 // Both requests let the host take the emitted columns. Returns the place to which it has moved the latest entry.
 TH_RARE u32 th_hand_over(w2c_g* instance, enum ThRequest what, u32 slots, u32 argument) {
@@ -44,11 +11,11 @@ TH_RARE u32 th_hand_over(w2c_g* instance, enum ThRequest what, u32 slots, u32 ar
   return slots == 0 ? 0 : (u16)TH_CONTROL_OF(instance)->turns->slots[slots - 1];
 }
 
-#define th_each_row(instance, turn) ((void)0)
-#define th_each_key(instance, turn) ((void)0)
-#define th_scratch(instance, turn) (TH_CONTROL_OF(instance)->turns->scratch)
-#define th_log(instance, turn, address, size) th_request(instance, TH_LOG, address, size, 0)
-#define th_fail(instance, turn, failure, address, size) th_request(instance, TH_FAIL, failure, address, size)
+#define th_each_row(instance, turn, mode) ((void)0)
+#define th_each_key(instance, turn, mode) ((void)0)
+#define th_scratch(instance, turn, mode) (TH_CONTROL_OF(instance)->turns->scratch)
+#define th_log(instance, turn, mode, address, size) th_request(instance, TH_LOG, address, size, 0)
+#define th_fail(instance, turn, mode, failure, address, size) th_request(instance, TH_FAIL, failure, address, size)
 
 // Bulk instructions check against `size`. The instruction memory.size reads `pages`, which stays as it was frozen.
 TH_RARE void th_grow_scratch(w2c_g* instance, u64 end) {
@@ -57,31 +24,31 @@ TH_RARE void th_grow_scratch(w2c_g* instance, u64 end) {
   instance->w2c_memory.size = pages * TH_PAGE_BYTES;
 }
 
-TH_ALWAYS_INLINE void th_reserve(w2c_g* instance, ThTurn* turn, u32 heap_bytes) {
-  const u64 end = (u64)th_scratch(instance, turn) + heap_bytes;
+TH_ALWAYS_INLINE void th_reserve(TH_TURN, u32 heap_bytes) {
+  const u64 end = (u64)th_scratch(instance, turn, mode) + heap_bytes;
   if (UNLIKELY(end > instance->w2c_memory.size)) th_grow_scratch(instance, end);
 }
 
 // Cells.
 
-TH_ALWAYS_INLINE u64 th_row_of(const ThTurn* turn, u32 input) {
-  th_require(turn->has_row ? input == 0 : input <= TH_KEY_INPUT, TH_TRAP_BAD_CELL);
-  if (turn->has_row) return turn->row;
+TH_ALWAYS_INLINE u64 th_row_of(const ThTurn* turn, enum ThMode mode, u32 input) {
+  th_require(mode != TH_ANYWHERE ? input == 0 : input <= TH_KEY_INPUT, TH_TRAP_BAD_CELL);
+  if (mode != TH_ANYWHERE) return turn->row;
   const u32 row = turn->all->inputs[input].row;
   th_require(row != TH_NO_ROW, TH_TRAP_BAD_CELL);
   return row;
 }
 
 // After th_row_of(), which checks the input.
-TH_ALWAYS_INLINE const struct ThColumn* th_column_of(const ThTurn* turn, u32 input, u32 column) {
+TH_ALWAYS_INLINE const struct ThColumn* th_column_of(const ThTurn* turn, enum ThMode mode, u32 input, u32 column) {
   th_require(column < TH_LEAST_ELEMENTS || column < turn->all->inputs[input].column_count, TH_TRAP_BAD_CELL);
-  return (turn->has_row ? turn->columns : turn->all->inputs[input].columns) + column;
+  return (mode != TH_ANYWHERE ? turn->columns : turn->all->inputs[input].columns) + column;
 }
 
-#define TH_DEFINE_CELL(name, Result, array)                                            \
-  TH_ALWAYS_INLINE Result name(w2c_g* instance, ThTurn* turn, u32 input, u32 column) { \
-    const u64 row = th_row_of(turn, input);                                            \
-    return th_column_of(turn, input, column)->array[row];                              \
+#define TH_DEFINE_CELL(name, Result, array)                      \
+  TH_ALWAYS_INLINE Result name(TH_TURN, u32 input, u32 column) { \
+    const u64 row = th_row_of(turn, mode, input);                \
+    return th_column_of(turn, mode, input, column)->array[row];  \
   }
 TH_DEFINE_CELL(th_cell_is_null, u32, nulls)
 TH_DEFINE_CELL(th_cell_bool, u32, flags)
@@ -98,9 +65,9 @@ TH_ALWAYS_INLINE ThText th_text_at(const struct ThColumn* column, u64 row) {
   return (ThText){(const u8*)column->text + bounds[0], bounds[1] - bounds[0]};
 }
 
-TH_ALWAYS_INLINE ThText th_text_of(const ThTurn* turn, u32 input, u32 column) {
-  const u64 row = th_row_of(turn, input);
-  return th_text_at(th_column_of(turn, input, column), row);
+TH_ALWAYS_INLINE ThText th_text_of(const ThTurn* turn, enum ThMode mode, u32 input, u32 column) {
+  const u64 row = th_row_of(turn, mode, input);
+  return th_text_at(th_column_of(turn, mode, input, column), row);
 }
 
 typedef u32 __attribute__((aligned(1))) ThBytes4;
@@ -116,18 +83,16 @@ TH_ALWAYS_INLINE bool th_same_bytes(const u8* a, const u8* b, u32 size) {
   return differ == 0;
 }
 
-TH_ALWAYS_INLINE u32 th_text_size(w2c_g* instance, ThTurn* turn, u32 input, u32 column) {
-  return th_text_of(turn, input, column).size;
-}
+TH_ALWAYS_INLINE u32 th_text_size(TH_TURN, u32 input, u32 column) { return th_text_of(turn, mode, input, column).size; }
 
-TH_ALWAYS_INLINE void th_text_copy(w2c_g* instance, ThTurn* turn, u32 input, u32 column, u32 to) {
-  const ThText text = th_text_of(turn, input, column);
+TH_ALWAYS_INLINE void th_text_copy(TH_TURN, u32 input, u32 column, u32 to) {
+  const ThText text = th_text_of(turn, mode, input, column);
   th_will_write(instance, to, text.size);
   memcpy(TH_MEMORY(instance) + to, text.bytes, text.size);
 }
 
-TH_ALWAYS_INLINE u32 th_text_equals(w2c_g* instance, ThTurn* turn, u32 input, u32 column, u32 address, u32 size) {
-  const ThText text = th_text_of(turn, input, column);
+TH_ALWAYS_INLINE u32 th_text_equals(TH_TURN, u32 input, u32 column, u32 address, u32 size) {
+  const ThText text = th_text_of(turn, mode, input, column);
   return text.size == size && th_same_bytes(text.bytes, TH_MEMORY(instance) + address, size);
 }
 
@@ -162,12 +127,14 @@ TH_ALWAYS_INLINE u32 th_enter(w2c_g* instance, ThTurn* turn, u32 tally, u64 key)
   return turn->slots - 1;
 }
 
-TH_ALWAYS_INLINE u32 th_entry_int(w2c_g* instance, ThTurn* turn, u32 tally, u64 key) {
+TH_ALWAYS_INLINE u32 th_entry_int(TH_TURN, u32 tally, u64 key) {
+  if (mode == TH_LOCKSTEP) return th_step_enter(turn, tally, TH_INTEGER_KEYS, key);
   th_tally_of(turn, tally, TH_INTEGER_KEYS);
   return th_enter(instance, turn, tally, key);
 }
 
-TH_ALWAYS_INLINE u32 th_enter_text(w2c_g* instance, ThTurn* turn, u32 tally, ThText key) {
+TH_ALWAYS_INLINE u32 th_enter_text(TH_TURN, u32 tally, ThText key) {
+  if (mode == TH_LOCKSTEP) return th_leave_step(turn);
   const struct ThTally* target = th_tally_of(turn, tally, TH_BYTE_KEYS);
   struct ThByteKeys* keys = &turn->all->byte_keys;
   th_require(key.size <= TH_MAX_ENTRY_KEY_BYTES, TH_TRAP_LONG_KEY);
@@ -183,16 +150,18 @@ TH_ALWAYS_INLINE u32 th_enter_text(w2c_g* instance, ThTurn* turn, u32 tally, ThT
   return th_enter(instance, turn, tally, keys->first_code + number);
 }
 
-TH_ALWAYS_INLINE u32 th_entry_bytes(w2c_g* instance, ThTurn* turn, u32 tally, u32 address, u32 size) {
-  return th_enter_text(instance, turn, tally, (ThText){TH_MEMORY(instance) + address, size});
+TH_ALWAYS_INLINE u32 th_entry_bytes(TH_TURN, u32 tally, u32 address, u32 size) {
+  return th_enter_text(instance, turn, mode, tally, (ThText){TH_MEMORY(instance) + address, size});
 }
 
-TH_ALWAYS_INLINE u32 th_entry_cell(w2c_g* instance, ThTurn* turn, u32 tally, u32 input, u32 column) {
-  if (input == TH_KEY_INPUT) return th_enter_text(instance, turn, tally, th_text_of(turn, input, column));
+TH_ALWAYS_INLINE u32 th_entry_cell(TH_TURN, u32 tally, u32 input, u32 column) {
+  if (input == TH_KEY_INPUT) return th_enter_text(instance, turn, mode, tally, th_text_of(turn, mode, input, column));
+  const u64 row = th_row_of(turn, mode, input);
+  const struct ThColumn* cells = th_column_of(turn, mode, input, column);
+  const u32 code = cells->first_code + cells->codes[row];
+  if (mode == TH_LOCKSTEP) return th_step_enter(turn, tally, TH_BYTE_KEYS, code);
   th_tally_of(turn, tally, TH_BYTE_KEYS);
-  const u64 row = th_row_of(turn, input);
-  const struct ThColumn* cells = th_column_of(turn, input, column);
-  return th_enter(instance, turn, tally, cells->first_code + cells->codes[row]);
+  return th_enter(instance, turn, tally, code);
 }
 
 TH_ALWAYS_INLINE void th_emit(w2c_g* instance, ThTurn* turn, u32 measure, u32 slot, u32 density, u32 index, u64 value) {
@@ -215,6 +184,12 @@ TH_ALWAYS_INLINE void th_emit(w2c_g* instance, ThTurn* turn, u32 measure, u32 sl
   target->count = at + 1;
 }
 
-#define th_add(instance, turn, measure, slot, value) th_emit(instance, turn, measure, slot, TH_DENSE, 0, value)
-#define th_add_sparse(instance, turn, measure, slot, index, value) \
-  th_emit(instance, turn, measure, slot, TH_SPARSE, index, value)
+TH_ALWAYS_INLINE void th_add(TH_TURN, u32 measure, u32 slot, u64 value) {
+  if (mode == TH_LOCKSTEP) return th_step_add(turn, measure, slot, value);
+  th_emit(instance, turn, measure, slot, TH_DENSE, 0, value);
+}
+
+TH_ALWAYS_INLINE void th_add_sparse(TH_TURN, u32 measure, u32 slot, u32 index, u64 value) {
+  if (mode == TH_LOCKSTEP) return (void)th_leave_step(turn);
+  th_emit(instance, turn, measure, slot, TH_SPARSE, index, value);
+}
