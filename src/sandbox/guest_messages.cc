@@ -164,7 +164,7 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
       !std::ranges::all_of(plan.key_columns, is_well_formed)) {
     return bad_decision("keys of a malformed type or column");
   }
-  const auto is_rank = [](abi::Rank rank) { return rank.keep != 0 && rank.order <= abi::RankOrder::lowest_first; };
+  const auto is_rank = [](abi::Rank rank) { return rank.keep != 0; };
   if (!plan.ranks.empty() &&
       (plan.ranks.size() != manifest.stages[plan.stage].tallies.size() || !std::ranges::all_of(plan.ranks, is_rank))) {
     return bad_decision("a plan whose ranks do not fit its stage's tallies");

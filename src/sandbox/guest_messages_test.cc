@@ -44,6 +44,37 @@ TEST(GuestMessages, NamesWhatIsWrongWithAManifest) {
               HasSubstr("bad name or type"));
 }
 
+std::string key_stage_verdict(const std::function<void(abi::Stage&)>& change) {
+  return manifest_verdict([&](abi::Manifest& manifest) {
+    const abi::Input input{
+        .table = "t", .columns = {{"c"}}, .grouped = true, .assumed_partition_columns = {"c"}, .keys_ascend = true};
+    change(manifest.stages[0] = {
+               .inputs = {input, input}, .shape = abi::Shape::key, .functions = {1}, .tallies = {{.columns = {{}}}}});
+  });
+}
+
+TEST(GuestMessages, HoldsAStageToItsShape) {
+  const std::vector<std::pair<std::function<void(abi::Stage&)>, std::string>> cases{
+      {[](auto& s) { s.inputs[1].columns[0].type = abi::ColumnType::int32; }, "fine"},
+      {[](auto& s) { s.inputs[1].columns[0].type = abi::ColumnType::string; }, "differ in type"},
+      {[](auto& s) { s.inputs[1].columns[0].scale = 2; }, "differ in type"},
+      {[](auto& s) { s.inputs[1].columns.clear(); }, "in groups"},
+      {[](auto& s) { s.inputs[1].columns[0].name = "other"; }, "in groups"},
+      {[](auto& s) { s.inputs[1].grouped = false; }, "in groups"},
+      {[](auto& s) { s.inputs[0].keys_ascend = false; }, "in groups"},
+      {[](auto& s) { s.shape = abi::Shape::row; }, "do not fit its shape"},
+      {[](auto& s) { s.shape = abi::Shape::partition; }, "do not fit its shape"},
+      {[](auto& s) { s.shape = abi::Shape{3}; }, "do not fit its shape"},
+      {[](auto& s) { s.tallies.resize(257); }, "257 members"},
+      {[](auto& s) { s.tallies.assign(9, {.columns = std::vector<abi::ColumnHeader>(1000)}); }, "9000 measures"},
+      {[](auto& s) { s.tallies[0].columns[0].merge = abi::Merge{3}; }, "malformed"},
+      {[](auto& s) { s.tallies[0] = {.ranking = abi::Ranking::local}; }, "malformed"},
+      {[](auto& s) { s.tallies[0] = {.ranking = abi::Ranking::spanning, .columns = {{abi::Merge::max}}}; },
+       "malformed"},
+      {[](auto& s) { s.tallies[0] = {.key_kind = abi::KeyKind::bytes, .scalar = true}; }, "malformed"}};
+  for (const auto& [change, verdict] : cases) EXPECT_THAT(key_stage_verdict(change), HasSubstr(verdict));
+}
+
 TEST(GuestMessages, RefusesAResponseThatIsUnsafeToSend) {
   EXPECT_EQ(decision_verdict(abi::Response{404, "text/plain; charset=utf-8", "no"}), "fine");
   EXPECT_THAT(decision_verdict(abi::Response{101}), HasSubstr("status"));
@@ -56,6 +87,7 @@ TEST(GuestMessages, RefusesAPlanThatDoesNotFitTheManifest) {
   EXPECT_EQ(decision_verdict(abi::Plan{.filters = {{{"c"}}}}), "fine");
   EXPECT_THAT(decision_verdict(abi::Plan{.stage = 1, .filters = {{}}}), HasSubstr("stage"));
   EXPECT_THAT(decision_verdict(abi::Plan{}), HasSubstr("each input"));
+  EXPECT_THAT(decision_verdict(abi::Plan{.filters = {{}}, .ranks = {{3}}}), HasSubstr("ranks"));
   EXPECT_THAT(decision_verdict(abi::Plan{.filters = {{{"c", abi::Compare{99}}}}}), HasSubstr("malformed filter"));
 }
 

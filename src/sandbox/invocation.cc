@@ -5,7 +5,6 @@
 
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/chunk.h"
-#include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/shapes.h"
 
 namespace th {
@@ -16,9 +15,6 @@ constexpr std::size_t kWalkedFrames = 16;
 constexpr std::size_t kSavedRegisterBytes = 5 * sizeof(std::uintptr_t);
 // An access this close below the stack is reported as its overflow, and a lower one as a null pointer.
 constexpr std::size_t kLargestFrameBytes = kReservedGuard.size_bytes / 4;
-// A list of rows has a key and a value for each. Growing the output by doubling would copy it twice.
-constexpr std::uint64_t kListedRowBytes = 16;
-constexpr std::uint64_t kRowsLikeAHeader = 16;
 constexpr std::uint64_t kLongestCpuMs = 3'600'000;
 constexpr std::string_view kStackOverflow =
     "the stack of 64 KiB overflowed: keep large arrays in a std::vector, and recursion shallow";
@@ -154,11 +150,11 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
       TH_TRY(append_output(TH_TRY(guest_text(a, b))));
       return 0;
     case TH_NEXT_PARTITION:
-      return TH_TRY(next_partition()) ? rows_->depth() : 0;
+      return TH_TRY(next_partition()) ? 1 : 0;
     case TH_NEXT_CHUNK:
       return next_chunk(a, b, c);
     case TH_OFFER_ROWS:
-      return TH_TRY(offer_rows(a)) ? 1 : 0;
+      return 0;  // Modules of versions 2 and 3 import it, and no offer is taken.
     case TH_OWNS_INT_KEY:
       return owns(a, static_cast<std::int64_t>(std::uint64_t{c} << 32 | b));
     case TH_OWNS_TEXT_KEY:
@@ -195,10 +191,6 @@ Result<> Invocation::append_output(std::string_view bytes) {
     return fail(Code::budget, "partial_bytes", "the function's output exceeds {} bytes", budget_.partial_bytes);
   }
   TH_TRY(output_lease_.grow_to(output_.size() + bytes.size()));
-  if (output_.empty() && rows_ != nullptr && rows_->depth() == abi::kListRows) {
-    const std::uint64_t listed = partition_rows_ - std::min(partition_rows_, taken_rows_);
-    output_.reserve(std::min((listed + kRowsLikeAHeader) * kListedRowBytes, MemoryAccount::kSmallBytes));
-  }
   output_ += bytes;
   return {};
 }
@@ -225,23 +217,6 @@ Result<std::uint32_t> Invocation::next_chunk(std::uint32_t input, std::uint32_t 
   const std::uint32_t count = TH_TRY(rows_->next_chunk(input, TH_TRY(writable_bytes(address, size))));
   TH_TRY(count_rows(count));
   return count;
-}
-
-Result<bool> Invocation::offer_rows(std::uint32_t address) {
-  if (rows_ == nullptr) return trapped("offer_rows outside a per-partition function");
-  abi::Offer offer{};
-  std::memcpy(&offer, TH_TRY(guest_bytes(address, sizeof offer)).data(), sizeof offer);
-  if (offer.rows > abi::kChunkRows || (offer.keys | offer.values) % sizeof(std::int64_t) != 0) {
-    return trapped("offer_rows with too many rows or a misaligned array");
-  }
-  const auto numbers = [&](std::uint32_t at) -> Result<std::span<const std::int64_t>> {
-    const std::byte* const bytes = TH_TRY(guest_bytes(at, offer.rows * sizeof(std::int64_t))).data();
-    return std::span(reinterpret_cast<const std::int64_t*>(bytes), offer.rows);
-  };
-  const auto keys = TH_TRY(numbers(offer.keys));
-  const bool taken = rows_->take_rows(offer.tally, keys, TH_TRY(numbers(offer.values)));
-  if (taken) taken_rows_ += offer.rows;
-  return taken;
 }
 
 Result<std::uint32_t> Invocation::owns(std::uint32_t input, std::variant<std::int64_t, std::string_view> key) const {

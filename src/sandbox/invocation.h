@@ -52,7 +52,6 @@ class Invocation {
   Result<> append_output(std::string_view bytes);
   Result<bool> next_partition();
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::uint32_t address, std::uint32_t size);
-  Result<bool> offer_rows(std::uint32_t address);
   Result<std::uint32_t> owns(std::uint32_t input, std::variant<std::int64_t, std::string_view> key) const;
   std::unexpected<Error> guest_failure(std::uint32_t failure, std::string_view message) const;
 
@@ -79,7 +78,6 @@ class Invocation {
   enum class Position : std::uint8_t { before_partitions, in_partition, after_partitions };
   Position position_ = Position::before_partitions;
   std::uint64_t partition_rows_ = 0;
-  std::uint64_t taken_rows_ = 0;
   bool awaits_initial_memory_ = false;  // The next growth is to the size that the module declares.
 };
 

@@ -16,7 +16,6 @@
 #include "sandbox/invocation.h"
 #include "sandbox/meter.h"
 #include "sandbox/turn_run.h"
-#include "tallyhost/abi/partial.h"
 
 namespace th {
 namespace {
@@ -106,7 +105,6 @@ bool deserves_more(const Error& error) {
 struct Program::Parts {
   struct StagePools {
     InstancePool partition;
-    InstancePool listing;  // These stay small, so they are not wiped at the size that a tally has left.
     InstancePool reduce;
     std::vector<std::uint32_t> loops;  // For each of Stage::functions.
   };
@@ -230,8 +228,7 @@ Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args
                                       const Allowance& allowance) const {
   Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
   if (manifest().stages[stage].shape != abi::Shape::partition) return wrong_shape(stage);
-  InstancePool& pool = rows.depth() == abi::kListRows ? pools.listing : pools.partition;
-  Bytes partial = TH_TRY(parts_->invoke(pool, TH_PARTITION, stage, args, allowance, &rows));
+  Bytes partial = TH_TRY(parts_->invoke(pools.partition, TH_PARTITION, stage, args, allowance, &rows));
   TH_TRY(parts_->check_ranking(partial));
   return partial;
 }
@@ -255,7 +252,6 @@ void Program::trim() const {
   parts_->handlers.trim();
   for (Parts::StagePools& pools : parts_->stages) {
     pools.partition.trim();
-    pools.listing.trim();
     pools.reduce.trim();
   }
 }

@@ -18,15 +18,8 @@ class RowSource {
  public:
   virtual ~RowSource() = default;
   virtual Result<bool> next_partition() = 0;
-  // How many times its `keep` a local top is to hold. At least 1.
-  virtual std::uint32_t depth() const { return 1; }
   // `input` is one of the stage's, and `buffer` is aligned and large enough.
   virtual Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) = 0;
-  // See abi::Offer. The two are equally long, untrusted, and valid only during the call.
-  virtual bool take_rows(std::uint32_t /*tally*/, std::span<const std::int64_t> /*keys*/,
-                         std::span<const std::int64_t> /*values*/) {
-    return false;
-  }
   // Whether this value of the input's partition column belongs to the current partition. It is untrusted, and may be of
   // another type than the column. A source of more than one partition overrides this.
   virtual bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> /*key*/) const {

@@ -190,15 +190,28 @@ TEST_F(ProgramTest, ChecksEveryPointerAndIndexFromAGuest) {
   EXPECT_THAT(trap(run('j', 8)), HasSubstr("misaligned or short"));
   EXPECT_THAT(trap(run('k', 100)), HasSubstr("misaligned or short"));
   EXPECT_THAT(trap(run('i', 1)), HasSubstr("input that the stage does not have"));
-  EXPECT_THAT(trap(run('1', 0xffff'fff8)), HasSubstr("outside the instance's memory"));
-  EXPECT_EQ(answer('2', 2048), 0);
-  EXPECT_THAT(trap(run('2', 2049)), HasSubstr("too many rows"));
-  EXPECT_THAT(trap(run('3', 4)), HasSubstr("misaligned"));
+  EXPECT_EQ(answer('1', 0xffff'fff8), 0);
+  EXPECT_THAT(trap(run('2', 1)), HasSubstr("input that the stage does not have"));
   EXPECT_THAT(trap(run('3', 0xffff'fff8)), HasSubstr("outside the instance's memory"));
   EXPECT_THAT(trap(run('K')), HasSubstr("without a current partition"));
   EXPECT_THAT(trap(program->reduce(0, {.partial = unruly::order('s')}, allowance)),
               HasSubstr("outside a per-partition"));
   EXPECT_THAT(trap(decide(Bytes(300, 'x'))), HasSubstr("outside the instance's memory"));
+}
+
+TEST_F(ProgramTest, AsksTheSourceWhoOwnsAKey) {
+  struct Owner : unruly::Rows {
+    bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> key) const override {
+      return key == decltype(key)(-(std::int64_t{1} << 40)) || key == decltype(key)("mine");
+    }
+  };
+  const auto first_byte = [&](char letter, std::uint32_t number) {
+    Owner rows;
+    return program->run_partitions(0, unruly::order(letter, number), rows, allowance).value().at(0);
+  };
+  EXPECT_EQ(first_byte('2', 0), 1);
+  EXPECT_EQ(first_byte('3', 4), 1);
+  EXPECT_EQ(first_byte('3', 3), 0);
 }
 
 TEST_F(ProgramTest, CapsOutputAndRowsExactly) {

@@ -214,7 +214,7 @@ def functions(schema: Schema, stage: Stage) -> list[str]:
     named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
     keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
     before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
-    name, lines = stage.function.value, []
+    name, taken, lines = stage.function.value, "Args" if stage.keeps_inside else "Tuning", []
     if not stage.keeps_inside:
         lines.append(f"static Tuning {name}_args(const Args& args) {{ return {{args.skip, args.until}}; }}")
     if keeps and not stage.keeps_inside:
@@ -222,11 +222,11 @@ def functions(schema: Schema, stage: Stage) -> list[str]:
     if stage.counts_marks and stage.function is Function.ROW:
         lines += [
             f"using Inputs = std::tuple<Row<owners::mark>, {inputs(stage).removesuffix(' cells')}>;",
-            "static void row(const Tuning&, Row<owners::mark> cells, Partial& out) { ++out.marks[std::get<0>(cells)]; }",
+            "static void row(const Tuning&, Row<owners::mark> one, Partial& out) { ++out.marks[std::get<0>(one)]; }",
         ]
     return [
         *lines,
-        f"static void {name}(const {'Args' if stage.keeps_inside else 'Tuning'}& args, {inputs(stage)}, Partial& out) {{",
+        f"static void {name}(const {taken}& args, {inputs(stage)}, Partial& out) {{",
         f"  {keeps if stage.keeps_inside else ''}{before}{loop(schema, stage)}{after}",
         "}",
     ]

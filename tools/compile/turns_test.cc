@@ -339,8 +339,12 @@ TEST(Rows, EmitTheSameInStepAndOutOfIt) {
   const auto program =
       load_bodies(abi::Shape::row, {body}, "(func $note_wide (param i64) (call $note (i32.wrap_i64 (local.get 0))))");
   std::mt19937 random(1);
+  const auto few_bits = [&] {
+    const std::uint64_t word = random();
+    return word & word >> 8 & 255;
+  };
   for (int round = 0; round < 3000; ++round) {
-    const std::array<std::uint64_t, 3> choices{random() & random() & 255, 0, random() & random() & 255};
+    const std::array<std::uint64_t, 3> choices{few_bits(), 0, few_bits()};
     Rows rows(round % 500 == 0 ? 5000 : random() % 12);
     Sums expected;
     for (Row& row : rows) {

@@ -10,6 +10,8 @@
 IMPORT(output) void output(const void* bytes, uint32_t size);
 IMPORT(next_partition) uint32_t next_partition(void);
 IMPORT(next_chunk) uint32_t next_chunk(uint32_t input, void* buffer, uint32_t size);
+IMPORT(owns_int_key) uint32_t owns_int_key(uint32_t input, int64_t key);
+IMPORT(owns_text_key) uint32_t owns_text_key(uint32_t input, const char* key, uint32_t size);
 IMPORT(offer_rows) uint32_t offer_rows(const void* offer);
 IMPORT(log) void log_line(const void* bytes, uint32_t size);
 IMPORT(fail) void fail(uint32_t failure, const void* bytes, uint32_t size);
@@ -124,8 +126,8 @@ static void obey(char order, uint32_t number) {
     case 'k': next_partition(); return answer(next_chunk(0, buffer, number));
     case 'K': return answer(next_chunk(0, buffer, kBufferBytes));
     case '1': return answer(offer_rows((void*)number));
-    case '2': return answer(offer_rows((uint32_t[]){0, number, (uint32_t)buffer, (uint32_t)buffer}));
-    case '3': return answer(offer_rows((uint32_t[]){0, 2, (uint32_t)buffer, number}));
+    case '2': next_partition(); return answer(owns_int_key(number, -(1LL << 40)) + 2 * owns_int_key(number, 0));
+    case '3': next_partition(); return answer(owns_text_key(0, "mine", number));
     case 'l': while (number-- > 0) log_line("hello", 5); return;
     case 'm': for (;;) __builtin_memset(buffer, (int)counter, kBufferBytes - zero);
     case 'n': for (;;) next_partition();

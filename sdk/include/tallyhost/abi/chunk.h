@@ -33,13 +33,4 @@ struct ChunkColumn {
   std::uint32_t bounds;
 };
 
-// Entries of a top with integer keys and one sum, which a guest would otherwise list at the depth kListRows. If the
-// runtime takes them, it adds them to that tally by itself, and the guest leaves them out of its output.
-struct Offer {
-  std::uint32_t tally;  // The top's position in the partial.
-  std::uint32_t rows;   // At most kChunkRows.
-  std::uint32_t keys;   // The addresses of two arrays of i64, aligned to 8 bytes.
-  std::uint32_t values;
-};
-
 }  // namespace tallyhost::abi

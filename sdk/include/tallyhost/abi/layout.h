@@ -40,12 +40,9 @@ struct TallyLayout {
   std::vector<ColumnHeader> columns;
 };
 
-enum class RankOrder : std::uint8_t { highest_first, lowest_first };
-
-// Which keys of a tally the reducer wants. Ties go to the smaller key in either order.
+// Which keys of a tally the reducer wants.
 struct Rank {
   std::uint32_t keep = kKeepAll;
-  RankOrder order = RankOrder::highest_first;
   bool operator==(const Rank&) const = default;
 };
 

@@ -11,9 +11,8 @@
 //   th_reduce(stage, address, size)          takes a Reduction and outputs a Decision
 // and may import, from the module "tallyhost", only:
 //   output(address, size)                    appends to the export's output
-//   next_partition() -> 0 or a depth         moves to the next partition; call it before the first chunk too
+//   next_partition() -> 0 or 1               moves to the next partition; call it before the first chunk too
 //   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
-//   offer_rows(address) -> taken             offers an Offer (chunk.h) to the runtime; 1 if it took the rows
 //   owns_int_key(input, key: i64) -> 0 or 1  whether that value of the input's partition column is of this partition
 //   owns_text_key(input, address, size)      the same for a string
 //   log(address, size)                       one line for the node's log
@@ -30,8 +29,7 @@
 
 namespace tallyhost::abi {
 
-// Version 2 added offer_rows. Version 3 added what says which SDK built a guest, and which columns its keys are of.
-// Version 4 added the shapes `row` and `key`. Guests of every earlier version still run.
+// Guests of every earlier version still run. docs/guest-abi.md says how they differ.
 inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
@@ -82,22 +80,14 @@ enum class Shape : std::uint8_t {
 struct Stage {
   std::string name;
   std::vector<Input> inputs;
-  // One instance may take several partitions of a call, one after another, and output their merged partial.
-  // Otherwise each partition gets a fresh instance.
+  // Versions 1 to 3 promised by these that the function adds up. Such a stage runs plainly, and `status` names it.
   bool combine = false;
-  // The function may get any part of a partition's rows, since the partials of the parts merge into that of the whole.
-  // Its local tops must then hold deepen(keep, depth) keys. For other stages the depth is 1.
-  // With `combine` as well, it may get the rows of several partitions as those of one.
   bool additive = false;
-  // Where it would get the depth kKeepAll, it may get kListRows instead. See partial.h.
-  bool lists_rows = false;
-  Budget budget;  // Raises the caps of any route for a plan that runs this stage.
-  // The function may carry rows of one input over to another in ways that the guest does not check, so its tables must
-  // be partitioned alike.
-  bool needs_alike_tables = false;
+  bool lists_rows = false;          // Not read.
+  Budget budget;                    // Raises the caps of any route for a plan that runs this stage.
+  bool needs_alike_tables = false;  // Not read.
   Shape shape = Shape::partition;
-  // The rest is for `row` and `key`. Indexes into the module's table: one for each input of a `row`, and one for a
-  // `key`.
+  // The rest is for `row` and `key`. These index the module's table: `row` has one for each input, and `key` just one.
   std::vector<std::uint32_t> functions;
   std::vector<TallyLayout> tallies;
 };

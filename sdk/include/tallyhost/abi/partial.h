@@ -24,14 +24,6 @@ __extension__ using Int128 = __int128;
 
 inline constexpr std::uint32_t kPartialVersion = 1;
 
-// A depth at which the runtime wants every key of a top, and adds up a key that is repeated in a dense column.
-inline constexpr std::uint32_t kListRows = kKeepAll - 1;
-
-// How many keys a local top holds, when the runtime asks for `depth` times as many as the reducer wants.
-constexpr std::uint32_t deepen(std::uint32_t keep, std::uint32_t depth) {
-  return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{keep} * depth, kKeepAll));
-}
-
 // A 128-bit integer, low + carry * 2^64, that costs one 64-bit addition until it overflows.
 struct Wide {
   std::int64_t low = 0;
