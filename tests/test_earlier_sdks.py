@@ -3,17 +3,23 @@
 import lzma
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
+from harness import eventually
 
 # Release 0.3.0 built it. Its route answers json(std::strtol(args.text.c_str(), nullptr, 10)).
 MODULE = Path(__file__).parent / "fixtures" / "modules" / "strtol-0.3.0.wasm.xz"
 
 
-@pytest.mark.xfail(reason="the number is cut inside the module", raises=AssertionError, strict=True)
-def test_a_service_of_an_earlier_sdk_cuts_no_number(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
     (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
     cluster = start_cluster(nodes=1, replicas=1, partitions=1)
     cluster.deploy("old", tmp_path / "old.wasm")
-    answer = cluster.call("old/parse", {"text": "3200000000"})
-    assert answer.status != 200 or answer.json() == 3_200_000_000
+    assert cluster.call("old/parse", {"text": "3200000000"}).ok() == 2**31 - 1  # LONG_MAX, as C says.
+
+    def is_named() -> bool:
+        problems = cluster.retrying("GET", "/v1/cluster").ok()["problems"]
+        return any("Service old was built with an earlier SDK" in problem["what"] for problem in problems)
+
+    eventually(is_named)

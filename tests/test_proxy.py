@@ -24,6 +24,7 @@ struct Paid {
   static Response reduce(const Args&, const Partial& all) { return json(all.sum); }
 };
 TH_ROUTE("GET /to/{payees}", Paid);
+TH_ROUTE("GET /to", Paid);
 """
 PAID = {"Acme, Inc.": 100, "Acme": 7, "/9jQ": 200, "9jQ": 3}
 
@@ -63,8 +64,10 @@ def nginx(cluster: Cluster, folder: Path, proxy_pass: str = "http://tallyhost;")
                 process.kill()
 
 
-def ask(cluster: Cluster, url: str, method: str, path: str, body: object = None) -> Response:
-    headers = {"Authorization": f"Bearer {cluster.token}", "Tallyhost-Deadline-Ms": "30000"}
+def ask(
+    cluster: Cluster, url: str, method: str, path: str, body: object = None, more: dict[str, str] | None = None
+) -> Response:
+    headers = {"Authorization": f"Bearer {cluster.token}", "Tallyhost-Deadline-Ms": "30000", **(more or {})}
     return eventually(lambda: [one for one in [send(url, method, path, body, headers)] if not one.retryable])[0]
 
 
@@ -103,6 +106,17 @@ def test_the_projects_clients_get_no_answer_for_a_decoded_path(payments: Cluster
         assert answers(url) == PAID
     with nginx(payments, tmp_path, "http://tallyhost/;") as url:
         assert answers(url) == {**PAID, "Acme, Inc.": "path_changed", "/9jQ": "path_changed"}
+
+
+def test_a_proxy_that_decodes_the_path_changes_no_answer_to_a_query_or_a_named_path(
+    payments: Cluster, tmp_path: Path
+) -> None:
+    with nginx(payments, tmp_path, "http://tallyhost/;") as url:
+        for payee, cents in PAID.items():
+            assert ask(payments, url, "GET", f"/services/paid/to?payees={quote(payee, safe='')},").ok() == cents
+            path = f"/services/paid/to/{quote(payee, safe='')}"
+            named = ask(payments, url, "GET", path, more={"Tallyhost-Path": path})
+            assert (named.json()["reason"] == "path_changed") if "%" in path else (named.ok() == cents)
 
 
 @pytest.mark.xfail(reason="a node cannot see that a proxy has decoded the path", raises=AssertionError, strict=True)

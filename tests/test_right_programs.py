@@ -14,7 +14,7 @@ struct Pay { double amount; std::int64_t band = static_cast<std::int64_t>(amount
 """
 WINDOW = """
     static constexpr Column<"pay.ts", optional<Time>> ts{};
-    struct Args { Time from, to; std::vector<int64_t> shops; TH_FIELDS(from, to, shops) };
+    struct Args { Instant from, to; std::vector<int64_t> shops; TH_FIELDS(from, to, shops) };
     struct Partial { Sum<> n; TH_FIELDS(n) };
     static Plan handle(const Request&, const Args& a) { return scan(ts.between(a.from, a.to)); }
     static void partition(const Args& a, Rows<shop, amount> rows, Partial& out) {
@@ -27,12 +27,6 @@ ROUTES = {
     "unique": stage("return json(std::make_unique<Pay>(all.n.value() + 25.5)->band);"),
     "window": WINDOW,
 }
-INLINED = pytest.mark.xfail(
-    reason="the compiler puts the cast into the library's function", raises=AssertionError, strict=True
-)
-COPIED = pytest.mark.xfail(
-    reason="the plan has the arguments once for each rounding", raises=AssertionError, strict=True
-)
 
 
 @pytest.fixture(scope="module")
@@ -48,15 +42,13 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     return cluster
 
 
-@pytest.mark.parametrize(
-    "route", ["pushed", pytest.param("emplaced", marks=INLINED), pytest.param("unique", marks=INLINED)]
-)
+@pytest.mark.parametrize("route", ["pushed", "emplaced", "unique"])
 def test_a_cast_in_the_services_own_initialiser_cuts(served: Cluster, route: str) -> None:
     answer = served.call(f"s/{route}", {})
     assert (answer.status, answer.json()) == (200, 2)
 
 
-@pytest.mark.parametrize("end", ["123456789", pytest.param("123457111", marks=COPIED)])
+@pytest.mark.parametrize("end", ["123456789", "123457111"])
 def test_a_long_list_beside_two_fine_times(served: Cluster, end: str) -> None:
     body = {"from": "2026-02-01T09:00:00.123456789Z", "to": f"2026-02-08T09:00:00.{end}Z", "shops": list(range(11000))}
     answer = served.call("s/window", body)

@@ -28,15 +28,20 @@ struct Counting {
 struct Carried : Counting {
   struct Args { optional<int64_t> least, high; TH_FIELDS(least, high) };
   static Plan reduce(const Args& args, const Partial&) {
-    return (args.high == 0 ? scan(amount >= args.least) : scan(amount >= args.high)).run<Counting>({});
+    return (args.high == 0 ? scan(amount >= if_given(args.least)) : scan(amount >= args.high)).run<Counting>({});
   }
 };
 struct Replaced : Counting {
   using Args = Given;
   static Plan reduce(const Args& args, const Partial&) { return scan(amount >= args.least).run<Counting>({}); }
 };
-inline Filter at_least(optional<int64_t> least) { return amount >= least; }
-inline Filter within(optional<std::string> where) { return land == where; }
+struct Passed : Replaced {
+  static Plan reduce(const Args& args, const Partial&) {
+    return scan(amount >= if_given(args.least)).run<Counting>({});
+  }
+};
+inline Filter at_least(auto least) { return amount >= least; }
+inline Filter within(auto where) { return land == where; }
 """
 TWO = "Rows<card, shop, amount> pay, Rows<shop_id, kind> shops"
 NULL_KEY = {
@@ -75,9 +80,12 @@ RIGHT = {
             return json(std::tuple(std::max(best, m.value()), pick(true)));"""),
         [4, 4],
     ),
-    "empty_measure": (stage("return scan(amount >= Max<int64_t>().value()).run<Counting>({});"), 0),
+    "empty_measure": (
+        stage("auto m = Max<int64_t>().value(); return scan(m ? amount >= *m : amount.in({})).run<Counting>({});"),
+        0,
+    ),
     "absent_by_value": (
-        stage("(void)all.n.keys(); return scan(at_least(args.least)).run<Counting>({});", **NULL_KEY),
+        stage("(void)all.n.keys(); return scan(at_least(if_given(args.least))).run<Counting>({});", **NULL_KEY),
         2,
     ),
     "absent_carried": (stage("return scan().run<Carried>({args.least, Max<int64_t>().value().value_or(0)});"), 2),
@@ -129,6 +137,7 @@ RIGHT = {
     ),
 }
 REFUSED = {
+    "bare_empty_measure": (stage("return scan(amount >= Max<int64_t>().value()).run<Counting>({});"), "empty optional"),
     "empty_carried": (stage("return scan().run<Carried>({args.least, Max<int64_t>().value()});"), "empty optional"),
     "cut_by_atol": (stage("return json(std::atol(std::to_string(all.n.narrow() + 3200000000).c_str()));"), "32 bits"),
     "join_by_keys": (
@@ -160,11 +169,9 @@ ONCE_WRONG = {
         0,
     ),
     "absent_like_null": (
-        stage("(void)all.n.keys(); return scan(within(args.where)).run<Counting>({});", **NULL_KEY),
+        stage("(void)all.n.keys(); return scan(within(if_given(args.where))).run<Counting>({});", **NULL_KEY),
         2,
     ),
-    "strtol": (stage('return json(std::strtol("3200000000", nullptr, 10));'), 3200000000),
-    "value_or": (stage("return json(optional<long>().value_or(all.n.narrow() + 3200000000));"), 3200000000),
 }
 
 
@@ -219,12 +226,6 @@ def test_a_copy_of_an_absent_argument_is_told_from_a_null_key(service: Path) -> 
 def test_a_null_in_the_place_of_an_absent_argument_is_refused(service: Path) -> None:
     done = call(service, "null_for_absent")
     assert done.returncode != 0 or json.loads(done.stdout) == 0
-
-
-@pytest.mark.parametrize("name", ["strtol", "value_or"])
-def test_the_library_cuts_no_long_in_silence(service: Path, name: str) -> None:
-    done = call(service, name)
-    assert done.returncode != 0 or json.loads(done.stdout) == ONCE_WRONG[name][1]
 
 
 @pytest.mark.xfail(reason="its form is that of a join through a variable", raises=AssertionError, strict=True)

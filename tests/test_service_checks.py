@@ -41,6 +41,7 @@ def build_files(folder: Path, **files: str) -> subprocess.CompletedProcess[str]:
     [
         ("struct limit { int most = N; };", "limit().most"),
         ("inline int limit() { return N; }", "limit()"),
+        ("inline int limit() { static int most = N; return most; }", "limit()"),
         ("inline int limit = N;", "limit"),
         ("template <class T> T limit() { return N; }", "limit<int>()"),
     ],
@@ -61,6 +62,15 @@ def test_files_may_share_a_header_and_have_private_names(tmp_path: Path) -> None
     """
     built = build_files(tmp_path, **{name: own + route(name, "std::tuple(one(), Stats())") for name in "ab"})
     assert built.returncode == 0, built.stderr
+
+
+def test_functions_of_two_files_may_have_local_statics_of_one_name(tmp_path: Path) -> None:
+    def counting(name: str, numbers: str) -> str:
+        return route(name, "names").replace("return", f"static constexpr std::array names{{{numbers}}}; return")
+
+    built = build_files(tmp_path, a=counting("a", "1, 2"), b=counting("b", "3, 4, 5"))
+    assert built.returncode == 0, built.stderr
+    assert [json.loads(tallyhost("test", tmp_path, name).stdout) for name in "ab"] == [[1, 2], [3, 4, 5]]
 
 
 @pytest.fixture(scope="module")
@@ -251,15 +261,15 @@ def test_a_fine_time_is_right_in_the_reducer_too(tmp_path: Path) -> None:
         HEAD
         + """constexpr Column<"payments.ts", Time> ts;
         struct Day {
-          struct Args { Time to; TH_FIELDS(to) };
+          struct Args { Instant to; TH_FIELDS(to) };
           struct Partial { TH_FIELDS() };
           static Plan handle(const Request&, const Args& args) { return scan(ts < args.to); }
           static void partition(Rows<ts>, Partial&) {}
           static Response reduce(const Args& args, const Partial&) {
-            return json(std::chrono::floor<std::chrono::days>(args.to));
+            return json(std::chrono::floor<std::chrono::days>(args.to.floor()));
           }
         };
         TH_ROUTE("POST /day", Day);"""
     )
     answer = json.loads(tallyhost("test", tmp_path, "day?to=2026-01-31T23:59:59.9999999Z", check=False).stdout)
-    assert answer == "2026-01-31T00:00:00Z" or "at most six digits" in str(answer)
+    assert answer == "2026-01-31T00:00:00Z"

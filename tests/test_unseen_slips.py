@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 
 import pytest
-from harness import tallyhost
 from test_right_services import NULL_KEY, TWO, call, stage, write_service
 from test_service_checks import HEAD
 from test_slips import table
@@ -97,14 +96,7 @@ REFUSED = {
         EMPTY,
     ),
     "null_in_list": (LIST + stage("return scan().run<Next>({all.n.keys()});", **NULL_KEY), EMPTY),
-    "strtoul": (stage('return json(std::strtoul("5000000000", nullptr, 10));'), "32 bits"),
-    "value_or": (stage("const int64_t n = 1LL << 40; optional<int> o; return json(o.value_or(n));"), "does not fit"),
-    "size_or": (stage("return json(optional<std::size_t>().value_or(1LL << 40));"), "does not fit"),
-    "unsigned_or": (stage("return json(optional<long>().value_or(1ULL << 40));"), "does not fit"),
-    "short_or_int": (stage("return json(optional<short>().value_or(100000));"), "does not fit"),
-    "whole_or_half": (stage("return json(optional<int64_t>().value_or(2.5));"), "does not fit"),
     "atoi": (stage('return json(std::atoi("3200000000"));'), "32 bits"),
-    "short_or": (stage("return json(optional<short>().value_or(1LL << 20));"), "does not fit"),
 }
 RIGHT = {
     "by_partition_key": (join("t[id] = k", "out.n += a + t[c]"), 20),
@@ -119,30 +111,32 @@ RIGHT = {
     ),
     "traps_on_other_rows": (join('if (k != 7) fail("no such kind")', "out.n += a"), 20),
     "absent_renamed": (
-        stage("(void)Max<>().value(); return scan().run<Carried>({std::nullopt, args.least});"),
+        """struct Next : Carried { static Plan reduce(const Args& args, const Partial&) {
+            return scan(amount >= if_given(args.high)).run<Counting>({}); } };"""
+        + stage("(void)Max<>().value(); return scan().run<Next>({std::nullopt, args.least});"),
         2,
     ),
     "absent_after_a_search": (
         stage(
             """int64_t n = 0; for (const auto& key : all.n.keys()) n += all.n.find(key)->value();
-                return scan(within(args.where), amount > n).run<Counting>({});""",
+                return scan(within(if_given(args.where)), amount > n).run<Counting>({});""",
             **NULL_KEY,
         ),
         2,
     ),
     "absent_on_another_way": (
         stage("""if (Max<>().value()) return json(0);
-            return scan(amount >= args.least).run<Replaced>({args.least, args.where});"""),
+            return scan(amount >= if_given(args.least)).run<Passed>({args.least, args.where});"""),
         2,
     ),
     "measure_read_twice": (
         stage("""Max<> high; if (high.value()) return json(*high.value());
-            return scan().run<Replaced>({args.least, args.where});"""),
+            return scan().run<Passed>({args.least, args.where});"""),
         2,
     ),
     "many_tested_nulls": (
         stage("""std::array<Max<>, 40> highs; for (const auto& high : highs) if (high.value()) return json(0);
-            return scan().run<Replaced>({args.least, args.where});"""),
+            return scan().run<Passed>({args.least, args.where});"""),
         2,
     ),
     "least_of_payments_first": (least("pay", "shops"), 7),
@@ -173,7 +167,7 @@ OTHERS = {
     ),
     "checked_default": stage(CHECKED + f"return scan().run<Replaced>({{{EITHER}, args.where}});"),
     "mean": stage("""const int64_t mean = Max<>().value() ? 100 / all.n.narrow() : 0;
-        return scan(amount > mean).run<Replaced>({args.least, args.where});"""),
+        return scan(amount > mean).run<Passed>({args.least, args.where});"""),
 }
 
 
@@ -232,159 +226,6 @@ def test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off(servic
 
 def test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered(service: Path) -> None:
     assert call(service, "mean").stdout.strip() == "2"
-
-
-TIMES = """constexpr Column<"payments.ts", Time> ts;
-    struct Window {
-      struct Args { Time from; bool strict; TH_FIELDS(from, strict) };
-      struct Partial { Count n; TH_FIELDS(n) };
-      static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from); }
-      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
-        for (auto [at] : rows) if (args.strict ? at > args.from : at >= args.from) ++out.n;
-      }
-      static Response reduce(const Args&, const Partial& all) { return json(all.n); }
-    };
-    TH_ROUTE("POST /window", Window);
-    struct Later : Window {
-      static void partition(Rows<ts>, Partial&) {}
-      static Plan reduce(const Args& args, const Partial&) { return scan(ts >= args.from).run<Window>(args); }
-    };
-    TH_ROUTE("POST /later", Later);
-    struct Closed : Later {
-      static Plan reduce(const Args& args, const Partial&) { return scan(ts > args.from).run<Window>(args); }
-    };
-    TH_ROUTE("POST /closed", Closed);
-    struct First : Window {
-      static void partition(const Args&, Rows<ts> rows, Partial& out) {
-        static bool seen;
-        for (auto [at] : rows) if (!std::exchange(seen, true)) out.n.add(at);
-      }
-    };
-    TH_ROUTE("POST /first", First);
-    struct Between : Window {
-      struct Args { Time from, to; TH_FIELDS(from, to) };
-      static Plan handle(const Request&, const Args& args) {
-        return scan(ts.between(args.from - std::chrono::days(7), args.to + std::chrono::days(7)));
-      }
-      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
-        for (auto [at] : rows) if (at >= args.from && at <= args.to) ++out.n;
-      }
-      static Response reduce(const Args&, const Partial& all) { return json(all.n); }
-    };
-    TH_ROUTE("POST /between", Between);
-    struct Day : Window {
-      static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from - std::chrono::days(7)); }
-      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
-        constexpr auto kLength = std::chrono::days(1) - std::chrono::microseconds(1);
-        for (auto [at] : rows) if (at >= args.from && at - args.from <= kLength) ++out.n;
-      }
-    };
-    TH_ROUTE("POST /day", Day);
-    struct Reduced : Between {
-      struct Partial { Tally<Time, Count> n; TH_FIELDS(n) };
-      static void partition(Rows<ts> rows, Partial& out) { for (auto [at] : rows) ++out.n[at]; }
-      static Response reduce(const Args& args, const Partial& all) {
-        std::int64_t n = 0;
-        for (const auto& [at, count] : all.n) if (at >= args.from && at <= args.to) n += count.value();
-        return json(n);
-      }
-    };
-    TH_ROUTE("POST /reduced", Reduced);
-    struct Counted : Between {
-      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
-        for (auto [at] : rows) if ((at - args.from).count() >= 0 && (at - args.to).count() <= 0) ++out.n;
-      }
-    };
-    TH_ROUTE("POST /counted", Counted);
-    struct Kept : Window {
-      static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from + std::chrono::hours(1)); }
-      static void partition(const Args& args, Rows<ts> rows, Partial& out) {
-        static const Time last = args.from + std::chrono::days(1);
-        for (auto [at] : rows) if (at <= last) ++out.n;
-      }
-    };
-    TH_ROUTE("POST /kept", Kept);
-    Time launch() { static const Time at = *parse_time("2026-02-02T00:00:00Z"); return at; }
-    struct Launched : Window {
-      static Decision handle(const Request&, const Args& args) {
-        return args.from > launch() ? Decision(bad_request("too late")) : scan(ts >= args.from);
-      }
-      static void partition(const Args&, Rows<ts> rows, Partial& out) {
-        for (auto [at] : rows) if (at >= launch()) ++out.n;
-      }
-      static Response reduce(const Args&, const Partial& all) { return json(launch() > Time() ? all.n.value() : 0); }
-    };
-    TH_ROUTE("POST /launched", Launched);"""
-
-
-@pytest.fixture(scope="module")
-def times(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    tmp_path = tmp_path_factory.mktemp("times")
-    (tmp_path / "service.cc").write_text(HEAD + TIMES)
-    (tmp_path / "tables").mkdir()
-    schema = {
-        "columns": [{"name": "id", "type": "int64"}, {"name": "ts", "type": "timestamp"}],
-        "partition_by": "id",
-        "primary_key": ["id"],
-    }
-    (tmp_path / "tables" / "payments.json").write_text(json.dumps(schema))
-    rows = "".join(f"{n},2026-02-0{1 + n % 2}T00:00:00Z\n" for n in range(10_000))
-    (tmp_path / "tables" / "payments.csv").write_text("id,ts\n" + rows)
-    return tmp_path
-
-
-def test_a_fine_time_is_exact_or_refused_in_every_function(times: Path) -> None:
-    def ask(route: str, strict: bool, day: int = 31) -> str:
-        body = json.dumps({"from": f"2026-01-{day}T23:59:59.9999999Z", "strict": strict})
-        return tallyhost("test", times, route, body, "--partitions=2", check=False).stdout.strip()
-
-    for route in ("window", "later"):
-        assert ask(route, strict=False) == "10000"
-        assert ask(route, strict=True, day=30) == "10000"
-        assert "at most six digits" in ask(route, strict=True)
-    assert "at most six digits" in ask("closed", strict=False)
-
-
-def test_a_fine_time_is_taken_by_functions_with_a_constant_static_time(times: Path) -> None:
-    body = json.dumps({"from": "2026-01-01T00:00:00.1234567Z", "strict": False})
-    assert tallyhost("test", times, "launched", body, "--partitions=2", check=False).stdout.strip() == "5000"
-
-
-@pytest.mark.xfail(reason="both roundings run in one instance", raises=AssertionError, strict=True)
-def test_a_fine_time_is_taken_by_a_function_with_a_static(times: Path) -> None:
-    body = json.dumps({"from": "2026-01-01T00:00:00.1234567Z", "strict": False})
-    assert tallyhost("test", times, "first", body, "--partitions=2", check=False).stdout.strip() == "2"
-
-
-@pytest.mark.xfail(reason="both roundings run in one instance", raises=AssertionError, strict=True)
-def test_a_fine_time_that_a_static_keeps_counts_no_row_after_it(times: Path) -> None:
-    body = json.dumps({"from": "2026-01-31T23:59:59.9999999Z", "strict": False})
-    answer = tallyhost("test", times, "kept", body, "--partitions=1", check=False).stdout.strip()
-    assert answer == "0" or "at most six digits" in answer
-
-
-@pytest.mark.parametrize("route", ["between", "reduced"])
-def test_two_fine_times_count_no_row_outside_them(times: Path, route: str) -> None:
-    body = json.dumps({"from": "2026-02-01T00:00:00.0000001Z", "to": "2026-02-01T23:59:59.9999999Z"})
-    answer = tallyhost("test", times, route, body, "--partitions=1", check=False).stdout.strip()
-    assert answer == "0" or "at most six digits" in answer
-
-
-def test_fine_times_that_are_compared_as_numbers_count_no_row_outside_them(times: Path) -> None:
-    test_two_fine_times_count_no_row_outside_them(times, "counted")
-
-
-@pytest.mark.xfail(reason="comparisons of integers are not noted", raises=AssertionError, strict=True)
-def test_fine_times_that_end_alike_and_are_compared_as_numbers_count_no_row_outside_them(times: Path) -> None:
-    body = json.dumps({"from": "2026-02-01T00:00:00.0000005Z", "to": "2026-02-01T23:59:59.9999995Z"})
-    answer = tallyhost("test", times, "counted", body, "--partitions=1", check=False).stdout.strip()
-    assert answer == "0" or "at most six digits" in answer
-
-
-def test_one_fine_time_counts_no_row_outside_a_window_that_it_starts(times: Path) -> None:
-    body = json.dumps({"from": "2026-02-01T00:00:00.0000001Z", "strict": False})
-    answer = tallyhost("test", times, "day", body, "--partitions=1", check=False).stdout.strip()
-    assert answer == "0" or "at most six digits" in answer
 
 
 IDS = """constexpr PartitionColumn<"users.id", std::int64_t> user;

@@ -89,6 +89,17 @@ TEST(Instant, KeepsEveryDigitWhenMovedSentOrPrinted) {
   }
 }
 
+TEST(Instant, ASpanComputesAsADurationDoes) {
+  using std::chrono::microseconds;
+  const auto span = at(2500) - Time();
+  EXPECT_EQ(Time() + (2 * span + span * Int<1>(2) - microseconds(1)) / 4, at(2250));
+  EXPECT_EQ(Time() - -span % microseconds(1), at(500));
+  EXPECT_EQ(span / microseconds(1), 2);
+  EXPECT_EQ(microseconds(10) / span, 4);
+  EXPECT_EQ(std::chrono::duration<double>(span).count(), 2.5e-6);
+  EXPECT_THROW(std::ignore = (Instant(Time::max()) - Time()) / std::chrono::nanoseconds(1), Failed);
+}
+
 TEST(Instant, EndsTheCallBeyondTheRangeOfATime) {
   const std::chrono::nanoseconds tick(1);
   EXPECT_THROW(std::ignore = (Instant(Time::max()) + tick).ceil(), Failed);

@@ -16,11 +16,41 @@ namespace detail {
 // 64 bits of nanoseconds hold 292 years, and clients ask for "all time" from the year 1 to 9999.
 using Nanoseconds = std::chrono::duration<Int128, std::nano>;
 
-// The exact time between two Instants.
-struct Span : detail::Nanoseconds {
-  // Code that was written for Times would take it for microseconds.
+struct Span;
+
+template <class A, class B>
+concept SpanOperands = (std::is_same_v<A, Span> || std::is_same_v<B, Span>) && std::is_convertible_v<A, Nanoseconds> &&
+                       std::is_convertible_v<B, Nanoseconds>;
+
+template <class T>
+concept Factor = Integer<T> || AnyInt<T>;
+
+// The exact time between two Instants. Code that was written for Times would take its count for microseconds, so it
+// has none, and nor has what is computed from it.
+struct Span : Nanoseconds {
   Int128 count() const
       __attribute__((unavailable("name the unit, as in std::chrono::floor<std::chrono::microseconds>(span).count()")));
+
+  friend Span operator-(Span span) { return {-Nanoseconds(span)}; }
+  friend Span operator*(Span span, Factor auto factor) { return {Nanoseconds(span) * count_of(factor)}; }
+  friend Span operator*(Factor auto factor, Span span) { return span * factor; }
+  friend Span operator/(Span span, Factor auto divisor) { return {Nanoseconds(span) / count_of(divisor)}; }
+  template <class A, SpanOperands<A> B>
+  friend Span operator+(A a, B b) {
+    return {Nanoseconds(a) + Nanoseconds(b)};
+  }
+  template <class A, SpanOperands<A> B>
+  friend Span operator-(A a, B b) {
+    return {Nanoseconds(a) - Nanoseconds(b)};
+  }
+  template <class A, SpanOperands<A> B>
+  friend Span operator%(A a, B b) {
+    return {Nanoseconds(a) % Nanoseconds(b)};
+  }
+  template <class A, SpanOperands<A> B>
+  friend std::int64_t operator/(A a, B b) {
+    return exact_number<std::int64_t>(Nanoseconds(a) / Nanoseconds(b));
+  }
 };
 
 }  // namespace detail
@@ -76,4 +106,10 @@ class Instant {
   std::int32_t rest_ns_ = 0;  // Below kNanosecondsInOne, and not negative.
 };
 
+namespace detail {
+
+inline Instant operator+(Time time, Span span) { return Instant(time) + span; }
+inline Instant operator-(Time time, Span span) { return Instant(time) - span; }
+
+}  // namespace detail
 }  // namespace tallyhost

@@ -1,0 +1,151 @@
+"""The standard library computes in a service what C++ says, and the SDK's own types narrow nothing in silence."""
+
+import json
+from pathlib import Path
+
+import pytest
+from harness import tallyhost
+from test_right_services import stage, write_service
+
+FEES = "const std::vector<double> fees{0.25, 0.5};"
+CUTS = {
+    "accumulate": ("return json(std::accumulate(fees.begin(), fees.end(), 0));", 0),
+    "optional": ("optional<int64_t> fee = fees[0] + fees[1]; return json(fee);", 0),
+    "literal": ("const optional<int64_t> fee = 0.75; return json(fee);", 0),
+    "constant": ("static const optional<int64_t> fee = 0.75; return json(fee);", 0),
+    "emplaced": ("std::map<int, uint64_t> m; m.emplace(1, fees[0]); return json(m[1]);", 0),
+    "paired": ("std::vector<std::pair<int, int>> m; m.push_back({1, fees[0]}); return json(m[0].second);", 0),
+    "copied": ("return json(std::vector<int64_t>(fees.begin(), fees.end()));", [0, 0]),
+    "returned": ("const std::function<int64_t()> first = [&] { return fees[0]; }; return json(first());", 0),
+    "float_default": ("return json(optional<int>().value_or(2.5F));", 2),
+    "long_default": ("return json(optional<int>().value_or(2.5L));", 2),
+    "whole_or_half": ("return json(optional<int64_t>().value_or(2.5));", 2),
+    "long_or": ("return json(optional<long>().value_or(all.n.narrow() + 3200000000));", 3_200_000_000 - 2**32),
+    "value_or": ("const int64_t n = 1LL << 40; optional<int> o; return json(o.value_or(n));", 0),
+    "size_or": ("return json(optional<std::size_t>().value_or(1LL << 40));", 0),
+    "unsigned_or": ("return json(optional<long>().value_or(1ULL << 40));", 0),
+    "short_or_int": ("return json(optional<short>().value_or(100000));", 100_000 - 2**17),
+    "short_or": ("return json(optional<short>().value_or(1LL << 20));", 0),
+    "strtol": (
+        'auto n = std::strtol("3200000000", nullptr, 10); return json(std::pair(n, errno == ERANGE));',
+        [2**31 - 1, True],
+    ),
+    "strtoul": (
+        'auto n = std::strtoul("5000000000", nullptr, 10); return json(std::pair(n, errno == ERANGE));',
+        [2**32 - 1, True],
+    ),
+    "in_a_file_without_the_sdk": ("return json(cut(0.5));", 0),
+}
+NARROWED = {
+    "bounded_default": "return json(Max<int>().value().value_or(Int<0>(5'000'000'000)));",
+    "negative_default": "return json(optional<unsigned>().value_or(Int<-1>(-1)));",
+    "bounded_fraction": "optional<Int<0>> fee = fees[0]; return json(fee);",
+    "bounded_sum": "optional<Int<0>> sum = all.n.value() + (Int128{1} << 64); return json(sum);",
+}
+PAIR = "std::vector<double> v{0.25, 0.75}; v[0] += all.n.value();"
+# As integers the two are equal, and the library leaves an equal pair in its order.
+LARGEST = {
+    "control": ("std::sort(v.begin(), v.end(), std::greater<double>()); return json(v[0]);", 0.75),
+    "sort": ("std::sort(v.begin(), v.end(), std::greater<int64_t>()); return json(v[0]);", 0.25),
+    "lambda": ("std::sort(v.begin(), v.end(), [](int64_t a, int64_t b) { return a > b; }); return json(v[0]);", 0.25),
+    "stable": ("std::stable_sort(v.begin(), v.end(), std::greater<int64_t>()); return json(v[0]);", 0.25),
+    "largest": ("return json(*std::max_element(v.begin(), v.end(), std::less<int64_t>()));", 0.25),
+}
+WIDE = "const Int128 n = all.n.value() - (Int128{1} << 100), by = args.least.value_or(7);"
+LINKED = {
+    "quotient": (WIDE + "return json(n / by);", -(2**100 // 7)),
+    "remainder": (WIDE + "return json(n % by);", -(2**100 % 7)),
+    "unsigned_remainder": (WIDE + "return json(__uint128_t(-n) % __uint128_t(by));", 2**100 % 7),
+    "to_string": ("return json(std::to_string(fees[0]) + ' ' + std::to_string(fees[1] + 1.0L));", "0.250000 1.500000"),
+    "snprintf": ('char text[9]; std::snprintf(text, sizeof text, "%.3f", fees[0]); return json(text);', "0.250"),
+    "stod": ('return json(std::stod("2.5") + std::stold("0.25"));', 2.75),
+}
+KEPT = {
+    "sum": ("return json(std::accumulate(fees.begin(), fees.end(), 0.0));", 0.75),
+    "rounded": ("optional<int64_t> fee = std::round(fees[0] + fees[1]); return json(fee);", 1),
+    "whole": ("return json(std::pair<int64_t, int64_t>{-1e6, 2}.first);", -1_000_000),
+    "cast": ("optional<int64_t> fee = static_cast<int64_t>(fees[0] + 2); return json(fee);", 2),
+    "cast_in_a_lambda": (
+        "return json(std::accumulate(fees.begin(), fees.end(), 0, [](int n, double x) { return n + int(x + 1); }));",
+        2,
+    ),
+    "duration": (
+        "return json(duration_cast<std::chrono::seconds>(std::chrono::duration<double>(fees[0] + 2)).count());",
+        2,
+    ),
+    "hashed": ("std::unordered_map<int, int> m; for (int i = 0; i < 99; ++i) m[i]; return json(m.size());", 99),
+    "own_hash": ("return json(std::hash<Fee>()({fees[0] + 2}));", 2),
+    "drawn": (
+        """std::knuth_b bits; int64_t n = 0;
+        for (int i = 0; i < 99; ++i) {
+          n += std::poisson_distribution<>(30.5)(bits) + std::binomial_distribution<>(99, 0.3)(bits);
+          n += std::geometric_distribution<>(0.01)(bits);
+        }
+        return json(n > 0);""",
+        True,
+    ),
+    "fitting_default": ("return json(optional<int>().value_or(Int<INT_MIN>(INT_MIN)));", -(2**31)),
+    "unused_default": ("return json(optional<int>(3).value_or(Int<0>(5'000'000'000)));", 3),
+}
+PRELUDE = """#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <functional>
+#include <numeric>
+#include <optional>
+#include <random>
+#include <unordered_map>
+std::optional<int> cut(double);
+struct Fee { double value; };
+template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return static_cast<size_t>(fee.value); } };
+"""
+
+
+@pytest.fixture(scope="module")
+def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    bodies = NARROWED | {name: body for name, (body, _) in (CUTS | KEPT | LINKED).items()}
+    bodies |= {name: PAIR + body for name, (body, _) in LARGEST.items()}
+    routes = {name: stage(FEES + body) for name, body in bodies.items()}
+    folder = write_service(tmp_path_factory.mktemp("fees"), routes)
+    (source,) = folder.glob("*.cc")
+    source.write_text(PRELUDE + source.read_text())
+    (folder / "cut.cc").write_text("#include <optional>\nstd::optional<int> cut(double x) { return x; }\n")
+    return folder
+
+
+def answer(service: Path, name: str) -> object:
+    return json.loads(tallyhost("test", service, name, "{}").stdout)
+
+
+@pytest.mark.parametrize("name", CUTS)
+def test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp(service: Path, name: str) -> None:
+    assert answer(service, name) == CUTS[name][1]
+
+
+@pytest.mark.parametrize("name", LARGEST)
+def test_the_largest_fee_is_the_one_that_its_comparator_chooses(service: Path, name: str) -> None:
+    assert answer(service, name) == LARGEST[name][1]
+
+
+@pytest.mark.parametrize("name", LINKED)
+def test_remainders_of_128_bits_and_doubles_as_text_link(service: Path, name: str) -> None:
+    assert answer(service, name) == LINKED[name][1]
+
+
+@pytest.mark.parametrize("name", NARROWED)
+def test_a_type_of_the_sdk_is_not_cut_within_the_library(service: Path, name: str) -> None:
+    done = tallyhost("test", service, name, "{}", check=False)
+    assert done.returncode != 0, done.stdout
+    assert "does not fit" in done.stderr
+
+
+@pytest.mark.parametrize("name", KEPT)
+def test_a_number_that_is_kept_or_cut_on_purpose_is_answered(service: Path, name: str) -> None:
+    assert answer(service, name) == KEPT[name][1]
+
+
+@pytest.mark.parametrize("narrower", ["int64_t", "float"])
+def test_a_cut_in_a_loop_of_the_service_does_not_compile(tmp_path: Path, narrower: str) -> None:
+    loop = stage(f"{FEES} {narrower} total = 0; for (double fee : fees) total += fee; return json(total);")
+    done = tallyhost("build", write_service(tmp_path, {"loop": loop}), check=False)
+    assert done.returncode != 0 and "float-conversion" in done.stderr
