@@ -12,6 +12,7 @@ START = datetime(2025, 1, 1, tzinfo=UTC)
 ROWS = 120_000
 # An order makes four times slice_rows by itself, and waits for the rest.
 LIMITS = {"slice_rows": 2048, "steady_after": "1s", "balance_above_percent": 100, "balance_from_rows": 10**9}
+COMPARING = {"compare_reuse_one_in": 1}
 
 
 def at(second):
@@ -79,7 +80,7 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
     source = shutil.copytree(ROOT / "examples" / "risk", tmp_path / "risk")
     (source / "risk.cc").write_text((source / "risk.cc").read_text().replace("must not be after", "may not follow"))
     tallyhost("build", source)
-    cluster = start_cluster(partitions=3, limits=LIMITS)
+    cluster = start_cluster(partitions=3, limits=LIMITS | COMPARING)
     year = Year(cluster)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     for _ in range(6):
@@ -102,10 +103,11 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
 
     year.await_round((1, 2, 3))
     cluster.down()
-    cluster.up(LIMITS)
+    cluster.up(LIMITS | COMPARING)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     year.await_round((1, 2, 3))
     year.ask_warm((1, 2, 3))
+    eventually(lambda: all(cluster.metric("reuse_comparisons_total", n) > 0 for n in (1, 2, 3)), "plain runs")
     assert all(cluster.metric("reuse_differences_total", node) == 0 for node in (1, 2, 3))
 
 

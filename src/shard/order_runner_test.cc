@@ -364,6 +364,33 @@ TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
 }
 
+TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
+  constexpr std::uint32_t kByRow = 7;
+  constexpr std::uint32_t kByPartition = 9;
+  int reused = 0;
+  for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    Host host(seed);
+    host.world().limits().slice_rows = 256;
+    host.world().limits().table_copy_price = 1;
+    if (seed % 2 == 0) host.world().limits().table_copy_bytes = 0;
+    for (int step = 0; step < 20; ++step) {
+      host.insert(host.below(kSpan));
+      if (step % 4 == 0) host.disturb();
+      const std::string arguments = fmt::format(R"("k":3,"from":{})", host.below(kSpan / 2));
+      const Bytes expected = host.plain_partial(Host::job_for(kByPartition, arguments));
+      for (std::uint32_t route = kByRow; route <= kByPartition; ++route) {
+        const Job job = Host::job_for(route, arguments);
+        const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+        ASSERT_TRUE(outcome.disclosure) << outcome.disclosure.error().detail;
+        ASSERT_TRUE(host.plain_partial(job) == expected) << route;
+        EXPECT_TRUE(route == kByRow || !outcome.reused);
+        reused += outcome.cached_rows > 0 ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(reused, 30);
+}
+
 TEST(OrderRunner, AReceiptCountsEachPartition) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;

@@ -145,7 +145,8 @@ class Host {
             .args = plan.args,
             .inputs = {bind_scan(kTable, schema(), stage.inputs[0], plan.filters[0]).value()},
             .budget = budget,
-            .ranks = plan.ranks};
+            .ranks = plan.ranks,
+            .partitions = kPartitions};
   }
 
   // Orders with keys, whose partitions may be joined for the function, against a filter on all rows.
@@ -155,7 +156,7 @@ class Host {
     std::vector<std::int64_t> keys;
     for (std::uint32_t i = 0; i < kPartitions; ++i) {
       std::ranges::copy_if(accounts, std::back_inserter(keys),
-                           [i](std::int64_t key) { return key % kPartitions == i; });
+                           [i](std::int64_t key) { return partition_for(key, kPartitions).value == i; });
       keyed.order.targets.key_ends.push_back(static_cast<std::uint32_t>(keys.size()));
     }
     keyed.order.targets.keys = keys;
@@ -208,6 +209,7 @@ class Host {
     }
     return outcomes;
   }
+  Bytes plain_partial(const Job& job) { return seen(run_plainly(job, versions()), job).partial; }
   // As a scan with so many rows that it is dear from the start.
   void run_dear(const Job& job, Duration time_allowed, Fn<void(OrderRun::Outcome)> done) {
     OrderRun::Setup setup = setup_for(job, versions());
@@ -257,7 +259,7 @@ class Host {
     return setup;
   }
 
-  rig::Replica& owner(std::int64_t id) { return replicas_[accounts_[id] % kPartitions]; }
+  rig::Replica& owner(std::int64_t id) { return replicas_[partition_for(accounts_[id], kPartitions).value]; }
 
   void put(std::int64_t id, std::int64_t order) {
     const std::int64_t amount = below(random().chance(0.01) ? 2000 : 20) * (random().chance(refunds_) ? -1 : 1);

@@ -248,6 +248,21 @@ TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
   }
 }
 
+TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
+  constexpr std::uint32_t kNames = 10;
+  const std::uint64_t abridged_before = probe_counter("slices.abridged");
+  for (std::uint64_t seed = 1; seed <= seeds_or(12) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({256, 1024, 4096}));
+    for (int step = 0; step < 80 && !HasFailure(); ++step) {
+      change_rows(host, seed % 2 == 0 ? 0 : 0.3);
+      host.expect_same_with_runner(Host::job_for(kNames, R"("k":1)" + random_window(host, kSpan)), host.versions());
+    }
+  }
+  EXPECT_GT(probe_counter("slices.abridged"), abridged_before);
+}
+
 TEST(Slices, ServeTopsOfLikeSizes) {
   for (std::uint32_t route = 0; route < kRoutes; ++route) {
     Host host(1);

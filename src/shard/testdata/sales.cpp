@@ -132,3 +132,85 @@ struct Endless : Window {
   }
 };
 TH_ROUTE("POST /endless", Endless);
+
+// One question in all three shapes. The guest adds up that of `partition`, and the host the other two.
+struct EveryMeasure : Window {
+  struct Measures {
+    Count count;
+    Sum<> sum;
+    Min<> least;
+    Max<> most;
+    Sum<double> real;
+    Histogram<-5, 0, 10> bands;
+    ApproxQuantiles<> quantiles;
+    ApproxDistinct distinct;
+    TH_FIELDS(count, sum, least, most, real, bands, quantiles, distinct)
+  };
+  struct Partial {
+    Measures all;
+    Tally<std::string, Measures> by_label;
+    Tally<std::tuple<std::string, std::int64_t>, Sum<double>> by_both;
+    Top<std::string, Sum<>> labels;
+    Top<std::int64_t, Max<>> highs;
+    LocalTop<sales::account, Measures> accounts;
+    List<std::int64_t> large;
+    TH_FIELDS(all, by_label, by_both, labels, highs, accounts, large)
+  };
+
+  static void rank(const Args& args, Partial& out) {
+    out.labels.keep(args.k);
+    out.highs.keep(args.k);
+    out.accounts.keep(args.k);
+  }
+  static void add(std::int64_t account, std::int64_t amount, Text label, Partial& out) {
+    add_to_each(out.all, amount);
+    add_to_each(out.by_label[label], amount);
+    out.by_both[std::tuple(label, amount % 3)] += static_cast<double>(amount) / 7;
+    out.labels[label] += amount;
+    out.highs[account % 31].add(amount);
+    add_to_each(out.accounts[account], amount);
+    if (amount > 1000) out.large.push_back(amount);
+  }
+};
+
+struct ByRow : EveryMeasure {
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    add(account, amount, label, out);
+  }
+};
+TH_ROUTE("POST /by-row", ByRow);
+
+struct ByKey : EveryMeasure {
+  static void key(Group<sales::account, sales::amount, sales::label> rows, Partial& out) {
+    for (auto [amount, label] : rows) add(rows.key(), amount, label, out);
+  }
+};
+TH_ROUTE("POST /by-key", ByKey);
+
+struct ByPartition : EveryMeasure {
+  static void partition(Rows<sales::account, sales::amount, sales::label> rows, Partial& out) {
+    for (auto [account, amount, label] : rows) add(account, amount, label, out);
+  }
+};
+TH_ROUTE("POST /by-partition", ByPartition);
+
+// Tops by strings: one of cells, and one of texts that the function makes.
+struct Names : Window {
+  struct Partial {
+    Top<std::string, Sum<>> labels;
+    Top<std::string, Sum<>> accounts;
+    TH_FIELDS(labels, accounts)
+  };
+
+  static void rank(const Args& args, Partial& out) {
+    out.labels.keep(args.k);
+    out.accounts.keep(args.k);
+  }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    out.labels[label] += amount;
+    out.accounts[std::string(account % 23, '#') + std::to_string(account)] += amount;
+  }
+};
+TH_ROUTE("POST /names", Names);
