@@ -14,6 +14,8 @@ constexpr int kUnitsBits = 15;
 
 }  // namespace
 
+std::int64_t BucketBounds::token_of(std::string_view key) { return static_cast<std::int64_t>(checksum(key)); }
+
 bool BucketBounds::Sum::add(const BucketBounds& bounds) {
   if (bounds.units_.size() != cells_.size()) return false;
   std::uint64_t* __restrict const cells = cells_.data();
@@ -50,7 +52,7 @@ void BucketBounds::Sum::add(const abi::TallyView& tally, std::span<const std::ui
     });
   };
   if (tally.header.key_kind == abi::KeyKind::bytes) {
-    return add_by([&](std::uint32_t row) { return checksum(tally.bytes_key(row)); });
+    return add_by([&](std::uint32_t row) { return tallyhost::detail::QuickHash{}(token_of(tally.bytes_key(row))); });
   }
   tally.keys.visit([&](auto key) {
     add_by([key](std::uint32_t row) { return tallyhost::detail::QuickHash{}(static_cast<std::int64_t>(key(row))); });

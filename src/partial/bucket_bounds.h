@@ -34,6 +34,9 @@ class BucketBounds {
   static constexpr int kHashShift = 32;
   static std::size_t bucket_of(std::uint64_t hash, std::size_t buckets) { return (hash >> kHashShift) & (buckets - 1); }
 
+  // The integer that stands for a key of bytes, in choosing its bucket and its seat. Two keys may share one.
+  static std::int64_t token_of(std::string_view key);
+
   // No key that is left out has a higher score. At least zero.
   Int128 ceiling() const { return Int128{highest_} << unit_bits_; }
   std::uint64_t size_bytes() const { return units_.size() * sizeof units_[0]; }

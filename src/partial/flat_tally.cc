@@ -33,47 +33,46 @@ FlatTally::FlatTally(const abi::TallyLayout& layout) : keys_(layout.key_kind), s
   }
 }
 
+// False, having done nothing, unless all the keys or codes lie within FlatColumn::kMostGroups of each other.
 template <class Insert>
-void FlatTally::enter_few(std::span<const std::int64_t> keys, std::int64_t base, Insert insert) {
-  std::uint64_t present = bits_of(keys, base);
-  by_code_.assign(static_cast<std::size_t>(std::bit_width(present)), kNone);
-  for (; present != 0; present &= present - 1) {
+bool FlatTally::enter_if_few(std::span<const std::int64_t> keys, Insert insert) {
+  const auto are_close = [](std::int64_t a, std::int64_t b) {
+    return Int128{std::max(a, b)} - std::min(a, b) < Int128{FlatColumn::kMostGroups};
+  };
+  if (!are_close(keys.front(), keys.back())) return false;
+  const auto [lowest, highest] = extremes_of(keys);
+  if (!are_close(lowest, highest)) return false;
+  by_code_.assign(static_cast<std::size_t>(highest - lowest) + 1, kNone);
+  for (std::uint64_t present = bits_of(keys, lowest); present != 0; present &= present - 1) {
     const int code = std::countr_zero(present);
-    by_code_[code] = insert(base + code);
+    by_code_[code] = insert(lowest + code);
   }
   few_ = keys;
-  base_ = base;
-  latest_ = by_code_[keys.back() - base];
+  base_ = lowest;
+  latest_ = by_code_[keys.back() - lowest];
+  return true;
 }
 
 void FlatTally::enter(std::span<const std::int64_t> keys) {
   few_ = {};
-  if (keys.empty()) return;
-  const auto are_close = [](std::int64_t a, std::int64_t b) {
-    return Int128{std::max(a, b)} - std::min(a, b) < Int128{FlatColumn::kMostGroups};
-  };
-  if (are_close(keys.front(), keys.back())) {
-    if (const auto [lowest, highest] = extremes_of(keys); are_close(lowest, highest))
-      return enter_few(keys, lowest, [this](std::int64_t key) { return keys_.insert(key); });
-  }
+  if (keys.empty() || enter_if_few(keys, [this](std::int64_t key) { return keys_.insert(key); })) return;
   by_entry_.resize(keys.size());
   keys_.insert(keys, by_entry_);
   latest_ = by_entry_.back();
 }
 
-void FlatTally::enter(std::span<const std::int64_t> keys, std::size_t codes,
-                      absl::FunctionRef<std::string_view(std::int64_t)> text_of) {
+void FlatTally::enter(const CodedTexts& keys) {
   few_ = {};
-  if (keys.empty()) return;
-  const auto insert = [&](std::int64_t code) { return keys_.insert(text_of(code)); };
-  if (codes <= FlatColumn::kMostGroups) return enter_few(keys, 0, insert);
-  by_code_.assign(codes, kNone);
-  by_entry_.resize(keys.size());
-  for (std::size_t entry = 0; entry < keys.size(); ++entry) {
-    std::uint32_t& number = by_code_[keys[entry]];
-    if (number == kNone) number = insert(keys[entry]);
-    by_entry_[entry] = number;
-  }
+  const auto insert = [&](std::int64_t code) { return keys_.insert(keys.text_of(code)); };
+  if (keys.codes.empty() || enter_if_few(keys.codes, insert)) return;
+  const TallyRows used = keys.used_codes();
+  by_value_.resize(used.size());
+  keys_.insert([&](std::size_t i) { return keys.text_of(used[i]); }, by_value_);
+  by_code_.resize(keys.code_count);
+  std::uint32_t* const by_code = by_code_.data();
+  for (std::size_t i = 0; i < used.size(); ++i) by_code[used[i]] = by_value_[i];
+  by_entry_.resize(keys.codes.size());
+  std::ranges::transform(keys.codes, by_entry_.begin(), [by_code](std::int64_t code) { return by_code[code]; });
   latest_ = by_entry_.back();
 }
 
@@ -115,19 +114,23 @@ void FlatTally::add_sparse(Measure& measure, std::span<const std::uint32_t> numb
 void FlatTally::keep_best(std::size_t count, Latest latest) {
   if (latest == Latest::open) ++count;  // It may rank high only so far.
   if (size() <= count) return;
-  const auto better = [this, &scores = measures_[0].cells](std::uint32_t a, std::uint32_t b) {
-    const abi::Wide of_a = abi::rank_of(scores.merge(), scores[a]);
-    const abi::Wide of_b = abi::rank_of(scores.merge(), scores[b]);
-    return of_a != of_b ? of_b < of_a : keys_.less(a, b);
+  const auto rank = [&scores = measures_[0].cells](std::uint32_t number) {
+    return abi::rank_of(scores.merge(), scores[number]).value();
+  };
+  const auto better = [&](std::uint32_t a, std::uint32_t b) {
+    return rank(a) != rank(b) ? rank(a) > rank(b) : keys_.less(a, b);
   };
   // A heap with the worst of the best on top, which soon turns nearly every key down at one look.
   TallyRows best = first_rows(count);
   std::ranges::make_heap(best, better);
-  for (auto number = static_cast<std::uint32_t>(count); number < keys_.size(); ++number) {
-    if (!better(number, best.front())) continue;
+  Int128 bar = rank(best.front());
+  for (auto number = static_cast<std::uint32_t>(count), end = keys_.size(); number < end; ++number) {
+    if (rank(number) < bar || !better(number, best.front())) [[likely]]
+      continue;
     std::ranges::pop_heap(best, better);
     best.back() = number;
     std::ranges::push_heap(best, better);
+    bar = rank(best.front());
   }
   if (latest == Latest::open) {
     std::erase(best, latest_);
@@ -154,7 +157,7 @@ void FlatTally::retain(std::span<const std::uint32_t> numbers) {
     }
     measure.cells = measure.cells.subset(cells);
   }
-  keys_ = keys_.subset(numbers);
+  keys_.retain(numbers);
 }
 
 Footprint FlatTally::least_footprint() const {

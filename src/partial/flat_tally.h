@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
-#include <absl/functional/function_ref.h>
 
+#include "partial/coded_texts.h"
 #include "partial/flat_column.h"
 #include "partial/key_set.h"
 
@@ -20,9 +20,8 @@ class FlatTally {
 
   // The keys or codes last until the batch ends. A scalar tally takes no entries.
   void enter(std::span<const std::int64_t> keys);
-  // Each code is below `codes`. Its text is looked up once, however many entries have it.
-  void enter(std::span<const std::int64_t> keys, std::size_t codes,
-             absl::FunctionRef<std::string_view(std::int64_t)> text_of);
+  // The text of a code is looked up once, however many entries have it.
+  void enter(const CodedTexts& keys);
   // `entries` is empty for a scalar tally, and `indexes` for a dense measure.
   void add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
            std::span<const std::int32_t> indexes);
@@ -46,7 +45,7 @@ class FlatTally {
   };
 
   template <class Insert>
-  void enter_few(std::span<const std::int64_t> keys, std::int64_t base, Insert insert);
+  bool enter_if_few(std::span<const std::int64_t> keys, Insert insert);
   std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
   void add_sparse(Measure& measure, std::span<const std::uint32_t> numbers, std::span<const std::int64_t> values,
                   std::span<const std::int32_t> indexes);

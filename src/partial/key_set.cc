@@ -18,10 +18,7 @@ TallyRows KeySet::insert(const abi::TallyView& tally) {
 }
 
 void KeySet::insert(const abi::TallyView& tally, std::span<std::uint32_t> rows) {
-  if (!integer_) {
-    for (std::size_t row = 0; row < rows.size(); ++row) rows[row] = strings_.insert(tally.bytes_key(row));
-    return;
-  }
+  if (!integer_) return strings_.insert([&](std::size_t row) { return tally.bytes_key(row); }, rows);
   tally.keys.visit([&](auto key) {
     integers_.insert_all(rows.size(), [key](std::size_t i) { return static_cast<std::int64_t>(key(i)); }, rows.data());
   });
@@ -101,6 +98,14 @@ KeySet KeySet::subset(std::span<const std::uint32_t> numbers) const {
     integer_ ? chosen.integers_.insert(integers_.key(number)) : chosen.strings_.insert(strings_.key(number));
   }
   return chosen;
+}
+
+void KeySet::retain(std::span<const std::uint32_t> numbers) {
+  if (!integer_) return void(*this = subset(numbers));
+  std::vector<std::int64_t> kept(numbers.size());
+  std::ranges::transform(numbers, kept.begin(), [this](std::uint32_t number) { return integers_.key(number); });
+  integers_.clear();
+  for (const std::int64_t key : kept) integers_.insert(key);
 }
 
 Bytes KeySet::encode(std::span<const std::uint32_t> numbers) const {

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "partial/tallies.h"
+#include "partial/text_index.h"
 #include "tallyhost/detail/key_index.h"
 
 namespace th {
@@ -22,11 +23,15 @@ class KeySet {
   std::size_t key_bytes() const { return strings_.bytes().size(); }
   // By number.
   std::vector<std::int64_t> integers() const;
+  std::string_view text(std::uint32_t number) const { return strings_.key(number); }
 
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
   void insert(const abi::TallyView& tally, std::span<std::uint32_t> rows);
   void insert(std::span<const std::int64_t> keys, std::span<std::uint32_t> numbers);
+  void insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
+    strings_.insert(key, numbers);
+  }
   std::uint32_t insert(std::int64_t key) { return integers_.insert(key); }
   std::uint32_t insert(std::string_view key) { return strings_.insert(key); }
   // The tally's rows whose keys are here, ascending. Quick when they are few.
@@ -46,21 +51,22 @@ class KeySet {
   void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,
              std::span<const std::uint32_t> numbers) const;
   KeySet subset(std::span<const std::uint32_t> numbers) const;
+  // Becomes its subset(), but a table of integers stays as large as it is, for the keys that are to follow.
+  void retain(std::span<const std::uint32_t> numbers);
   // A partial with one tally, of these keys and no columns.
   Bytes encode(std::span<const std::uint32_t> numbers) const;
 
  private:
   // Differs from process to process, so a guest cannot choose keys that collide.
   struct SeededHash {
-    template <class Key>
-    std::uint64_t operator()(const Key& key) const {
-      return absl::Hash<Key>{}(key)*tallyhost::detail::QuickHash::kOdd;
+    std::uint64_t operator()(std::int64_t key) const {
+      return absl::Hash<std::int64_t>{}(key)*tallyhost::detail::QuickHash::kOdd;
     }
   };
 
   bool integer_;
   tallyhost::detail::IntIndex<SeededHash> integers_;
-  tallyhost::detail::BytesIndex<SeededHash> strings_;
+  TextIndex strings_;
 };
 
 }  // namespace th

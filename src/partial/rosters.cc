@@ -19,6 +19,14 @@ constexpr std::size_t kMostBuckets = 1 << 16;
 
 bool is_ranked(const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; }
 
+Seating seating_of(const KeySet& keys) {
+  if (keys.kind() == abi::KeyKind::integer) return Seating(keys.integers());
+  std::vector<std::int64_t> tokens(keys.size());
+  for (std::uint32_t number = 0; number < keys.size(); ++number)
+    tokens[number] = BucketBounds::token_of(keys.text(number));
+  return Seating(tokens);
+}
+
 }  // namespace
 
 std::uint32_t Rosters::largest_like(std::uint32_t keep, std::uint32_t buckets) {
@@ -57,7 +65,7 @@ std::size_t Rosters::enrol(std::size_t position, const abi::TallyView& tally, st
   const Bytes best = rewrite({&tally, 1}, [count](const abi::TallyView& all) { return best_rows(all, count); });
   if (const auto views = read_tallies(best)) roster.keys.insert(views->front());
   roster.editions.resize(roster.keys.size(), edition);
-  if (roster.keys.kind() == abi::KeyKind::integer) roster.seating = Seating(roster.keys.integers());
+  roster.seating = seating_of(roster.keys);
   return roster.keys.size() - before;
 }
 

@@ -41,15 +41,25 @@ bool Seating::seat(std::span<const std::int64_t> keys, std::size_t seats) {
   }
   keys_.resize(seats);
   seats_.resize(keys.size());
+  numbers_.resize(seats);
   for (std::uint32_t at = 0; at < seats; ++at) {
     if (const auto number = seated[at]) {
       keys_[at] = keys[*number];
       seats_[*number] = at;
+      numbers_[at] = *number;
       continue;
     }
     while (Spot(keys_[at]).first(seats) == at || Spot(keys_[at]).second(seats) == at) ++keys_[at];
   }
   return true;
+}
+
+std::optional<std::uint32_t> Seating::number_of(std::int64_t key) const {
+  if (keys_.empty()) return std::nullopt;
+  for (const std::size_t at : {Spot(key).first(keys_.size()), Spot(key).second(keys_.size())}) {
+    if (keys_[at] == key) return numbers_[at];
+  }
+  return std::nullopt;
 }
 
 bool Seating::Cells::add(std::span<const std::int64_t> keys, std::span<const std::int64_t> values) {
@@ -64,15 +74,15 @@ Seating::Sums Seating::Cells::finish(std::span<const std::uint32_t> editions, st
                                      BucketBounds::Sum& rest) {
   const auto buckets = std::span(cells_).subspan(seating_.keys_.size());
   Sums sums;
-  sums.keys.reserve(seating_.seats_.size());
+  sums.numbers.reserve(seating_.seats_.size());
   sums.values.reserve(seating_.seats_.size());
-  for (std::size_t number = 0; number < seating_.seats_.size(); ++number) {
+  for (std::uint32_t number = 0; number < seating_.seats_.size(); ++number) {
     const std::int64_t key = seating_.keys_[seating_.seats_[number]];
     const auto sum = static_cast<std::int64_t>(cells_[seating_.seats_[number]]);
     if (editions[number] > edition) {
       buckets[Spot(key).bucket(buckets.size())] += std::max<std::int64_t>(sum, 0);
     } else if (sum != 0) {
-      sums.keys.push_back(key);
+      sums.numbers.push_back(number);
       sums.values.push_back(sum);
     }
   }

@@ -1,21 +1,23 @@
 #pragma once
 
 #include "partial/bucket_bounds.h"
+#include "partial/key_set.h"
 
 namespace th {
 
-// A roster's integer keys in a table that is searched without a branch, since whether a row's key is there is a coin
-// toss. It serves the commonest top, which has one sum for each key, at a third of the general way's cost. Immutable.
+// A roster's keys, or their tokens, in a table that is searched without a branch, since whether a row's key is there is
+// a coin toss. It serves the commonest top, which has one sum for each key, at a third of the general way's cost.
+// Immutable.
 class Seating {
  public:
   // The sums of some keys, in the order of their numbers.
   struct Sums {
-    void write(TallyWriter& out, const abi::TallyHeader& header) const {
-      out.tally(header, 1, keys.size(), [this](std::size_t row) { return keys[row]; }, {});
-      out.column(abi::Merge::sum, keys.size(), [this](std::size_t row) { return values[row]; });
+    void write(TallyWriter& out, const abi::TallyHeader& header, const KeySet& keys) const {
+      keys.write(out, header, 1, numbers);
+      out.column(abi::Merge::sum, values.size(), [this](std::size_t row) { return values[row]; });
     }
 
-    std::vector<std::int64_t> keys;
+    TallyRows numbers;
     std::vector<std::int64_t> values;
   };
 
@@ -42,8 +44,11 @@ class Seating {
   static bool suits(const abi::TallyView& tally);
 
   Seating() = default;
-  // The keys are distinct, and numbered by their places in the list.
+  // The keys are numbered by their places in the list. Of equal ones, at most one is ever found.
   explicit Seating(std::span<const std::int64_t> keys);
+
+  // The number of the key to whose sum Cells would add this one's values, if any.
+  std::optional<std::uint32_t> number_of(std::int64_t key) const;
 
   // The terms through Cells. Nothing, with `rest` unchanged, if they are of another kind or too large for those.
   std::optional<Sums> add_up(std::span<const abi::TallyView* const> terms, std::span<const std::uint32_t> editions,
@@ -52,8 +57,9 @@ class Seating {
  private:
   bool seat(std::span<const std::int64_t> keys, std::size_t seats);
 
-  std::vector<std::int64_t> keys_;    // By seat. A key has one of two, and a vacant one holds a key that has neither.
-  std::vector<std::uint32_t> seats_;  // By number.
+  std::vector<std::int64_t> keys_;      // By seat. A key has one of two, and a vacant one holds a key that has neither.
+  std::vector<std::uint32_t> seats_;    // By number.
+  std::vector<std::uint32_t> numbers_;  // By seat.
 };
 
 }  // namespace th

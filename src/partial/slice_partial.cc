@@ -51,6 +51,7 @@ class SlicePartial::TallySum {
       if (bounds != nullptr && !rest.add(*bounds)) return unfit();
     }
     header_ = model.header;
+    roster_keys_ = &roster->keys;
     sums_ = roster->seating.add_up(terms_, roster->editions, edition, rest);
     for (std::size_t at = 0; !sums_ && at < terms_.size(); ++at) {
       if (parts_[at]->bounds_of(position_) != nullptr && parts_[at]->edition_ == edition) continue;
@@ -63,7 +64,7 @@ class SlicePartial::TallySum {
 
   Result<> write(TallyWriter& out) const {
     if (sums_) {
-      sums_->write(out, header_);
+      sums_->write(out, header_, *roster_keys_);
       return {};
     }
     if (parts_[0]->origin_ != Origin::listed && terms_.size() <= 2) {
@@ -108,8 +109,9 @@ class SlicePartial::TallySum {
   std::size_t position_;
   absl::InlinedVector<const abi::TallyView*, 16> terms_;
   absl::InlinedVector<std::shared_ptr<const Tallies>, 2> cut_terms_;
-  std::optional<Seating::Sums> sums_;  // If set, with the header, they stand for the terms.
+  std::optional<Seating::Sums> sums_;  // If set, with the next two, they stand for the terms.
   abi::TallyHeader header_;
+  const KeySet* roster_keys_ = nullptr;
 };
 
 Result<SlicePartial> SlicePartial::read(Bytes guest_output, std::uint32_t depth) {

@@ -13,6 +13,10 @@ constexpr std::uint64_t kUnleasedBytes = 1_MiB;
 // Each may make a cell of a sparse measure. These take about as much.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
 
+bool has_one_each(const EmittedValues& measure, std::size_t entries) {
+  return measure.values.size() == entries && count_up(measure.entries);
+}
+
 abi::Ints ints_of(std::span<const std::int64_t> values) {
   return {sizeof(std::int64_t), {reinterpret_cast<const char*>(values.data()), values.size_bytes()}};
 }
@@ -24,9 +28,8 @@ Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank, std::uint32_
       measures(layout.columns.size()),
       flat(layout) {
   if (header.ranking == abi::Ranking::local) most_keys = deepen(rank.keep, depth);
-  lists = depth == kListRows && header.ranking != abi::Ranking::none && !layout.scalar &&
-          layout.key_kind == abi::KeyKind::integer && measures == 1 &&
-          layout.columns[0] == abi::ColumnHeader{abi::Merge::sum};
+  offers = depth == kListRows && header.ranking != abi::Ranking::none && !layout.scalar && measures == 1 &&
+           layout.columns[0] == abi::ColumnHeader{abi::Merge::sum};
 }
 
 Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, TopForm form)
@@ -38,27 +41,38 @@ Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const ab
 
 Result<> Adder::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
-  for (std::uint32_t position = 0; position < tallies_.size(); ++position) {
-    Tally& tally = tallies_[position];
-    if (tally.header.key_kind == abi::KeyKind::bytes) {
-      tally.flat.enter(emitted.keys[position], emitted.texts.size(), [&](auto code) { return emitted.texts[code]; });
-    } else if (!tally.lists) {
-      tally.flat.enter(emitted.keys[position]);
-    }
+  const EmittedValues* measures = emitted.measures.data();
+  for (std::uint32_t position = 0; Tally & tally : tallies_) {
+    tally.entered = enter(position++, emitted, measures);
+    measures += tally.measures;
   }
   // Before the new keys get their cells, of which a wide tally has a thousand each.
   TH_TRY(check_caps());
-  auto next = emitted.measures.begin();
-  for (std::uint32_t position = 0; position < tallies_.size(); ++position) {
-    Tally& tally = tallies_[position];
-    for (std::size_t measure = 0; measure < tally.measures; ++measure, ++next) {
-      tally.lists ? list(position, emitted.keys[position], *next)
-                  : tally.flat.add(measure, next->values, next->entries, next->indexes);
-      if ((unchecked_indexes_ += next->indexes.size()) > kMostUncheckedIndexes) TH_TRY(check_caps());
+  measures = emitted.measures.data();
+  for (Tally& tally : tallies_) {
+    for (std::size_t measure = 0; measure < tally.measures; ++measure, ++measures) {
+      if (tally.entered) tally.flat.add(measure, measures->values, measures->entries, measures->indexes);
+      if ((unchecked_indexes_ += measures->indexes.size()) > kMostUncheckedIndexes) TH_TRY(check_caps());
     }
   }
   if (shape_ == abi::Shape::key) thin_out(FlatTally::Latest::open);
   return {};
+}
+
+// False if the tally's rows have gone elsewhere than to its FlatTally, values and all.
+bool Adder::enter(std::uint32_t position, const Emitted& emitted, const EmittedValues* measures) {
+  Tally& tally = tallies_[position];
+  const std::span<const std::int64_t> keys = emitted.keys[position];
+  if (tally.header.key_kind == abi::KeyKind::integer) {
+    tally.offers ? list(position, keys, *measures) : tally.flat.enter(keys);
+    return !tally.offers;
+  }
+  const auto text_of = [&](std::int64_t code) { return emitted.texts[code]; };
+  const CodedTexts texts{keys, emitted.texts.size(), text_of};
+  const bool offered = tally.offers && taker_ != nullptr && !keys.empty() && has_one_each(*measures, keys.size());
+  if (offered && taker_->take(position, texts, measures->values)) return false;
+  tally.flat.enter(texts);
+  return true;
 }
 
 // Whoever asks for a list is about to look each row up among a few leading keys, so a tally of them would be wasted.
@@ -69,7 +83,7 @@ void Adder::list(std::uint32_t position, std::span<const std::int64_t> keys, con
     tally.listed_values.insert(tally.listed_values.end(), values.begin(), values.end());
   };
   if (keys.empty()) return;
-  if (sums.values.size() == keys.size() && count_up(sums.entries)) return append(keys, sums.values);
+  if (has_one_each(sums, keys.size())) return append(keys, sums.values);
 
   // One row for each entry, with or without a value, and another for each value that it has no room for.
   std::vector<std::int64_t> all_keys(keys.begin(), keys.end());
@@ -120,7 +134,7 @@ Bytes Adder::finish() {
   bytes.reserve(kUsualPartialBytes + 2 * listed * sizeof(std::int64_t));
   TallyWriter out(tallies_.size(), {&bytes});
   for (Tally& tally : tallies_) {
-    if (tally.lists) {
+    if (tally.offers && tally.header.key_kind == abi::KeyKind::integer) {
       out.tally(tally.header, 1, tally.listed_keys.size(), ints_of(tally.listed_keys), {});
       out.column(abi::Merge::sum, tally.listed_values.size(), ints_of(tally.listed_values));
     } else {

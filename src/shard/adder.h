@@ -6,12 +6,13 @@
 
 namespace th {
 
-// Takes the rows of a top with integer keys and one sum, which would otherwise be listed.
+// Takes the rows of a top by one sum, which would otherwise be listed or tallied.
 class RowTaker {
  public:
   virtual ~RowTaker() = default;
   // The two are equally long, and last for the call. False leaves them to the partial.
   virtual bool take(std::uint32_t tally, std::span<const std::int64_t> keys, std::span<const std::int64_t> values) = 0;
+  virtual bool take(std::uint32_t tally, const CodedTexts& keys, std::span<const std::int64_t> values) = 0;
 };
 
 // What a partial is to hold of its tops.
@@ -41,12 +42,14 @@ class Adder final : public EmitSink {
     abi::TallyHeader header;
     std::size_t measures;
     std::size_t most_keys = SIZE_MAX;  // Of a local top: the others are dropped once they are complete.
-    bool lists = false;                // Its rows go to `listed_keys` and `listed_values`, and not to `flat`.
+    bool offers = false;               // Its rows go to the taker if it wants them. Otherwise integer keys are listed.
+    bool entered = false;              // The current batch goes to `flat`.
     FlatTally flat;
     std::vector<std::int64_t> listed_keys;
     std::vector<std::int64_t> listed_values;
   };
 
+  bool enter(std::uint32_t position, const Emitted& emitted, const EmittedValues* measures);
   void list(std::uint32_t position, std::span<const std::int64_t> keys, const EmittedValues& sums);
   void thin_out(FlatTally::Latest latest);
   Result<> check_caps();

@@ -369,7 +369,7 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
   constexpr std::uint32_t kByPartition = 9;
   int reused = 0;
   for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
-    Host host(seed);
+    Host host(seed, /*cores=*/0, Limits().row_cache_bytes, Placement::as_in_a_cluster);
     host.world().limits().slice_rows = 256;
     host.world().limits().table_copy_price = 1;
     if (seed % 2 == 0) host.world().limits().table_copy_bytes = 0;

@@ -50,12 +50,17 @@ struct Seen {
   bool operator==(const Seen&) const = default;
 };
 
+// Only a `partition` function can tell which partition an account belongs to.
+enum class Placement : std::uint8_t { by_remainder, as_in_a_cluster };
+
 // One host's partitions, whose orders run with and without the cache.
 class Host {
  public:
   // With `cores`, tasks take simulated time.
-  explicit Host(std::uint64_t seed, unsigned cores = 0, std::uint64_t row_cache_bytes = Limits().row_cache_bytes)
-      : world_(seed),
+  explicit Host(std::uint64_t seed, unsigned cores = 0, std::uint64_t row_cache_bytes = Limits().row_cache_bytes,
+                Placement placement = Placement::by_remainder)
+      : placement_(placement),
+        world_(seed),
         env_(boot(world_, cores, row_cache_bytes)),
         skewed_(random().chance(0.7)),
         refunds_(random().one_of({0.0, 0.1, 0.9})) {
@@ -155,8 +160,7 @@ class Host {
     OrderRun::Setup filtering = keyed;
     std::vector<std::int64_t> keys;
     for (std::uint32_t i = 0; i < kPartitions; ++i) {
-      std::ranges::copy_if(accounts, std::back_inserter(keys),
-                           [i](std::int64_t key) { return partition_for(key, kPartitions).value == i; });
+      std::ranges::copy_if(accounts, std::back_inserter(keys), [this, i](std::int64_t key) { return home(key) == i; });
       keyed.order.targets.key_ends.push_back(static_cast<std::uint32_t>(keys.size()));
     }
     keyed.order.targets.keys = keys;
@@ -259,7 +263,10 @@ class Host {
     return setup;
   }
 
-  rig::Replica& owner(std::int64_t id) { return replicas_[partition_for(accounts_[id], kPartitions).value]; }
+  std::uint32_t home(std::int64_t account) const {
+    return placement_ == Placement::as_in_a_cluster ? partition_for(account, kPartitions).value : account % kPartitions;
+  }
+  rig::Replica& owner(std::int64_t id) { return replicas_[home(accounts_[id])]; }
 
   void put(std::int64_t id, std::int64_t order) {
     const std::int64_t amount = below(random().chance(0.01) ? 2000 : 20) * (random().chance(refunds_) ? -1 : 1);
@@ -295,6 +302,7 @@ class Host {
     return result;
   }
 
+  const Placement placement_;
   fake::World world_;
   Env& env_;
   PartitionStore store_{env_};

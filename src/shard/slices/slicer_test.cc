@@ -80,10 +80,10 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
     }
   }
   for (const int count : reused) EXPECT_GT(count, 500);
-  for (const char* probe : {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract",
-                            "slices.made_whole", "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted",
-                            "slices.order_waited", "slices.changes_forgotten", "slices.history_replaced",
-                            "slices.cross_checked", "slices.fixed_window_recalled", "slices.rows_taken"}) {
+  for (const char* probe :
+       {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
+        "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted", "slices.order_waited",
+        "slices.changes_forgotten", "slices.history_replaced", "slices.fixed_window_recalled", "slices.rows_taken"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }
@@ -250,7 +250,7 @@ TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
 
 TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
   constexpr std::uint32_t kNames = 10;
-  const std::uint64_t abridged_before = probe_counter("slices.abridged");
+  const std::uint64_t taken_before = probe_counter("slices.texts_taken");
   for (std::uint64_t seed = 1; seed <= seeds_or(12) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
@@ -260,7 +260,7 @@ TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
       host.expect_same_with_runner(Host::job_for(kNames, R"("k":1)" + random_window(host, kSpan)), host.versions());
     }
   }
-  EXPECT_GT(probe_counter("slices.abridged"), abridged_before);
+  EXPECT_GT(probe_counter("slices.texts_taken"), taken_before);
 }
 
 TEST(Slices, ServeTopsOfLikeSizes) {

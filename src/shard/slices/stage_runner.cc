@@ -66,7 +66,14 @@ Result<bool> StageRunner::open_next() {
 }
 
 bool StageRunner::take(std::uint32_t tally, std::span<const std::int64_t> keys, std::span<const std::int64_t> values) {
-  const bool taken = taken_ != nullptr && taken_->take(tally, keys, values);
+  return note_offer(taken_ != nullptr && taken_->take(tally, keys, values));
+}
+
+bool StageRunner::take(std::uint32_t tally, const CodedTexts& keys, std::span<const std::int64_t> values) {
+  return note_offer(taken_ != nullptr && taken_->take(tally, keys, values));
+}
+
+bool StageRunner::note_offer(bool taken) {
   offers_ = taken && offers_ != Offers::declined ? Offers::all_taken : Offers::declined;
   return taken;
 }

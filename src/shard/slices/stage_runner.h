@@ -53,6 +53,8 @@ class StageRunner final : RowSource, RowTaker {
   Result<bool> next_partition() override { return !std::exchange(opened_, true); }
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
   bool take(std::uint32_t tally, std::span<const std::int64_t> keys, std::span<const std::int64_t> values) override;
+  bool take(std::uint32_t tally, const CodedTexts& keys, std::span<const std::int64_t> values) override;
+  bool note_offer(bool taken);
   Result<bool> open_next();
   Result<> bind(const ScanSpec& input, const rows::TableVersion& table);
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace th {
+
+// A column of strings as codes of a dictionary, in which two codes may have one text. A view.
+struct CodedTexts {
+  std::span<const std::int64_t> codes;  // Each is below `code_count`.
+  std::uint32_t code_count = 0;
+  absl::FunctionRef<std::string_view(std::int64_t)> text_of;
+
+  // Ascending. It takes no branch, since whether a code is used is a coin toss.
+  std::vector<std::uint32_t> used_codes() const {
+    std::vector<std::uint32_t> used(code_count);
+    for (const std::int64_t code : codes) used[code] = 1;
+    std::size_t count = 0;
+    for (std::uint32_t code = 0; code < code_count; ++code) {
+      const std::uint32_t is_used = used[code];
+      used[count] = code;
+      count += is_used;
+    }
+    used.resize(count);
+    return used;
+  }
+};
+
+}  // namespace th

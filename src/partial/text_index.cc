@@ -1,0 +1,75 @@
+#include "partial/text_index.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "base/secret_hash.h"
+
+namespace th {
+namespace {
+
+// About as many loads as a core can have under way, twice over.
+constexpr std::size_t kBatchKeys = 64;
+constexpr std::size_t kFewestSlots = 16;
+
+std::uint32_t hash_of(std::string_view key) { return static_cast<std::uint32_t>(secret_token(key)); }
+
+}  // namespace
+
+// The slot that holds the key, or the free one where it belongs.
+std::size_t TextIndex::probe(std::string_view key, std::uint32_t hash) const {
+  for (std::size_t at = home(hash);; at = (at + 1) & (slots_.size() - 1)) {
+    const Slot& slot = slots_[at];
+    if (slot.ordinal == 0 || (slot.hash == hash && std::string_view(&bytes_[slot.begin], slot.size) == key)) return at;
+  }
+}
+
+std::uint32_t TextIndex::insert(std::string_view key, std::uint32_t hash) {
+  Slot& slot = slots_[probe(key, hash)];
+  if (slot.ordinal == 0) {
+    slot = {hash, size() + 1, static_cast<std::uint32_t>(bytes_.size()), static_cast<std::uint32_t>(key.size())};
+    ends_.push_back(static_cast<std::uint32_t>(bytes_.append(key).size()));
+  }
+  return slot.ordinal - 1;
+}
+
+void TextIndex::make_room(std::size_t more_keys) {
+  const std::size_t least = 2 * (size() + more_keys);
+  if (least <= slots_.size()) return;
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(std::bit_ceil(std::max(least, kFewestSlots))))) {
+    if (slot.ordinal == 0) continue;
+    std::size_t at = home(slot.hash);
+    while (slots_[at].ordinal != 0) at = (at + 1) & (slots_.size() - 1);
+    slots_[at] = slot;
+  }
+  ends_.reserve(slots_.size() / 2);
+}
+
+std::uint32_t TextIndex::insert(std::string_view key) {
+  make_room(1);
+  return insert(key, hash_of(key));
+}
+
+void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
+  std::array<std::string_view, kBatchKeys> keys;
+  std::array<std::uint32_t, kBatchKeys> hashes;
+  for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
+    const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
+    make_room(count);
+    for (std::size_t i = 0; i < count; ++i) {
+      hashes[i] = hash_of(keys[i] = key(first + i));
+      __builtin_prefetch(&slots_[home(hashes[i])]);
+    }
+    for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&bytes_[slots_[home(hashes[i])].begin]);
+    for (std::size_t i = 0; i < count; ++i) numbers[first + i] = insert(keys[i], hashes[i]);
+  }
+}
+
+std::optional<std::uint32_t> TextIndex::find(std::string_view key) const {
+  const std::uint32_t ordinal = slots_.empty() ? 0 : slots_[probe(key, hash_of(key))].ordinal;
+  return ordinal == 0 ? std::nullopt : std::optional(ordinal - 1);
+}
+
+}  // namespace th

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace th {
+
+// Numbers distinct strings 0, 1, 2... in order of first appearance, and holds them back to back. Its hash is a secret
+// of the process, so nobody can choose keys that collide. One thread, unless it is const.
+class TextIndex {
+ public:
+  std::uint32_t size() const { return static_cast<std::uint32_t>(ends_.size()); }
+  std::string_view key(std::size_t number) const {
+    const std::uint32_t begin = number == 0 ? 0 : ends_[number - 1];
+    return {bytes_.data() + begin, ends_[number] - begin};
+  }
+  // All keys back to back, and where each ends.
+  std::string_view bytes() const { return bytes_; }
+  std::int64_t end(std::size_t number) const { return ends_[number]; }
+
+  std::uint32_t insert(std::string_view key);
+  // Sets numbers[i] to the number of key(i). In a large table, the misses of the CPU's cache then overlap.
+  void insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers);
+  std::optional<std::uint32_t> find(std::string_view key) const;
+
+ private:
+  // It has all that a search needs but the key's bytes, and a table grows without reading those.
+  struct Slot {
+    std::uint32_t hash = 0;
+    std::uint32_t ordinal = 0;  // The number plus one, or 0 in a free slot.
+    std::uint32_t begin = 0;
+    std::uint32_t size = 0;
+  };
+
+  std::size_t home(std::uint32_t hash) const { return hash & (slots_.size() - 1); }
+  std::size_t probe(std::string_view key, std::uint32_t hash) const;
+  std::uint32_t insert(std::string_view key, std::uint32_t hash);
+  void make_room(std::size_t more_keys);
+
+  std::vector<Slot> slots_;  // A power of two of them, at most half in use.
+  std::vector<std::uint32_t> ends_;
+  std::string bytes_;
+};
+
+}  // namespace th
