@@ -1,5 +1,7 @@
 # Telling an absent argument from a null
 
+This describes the releases up to 0.6.0. [`if_given`](arguments.md#optionals) has replaced the marks.
+
 An absent argument turns its filter off, and a null key or a measure of no values must not. Both are an empty `std::optional`, and reducers copy them freely.
 
 | Release | Way | What went wrong |

@@ -20,6 +20,6 @@ differed by a factor of two and more, so differences of a few percent mean nothi
 | The handler, with 1,000 accounts | 29 | 44 |
 
 Release 0.4.0 added the second runs of `detail/fine_times.h` and `detail/stand_ins.h`. A first version made the code of one drawn service 11% larger, and its native compile took 16 s for 12.6. With their
-shared parts out of the templates, the code is 1.5% larger. The routes above were not measured again.
+shared parts out of the templates, the code is 1.5% larger. The routes above were not measured again. Release 0.7.0 [deleted those runs](arguments.md).
 
 In 0.3.0 the handler also came to copy its keys for the reducer. The module grew from 529 to 637 kB. These routes pass whole slices; a service's own loops over rows were not measured.

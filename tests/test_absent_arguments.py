@@ -12,7 +12,8 @@ def wrapped(reduce: str) -> str:
     return re.sub(r"= ([ns])\)\.run", r"= if_given(\1)).run", reduce).replace("Replaced", "Passed")
 
 
-NULLS = "auto m = Max<>().value(); auto key = all.n.keys()[0]; auto n = args.least; auto s = args.where;"
+NULLS = """[[maybe_unused]] auto m = Max<>().value(); [[maybe_unused]] auto key = all.n.keys()[0];
+    [[maybe_unused]] auto n = args.least; [[maybe_unused]] auto s = args.where;"""
 BY_NUMBER = "return scan(amount >= n).run<Counting>({});"
 BY_STRING = "return scan(land == s).run<Counting>({});"
 CARRIED = "return scan().run<Replaced>({n, s});"

@@ -54,7 +54,7 @@ UNTOUCHED = {
 BEFORE = route(handle="return scan(ts.between(a.from - (a.to - a.from), a.from));")
 
 ROWS_BEFORE = BEFORE.replace("Rows<amount>", "Rows<amount> rows").replace(
-    "out.n.add(1)", "for (auto [x] : rows) out.n.add(1)"
+    "out.n.add(1)", "for (auto [x] : rows) out.n.add(x)"
 )
 NAMES = "[[maybe_unused]] const Instant from = a.from, to = a.to, next = from + days(1);"
 EXACT = {

@@ -34,7 +34,6 @@ CUTS = {
         'auto n = std::strtoul("5000000000", nullptr, 10); return json(std::pair(n, errno == ERANGE));',
         [2**32 - 1, True],
     ),
-    "in_a_file_without_the_sdk": ("return json(cut(0.5));", 0),
 }
 NARROWED = {
     "bounded_default": "return json(Max<int>().value().value_or(Int<0>(5'000'000'000)));",
@@ -92,10 +91,8 @@ PRELUDE = """#include <cerrno>
 #include <cstdio>
 #include <functional>
 #include <numeric>
-#include <optional>
 #include <random>
 #include <unordered_map>
-std::optional<int> cut(double);
 struct Fee { double value; };
 template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return static_cast<size_t>(fee.value); } };
 """
@@ -109,7 +106,6 @@ def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = write_service(tmp_path_factory.mktemp("fees"), routes)
     (source,) = folder.glob("*.cc")
     source.write_text(PRELUDE + source.read_text())
-    (folder / "cut.cc").write_text("#include <optional>\nstd::optional<int> cut(double x) { return x; }\n")
     return folder
 
 
@@ -149,3 +145,9 @@ def test_a_cut_in_a_loop_of_the_service_does_not_compile(tmp_path: Path, narrowe
     loop = stage(f"{FEES} {narrower} total = 0; for (double fee : fees) total += fee; return json(total);")
     done = tallyhost("build", write_service(tmp_path, {"loop": loop}), check=False)
     assert done.returncode != 0 and "float-conversion" in done.stderr
+
+
+def test_a_file_without_the_sdk_converts_alike(tmp_path: Path) -> None:
+    folder = write_service(tmp_path, {"cut": stage("optional<int> cut(double); return json(cut(0.5));")})
+    (folder / "cut.cc").write_text("#include <optional>\nstd::optional<int> cut(double x) { return x; }\n")
+    assert answer(folder, "cut") == 0

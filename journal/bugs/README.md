@@ -15,22 +15,17 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
-- [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
-- [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
-- [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [A sort of two doubles by an integer comparator gives a wrong answer](sort-cuts-two-doubles.md)
 - [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
 - [The join trial refuses the first rows of a table that is read twice, if the sort is not stable](trial-refuses-an-unstable-sort-of-one-table.md)
@@ -44,7 +39,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
@@ -53,7 +47,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
-- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
@@ -67,12 +60,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
-- [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
-- [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 - [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
-- [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
@@ -159,6 +149,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
+- [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
 - [A new or deposed leader replayed an erased result](erased-result-is-replayed.md)
@@ -246,6 +237,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
+- [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
@@ -256,6 +248,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
+- [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [A module's own names reached the generated C](module-names-reach-the-compiler.md)
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
 - [A zone that fails during a move takes a group with it](move-puts-half-the-voters-in-one-zone.md)
@@ -290,6 +283,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
+- [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
@@ -341,6 +335,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
 - [An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all](reigns-take-an-only-node-past-its-memory.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
+- [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
@@ -415,6 +410,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A second header was stored if the numeric columns had numbers as names](second-header-of-years.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [A second run of `restore` let the first finish after a rescue](second-restore-hides-a-rescue.md)
+- [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
 - [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
 - [A right list of two tables with a large `cpu_ms` always got `504`](second-search-passes-the-deadline.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
@@ -437,6 +433,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A right join by `card * 24 + hour` got `wrong_join`](small-packed-key-is-refused.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
+- [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
 - [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
@@ -463,10 +460,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
+- [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 - [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
 - [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [The best cards of two tables through a `Top` got `wrong_join`](tie-through-a-top-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
+- [`std::to_string` of a double built, but could not be deployed](to-string-imports-files.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
@@ -483,6 +482,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
+- [The roundings of two fine times cancel out](two-fine-times-cancel-out.md)
 - [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
@@ -517,5 +517,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## No bug
 
+- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [A repair waits while the only zone that may take it is full](repair-waits-for-a-full-zone.md)
+- [A sort of two doubles by an integer comparator gives a wrong answer](sort-cuts-two-doubles.md)

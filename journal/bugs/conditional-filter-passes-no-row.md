@@ -14,6 +14,8 @@ Since e20ee09, the known issue "compares an absent argument with an empty measur
 
 **Fix:** What a measure of no values gives has a mark of its own, and only a const temporary with that mark passes no row. Any other is judged as a variable is: an absent argument turns the filter off, and an empty optional that may be a null ends the call.
 
-**Test:** `test_a_filter_that_a_condition_turns_off_passes_every_row_or_ends_the_call` in `tests/test_conditional_filters.py`. The cases `no_null_read` and `in_a_variable` are its controls.
+**Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
+
+**Test:** `test_a_filter_that_a_condition_turns_off_passes_every_row` in `tests/test_absent_arguments.py`.
 
 **Cost:** Services must be built again. After a null, `flag ? args.x : std::nullopt` ends the call if it chooses `nullopt`, with the advice to write `flag ? column == args.x : Filter{}`.

@@ -1,6 +1,6 @@
 # A fine end of a day gets a 400 for a comparison that changes no answer
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the tester of the SDK fixes, at 57feff9. The fix cbc2817 caused it: 0.4.0 answers these calls exactly.
 
@@ -10,7 +10,9 @@
 
 **Fix:** `std::min`, `max` and `clamp` of times note nothing, since the two times are equal in one of the runs if the choice differs. `round`, `floor` and `ceil` note their result in place of their comparisons, wherever those comparisons used to show that it differed.
 
-**Test:** `tests/test_fine_end_of_a_day.py`, where `test_a_fine_end_that_chooses_between_equal_ways_is_answered` is expected to fail.
+**Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
+
+**Test:** `test_a_fine_end_that_chooses_between_equal_ways_is_answered` in `tests/test_fine_times.py`.
 
 **Cost:** None.
 

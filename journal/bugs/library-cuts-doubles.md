@@ -1,6 +1,6 @@
 # A `double` loses its fraction in silence if a library template converts it
 
-**Status:** Fixed in part
+**Status:** No bug
 
 **Found by:** the author tester, at d0bcc98. 0.4.0 has it too.
 
@@ -20,6 +20,8 @@ A `double` that the service's own code narrowed to a `float` was no compile erro
 **What failed:** `-Wsystem-headers` was built. It made `accumulate`, `optional`, `emplace`, `push_back` and `transform` fail to compile where they cut. It also refused right code, such as `std::optional<std::int64_t> x = std::round(d)` and the constant `std::pair<std::int64_t, std::int64_t>{1e6, 2}`, since the diagnostic knows only the types.
 `tallyhost-compile` cannot make the check. An implicit conversion and a cast, which must go on cutting, both compile to `i64.trunc_sat_f64_s`.
 
-**Test:** `tests/test_doubles_in_the_library.py`, with eleven cuts and eleven right uses. The case `constant` is expected to fail.
+**Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
+
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`.
 
 **Cost:** Services must be built again. Building the risk example took 17.1 s of CPU in place of 15.3, once, on a busy machine. The step depends on the names of libc++ 19, which the test would show if they changed.

@@ -10,6 +10,8 @@
 
 **Fix:** `atol`, `strtol` and `strtoul` end the call for a number beyond 32 bits; the linker redirects the last two. `value_or` is specialised for signed integers that are given a wider one, and checks it.
 
-**Test:** The case `cut_by_atol` and `test_the_library_cuts_no_long_in_silence` in `tests/test_right_services.py`; the cases `strtoul`, `value_or` and `small_longs` in `tests/test_unseen_slips.py`.
+**Since 0.7.0:** `atol` is still checked. `strtol` and `value_or` [do what C++ says](../arguments.md#numbers).
+
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`. The case `cut_by_atol` in `tests/test_right_services.py`.
 
 **Cost:** A service that tested `errno` after `strtol` now ends the call instead, and should use `strtoll` or `from_chars`. The standard does not allow the specialisations, so a new libc++ may break their compilation.

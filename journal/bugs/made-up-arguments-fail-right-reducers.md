@@ -16,6 +16,8 @@ The documents speak of made-up values only "in the place of nulls". The last for
 
 **Fix:** Reducers no longer run on made-up values: [absent arguments are marked](../absent-arguments.md).
 
-**Test:** `tests/test_made_up_arguments.py`
+**Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
+
+**Test:** `test_a_reducer_that_uses_an_argument_only_if_it_is_given_is_answered` in `tests/test_absent_arguments.py`.
 
 **Cost:** Services must be built again.

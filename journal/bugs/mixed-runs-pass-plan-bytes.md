@@ -1,6 +1,6 @@
 # Two fine times beside a long list get `422 plan_bytes`
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the SDK fixes, at 96f660c. [The runs with mixed roundings](span-between-two-fine-times.md) caused it.
 
@@ -10,6 +10,8 @@
 
 **Fix:** None was tried. The runs stay, since the bug that they ended was a silent wrong answer.
 
-**Test:** `test_a_long_list_beside_two_fine_times` in `tests/test_right_programs.py`, one of whose cases is expected to fail.
+**Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
+
+**Test:** `test_a_long_list_beside_two_fine_times` in `tests/test_right_programs.py`.
 
 **Cost:** None.

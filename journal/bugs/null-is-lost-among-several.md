@@ -10,6 +10,8 @@
 
 **Fix:** All of them order the two optionals, and that now voids the argument's mark. The member `swap` is left, and is in the known issues.
 
-**Test:** `test_a_null_that_an_algorithm_passes_over_ends_the_call` in `tests/test_null_among_several.py`
+**Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
+
+**Test:** `test_a_null_that_an_algorithm_passes_over_ends_the_call` in `tests/test_absent_arguments.py`.
 
 **Cost:** See that bug.

@@ -1,6 +1,6 @@
 # A service's own cast ends the call if the library builds its object
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the SDK fixes, at 96f660c. [The check of the library's conversions](library-cuts-doubles.md) caused it.
 
@@ -10,6 +10,8 @@
 
 **Fix:** None was tried. Line tables could tell the file of each instruction. The check stays, since the bug that it ended was a silent wrong answer.
 
-**Test:** `test_a_cast_in_the_services_own_initialiser_cuts` in `tests/test_right_programs.py`, two of whose cases are expected to fail.
+**Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
+
+**Test:** `test_a_cast_in_the_services_own_initialiser_cuts` in `tests/test_right_programs.py`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # `%` on an `Int128` does not link
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the SDK fixes, at 96f660c. 0.5.0 has it too.
 
@@ -10,6 +10,8 @@
 
 **Fix:** None was tried in the SDK. The link passes if a service defines `__stack_chk_guard` and `__stack_chk_fail`.
 
-**Test:** `test_a_remainder_of_128_bits_builds` in `tests/test_gaps_in_the_library.py`, whose case `%` is expected to fail.
+**Since 0.7.0:** The SDK defines the two symbols of the stack protector.
+
+**Test:** `test_remainders_of_128_bits_and_doubles_as_text_link` in `tests/test_standard_library.py`.
 
 **Cost:** None.

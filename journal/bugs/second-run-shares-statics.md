@@ -1,6 +1,6 @@
 # The second run for a fine time sees the first run's statics
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -11,7 +11,9 @@ It can give a wrong answer too, which was found by reading the code. After `stat
 
 **Fix:** None has landed. The second run stays, since without it the answers were wrong. A third run, rounded up again, would show that state is the cause, but not that the first run was right.
 
-**Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` and `test_a_fine_time_that_a_static_keeps_counts_no_row_after_it` are expected to fail.
+**Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
+
+**Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` and `test_a_fine_time_that_a_static_keeps_counts_no_row_after_it` in `tests/test_fine_times.py`.
 
 **Cost:** None.
 

@@ -1,6 +1,6 @@
 # A sort of two doubles by an integer comparator gives a wrong answer
 
-**Status:** Open.
+**Status:** No bug
 
 **Found by:** the tester of the SDK fixes, at 96f660c. 0.5.0 has it too.
 
@@ -8,8 +8,8 @@
 
 **Cause:** [The check of conversions](library-cuts-doubles.md) knows the library's functions by their ABI tag, which the outer functions of the sorts lack.
 
-**Fix:** None was tried.
+**Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
 
-**Test:** Three cases of `test_the_largest_fee_is_right_or_refused` in `tests/test_gaps_in_the_library.py` are expected to fail.
+**Test:** `test_the_largest_fee_is_the_one_that_its_comparator_chooses` in `tests/test_standard_library.py`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # The span between two fine times is wrong by their rounding
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the author tester, at d0bcc98. 0.4.0 has it too. It is small, as it needs a span within a microsecond of a limit.
 
@@ -17,6 +17,8 @@ A mixed run must compare as the others do, give the same partial, and give a pla
 **What failed:** The mixed run was first built to demand the very same answer. It gave a `400` to a reducer that answers a rate, `3600 / seconds(to - from)`, when the two times came from separate readings of a clock. That answer is right to 11 digits, and such calls are common.
 Judged by its comparisons alone, it answered the rate, but `/ days(1)` still gave 7. In `partition` a run without regard to the remainders [refused right services](two-fine-times-cancel-out.md).
 
-**Test:** `tests/test_span_of_fine_times.py`. `test_a_rate_over_a_fine_span_is_exact_or_refused` is expected to fail.
+**Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
+
+**Test:** `test_the_span_between_two_fine_times_is_exact` and `test_a_rate_over_a_fine_span_is_exact` in `tests/test_fine_times.py`.
 
 **Cost:** Services must be built again. With two such times, a `partition` that takes them runs three times in place of two. The call now gets a `400` if a bound holds their span, as that of the period before does, or if a partial or a whole number in the answer depends on its last microsecond.

@@ -1,6 +1,6 @@
 # A reducer that tests an absent argument against a null is refused
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** reading the code. It is the price of the fix for [the null that lost to an absent argument](null-loses-to-an-absent-argument.md).
 
@@ -10,7 +10,9 @@
 
 **Fix:** Where the call would end, the reducer is run again with each such comparison reversed in turn. If each of those runs gives an answer and no plan, the comparisons guard a `return` and chose nothing, and the first run's plan stands. Second runs once [trapped right reducers](made-up-arguments-fail-right-reducers.md), but here a trap only ends a call that was lost anyway.
 
-**Test:** `test_an_absent_argument_that_was_only_tested_against_a_null_turns_its_filter_off`, and the cases `guarded_*` and `chosen*`, in `tests/test_absent_arguments.py`. `test_an_absent_argument_that_was_tested_against_a_null_is_still_absent_in_the_next_round` is expected to fail.
+**Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
+
+**Test:** `test_an_absent_argument_that_was_tested_against_a_null_is_still_absent_in_the_next_round` and the cases `guarded_*` in `tests/test_absent_arguments.py`.
 
 **Cost:** Up to 32 more runs of such a reducer, which repeat its log lines. One that reads the null on the reversed way, as in `if (high > least) least = *high`, now ends with a trap for an empty optional, in place of the advice.
 

@@ -1,6 +1,6 @@
 # The roundings of two fine times cancel out
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -10,7 +10,9 @@
 
 **Fix:** Each comparison of times or of microseconds must come out the same in both runs, which the SDK's own overloads of the operators note. One that does so for both roundings does so for the time between them, unless it compares [the span between two such times](span-between-two-fine-times.md). That also ends the same slip with one time that starts a closed window, and in a reducer. The first run also initialises statics, which may compare times, so it is repeated if its comparisons differ. Comparisons of the integers from `count()` are not seen, and there only the outcomes are compared. The [mixed runs](span-between-two-fine-times.md) show the slip in those outcomes if the two times differ in their digits after the sixth, so it is left only for times that end alike.
 
-**Test:** `test_two_fine_times_count_no_row_outside_them` and `test_one_fine_time_counts_no_row_outside_a_window_that_it_starts`. `test_fine_times_that_are_compared_as_numbers_count_no_row_outside_them` passes, and `test_fine_times_that_end_alike_and_are_compared_as_numbers_count_no_row_outside_them` is expected to fail.
+**Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
+
+**Test:** `test_two_fine_times_count_no_row_outside_them` and the two tests after it in `tests/test_fine_times.py`.
 
 **Cost:** Services must be built again. Each comparison of times in a service tests one flag; that was not measured. A call with a fine time gets its `400` in a few more cases: if a row on the very edge adds nothing anyway, or equals the rounded time in a comparison by `<=>`, which optionals and tuples use.
 

@@ -10,6 +10,8 @@
 
 **Fix:** `sdk/flags.txt` includes the checks before each source file, so no use comes first. That lets them cover every wider integer, also of 32 bits, and `double`. `atoi`, which cut numbers as `atol` once did, is checked too.
 
-**Test:** The cases `size_or`, `unsigned_or`, `short_or`, `short_or_int`, `whole_or_half`, `atoi` and `small_ints`, and `test_a_header_before_the_sdk_may_use_value_or`, in `tests/test_unseen_slips.py`.
+**Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
+
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`.
 
 **Cost:** Services must be built again. `value_or(-1)` of an `optional<uint16_t>` now ends the call, as an implicit conversion does.
