@@ -10,7 +10,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace th::HWY_NAMESPACE {
 
-abi::Extremes find_extremes(std::span<const std::int64_t> values) {
+Extremes find_extremes(std::span<const std::int64_t> values) {
   std::int64_t lowest = INT64_MAX;
   std::int64_t highest = INT64_MIN;
   for (const std::int64_t value : values) {
@@ -53,7 +53,7 @@ HWY_EXPORT(test_counting);
 
 }  // namespace
 
-abi::Extremes extremes_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_DISPATCH(find_extremes)(values); }
+Extremes extremes_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_DISPATCH(find_extremes)(values); }
 
 std::int64_t sum_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_DISPATCH(find_sum)(values); }
 

@@ -6,12 +6,16 @@
 #include <span>
 
 #include "partial/tallies.h"
-#include "tallyhost/abi/chunk.h"
 
 namespace th {
 
+struct Extremes {
+  std::int64_t lowest;
+  std::int64_t highest;
+};
+
 // There is at least one value.
-abi::Extremes extremes_of(std::span<const std::int64_t> values);
+Extremes extremes_of(std::span<const std::int64_t> values);
 // It wraps around.
 std::int64_t sum_of(std::span<const std::int64_t> values);
 // Bit i is set if some value is base + i. All are less than 64 above the base.

@@ -54,7 +54,7 @@ void FlatColumn::add(std::span<const std::uint32_t> cells, std::span<const std::
 void FlatColumn::add(std::uint32_t cell, std::span<const std::int64_t> values) {
   std::int64_t whole = 0;
   if (values.size() > 1 && merge_ != abi::Merge::sum) {
-    const abi::Extremes extremes = extremes_of(values);
+    const Extremes extremes = extremes_of(values);
     whole = merge_ == abi::Merge::min ? extremes.lowest : extremes.highest;
     values = {&whole, 1};
   } else if (values.size() > 1 && cannot_overflow(values)) {

@@ -278,7 +278,8 @@ class Trial {
   }
 
   void compare_scan() {
-    const ScanSpec spec = draws_.spec(kTable, model_);
+    ScanSpec spec = draws_.spec(kTable, model_);
+    spec.keys_ascend = spec.grouped && log_.size() % 2 == 0;
     const abi::Values listed = draws_.values(model_, model_.schema.columns[0], draws_.list_length());
     const abi::Values* keys = random_.chance(0.5) ? &listed : nullptr;
     Rows expected = model_.select(spec, keys);
@@ -299,6 +300,7 @@ class Trial {
       const auto rows = drain(scanner, spec, model_.schema);
       ASSERT_TRUE(rows) << rows.error().detail;
       ASSERT_EQ(rows->size(), expected.size()) << "after entry " << log_.size();
+      ASSERT_TRUE(!spec.keys_ascend || *rows == expected) << "after entry " << log_.size();
       ASSERT_TRUE(canonical(*rows, spec.grouped) == expected) << "after entry " << log_.size();
     }
   }

@@ -60,18 +60,6 @@ class ChunkBuffer {
     return type == ColumnType::float64 ? Cell(Real{number}) : Cell(number);
   }
 
-  void ask_for_extremes(std::size_t column) { reinterpret_cast<abi::ChunkColumn*>(lines_.data())[column].codes = 1; }
-
-  bool has_true_extremes(std::size_t column, std::uint32_t rows) {
-    const auto header = at<abi::ChunkColumn>(0, column);
-    if (header.bounds == 0) return false;
-    rows::Range range;
-    for (std::uint32_t row = 0; row < rows; ++row) range.include(at<std::int64_t>(header.values, row));
-    abi::Extremes given{};
-    std::memcpy(&given, &bytes()[header.bounds], sizeof given);
-    return given.lowest == range.min && given.highest == range.max;
-  }
-
   bool has_distinct_codes(std::size_t column) {
     const auto header = at<abi::ChunkColumn>(0, column);
     std::set<std::string> texts;
@@ -106,19 +94,12 @@ class ChunkBuffer {
 inline Result<Rows> drain(Scanner& scanner, const ScanSpec& spec, const Schema& schema) {
   ChunkBuffer buffer(spec.columns.size());
   Rows rows;
-  const auto next = [&] {
-    for (std::size_t column = 0; column < spec.columns.size(); ++column) buffer.ask_for_extremes(column);
-    return scanner.next(buffer.bytes());
-  };
-  while (const std::uint32_t count = TH_TRY(next())) {
+  while (const std::uint32_t count = TH_TRY(scanner.next(buffer.bytes()))) {
     TH_CHECK(count <= abi::kChunkRows);
     rows.resize(rows.size() + count);
     for (std::size_t column = 0; column < spec.columns.size(); ++column) {
       TH_CHECK(buffer.has_distinct_codes(column));
-      const Column& declared = *schema.find(spec.columns[column]);
-      const ColumnType type = declared.type;
-      if (type == ColumnType::int64 && !declared.nullable && declared.id != schema.partition_by)
-        TH_CHECK(buffer.has_true_extremes(column, count));
+      const ColumnType type = schema.find(spec.columns[column])->type;
       for (std::uint32_t row = 0; row < count; ++row)
         rows[rows.size() - count + row].push_back(buffer.cell(column, type, row));
     }

@@ -47,15 +47,12 @@ ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> posi
   for (const std::uint32_t position : positions) {
     const Column& column = shape.schema.columns[position];
     const std::uint8_t width = width_of(column.type);
-    // Guests are slow to find them, and have no use for those of keys or of columns with nulls.
-    const bool with_extremes =
-        width == 8 && column.type != ColumnType::float64 && !column.nullable && position != shape.partition;
-    outputs_.push_back({column.type, width, column.nullable, with_extremes, shape.dictionaries[position].get()});
+    outputs_.push_back({column.type, width, column.nullable, shape.dictionaries[position].get()});
   }
 }
 
 void ChunkWriter::lay_out(std::size_t buffer_bytes) {
-  const std::size_t header_bytes = aligned(outputs_.size() * (sizeof(abi::ChunkColumn) + sizeof(abi::Extremes)));
+  const std::size_t header_bytes = aligned(outputs_.size() * sizeof(abi::ChunkColumn));
   std::size_t fixed_bytes = header_bytes;
   std::size_t row_bytes = 0;
   std::size_t text_columns = 0;
@@ -163,7 +160,7 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
 
 void ChunkWriter::gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column) {
   const Output& output = outputs_[column];
-  const auto copy = [&]<class T>(T* out, Packed ColumnView::* part) {
+  const auto copy = [&]<class T>(T* out, Packed ColumnView::*part) {
     for (const RowList::Entry entry : entries) *out++ = static_cast<T>((list.view(entry, column).*part)[entry.row]);
   };
   if (output.width == 8) copy(array_at<std::int64_t>(buffer_, output.values), &ColumnView::values);
@@ -202,7 +199,6 @@ void ChunkWriter::write_shared_texts(Output& output) {
 std::uint32_t ChunkWriter::finish() {
   if (rows_ == 0) return 0;
   auto* headers = array_at<abi::ChunkColumn>(buffer_, 0);
-  auto extremes = static_cast<std::uint32_t>(outputs_.size() * sizeof(abi::ChunkColumn));
   for (Output& output : outputs_) {
     // Vectors are copied whole, and bring along whatever follows the last row.
     std::memset(&buffer_[output.values + std::size_t{rows_} * output.width], 0, kVectorSlackBytes);
@@ -213,15 +209,8 @@ std::uint32_t ChunkWriter::finish() {
       std::transform(values, values + rows_, values, flip_float_bits);
     }
     const bool has_nulls = output.nullable && std::memchr(&buffer_[output.nulls], 1, rows_) != nullptr;
-    const bool asked = output.with_extremes && (first_chunk_ || headers->codes != 0);
-    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, asked ? extremes : output.texts};
-    if (asked) {
-      const Range range = range_of(array_at<std::int64_t>(buffer_, output.values), rows_);
-      *array_at<abi::Extremes>(buffer_, extremes) = {range.min, range.max};
-      extremes += sizeof(abi::Extremes);
-    }
+    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, output.texts};
   }
-  first_chunk_ = false;
   return rows_;
 }
 

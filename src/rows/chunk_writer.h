@@ -33,7 +33,6 @@ class ChunkWriter {
     ColumnType type = ColumnType::int64;
     std::uint8_t width = 0;
     bool nullable = false;
-    bool with_extremes = false;
     const SharedDictionary* dictionary = nullptr;
     std::uint32_t values = 0;  // Offsets in the buffer, like the next two.
     std::uint32_t nulls = 0;
@@ -51,7 +50,6 @@ class ChunkWriter {
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t text_room_bytes_ = 0;
   std::uint32_t rows_ = 0;
-  bool first_chunk_ = true;
   Numbering<std::string_view> texts_;
 };
 

@@ -12,7 +12,6 @@ Result<std::uint32_t> ChunkSource::next_columns(std::uint32_t input, std::span<C
     buffers_[input] = std::make_unique_for_overwrite<Line[]>(size_bytes / sizeof(Line));
   }
   auto* const chunk = reinterpret_cast<std::byte*>(buffers_[input].get());
-  std::memset(chunk, 0, columns.size() * sizeof(abi::ChunkColumn));  // Asks for no extremes.
   const std::uint32_t rows = TH_TRY(rows_.next_chunk(input, {chunk, size_bytes}));
   for (std::size_t i = 0; rows != 0 && i < columns.size(); ++i) {
     abi::ChunkColumn at{};

@@ -58,6 +58,14 @@ TEST_F(CompileTest, NamesInACustomSectionChangeNothing) {
   EXPECT_EQ(run(named).value(), number(7));
 }
 
+TEST_F(CompileTest, ATrapLeavesOutTemplateArgumentsThatNobodyCanRead) {
+  const std::string name = "Top::partition(Rows<Column<ColumnName<3ul>{char [3]{(char)116}}, int>{}>, Sum<long long>&)";
+  const std::string stand_in(name.size(), 'x');
+  Bytes wasm = service(fmt::format("(func ${} unreachable)", stand_in), fmt::format("(call ${})", stand_in));
+  wasm.replace(wasm.find(stand_in), name.size(), name);
+  EXPECT_THAT(run(wasm).error().detail, HasSubstr("in Top::partition(Rows<...>, Sum<long long>&), called from"));
+}
+
 TEST_F(CompileTest, AMemoryThatStartsEmptyGetsNoGuardWhenItGrows) {
   const auto growing = [](std::string_view alloc) {
     return assemble(fmt::format(R"((module

@@ -103,16 +103,22 @@ Result<> impose_names(wabt::Module& module) {
   return {};
 }
 
+// Of long template arguments, only a first one that is a plain name, as a stage's is.
+std::string abridged(std::string_view arguments) {
+  constexpr std::size_t kLongest = 64;
+  if (arguments.size() <= kLongest && !arguments.contains('{') && !arguments.contains("..."))
+    return std::string(arguments);
+  const std::size_t end = arguments.find_first_of(",<{");
+  return end <= kLongest && arguments[end] == ',' ? fmt::format("{}, ...", arguments.substr(0, end)) : "...";
+}
+
 // A C++ function's name without the template arguments that nobody can read, such as a column's name as numbers.
 std::string readable(std::string_view name) {
-  constexpr std::size_t kLongestArguments = 48;
   std::string shown;
   std::vector<std::size_t> starts;
   for (const char c : name) {
     if (c == '>' && !starts.empty()) {
-      const std::string_view arguments = std::string_view(shown).substr(starts.back());
-      if (arguments.size() > kLongestArguments || arguments.contains('{'))
-        shown.replace(starts.back(), arguments.size(), "...");
+      shown.replace(starts.back(), std::string::npos, abridged(std::string_view(shown).substr(starts.back())));
       starts.pop_back();
     }
     shown += c;

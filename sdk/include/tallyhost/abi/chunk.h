@@ -14,11 +14,6 @@ inline constexpr std::uint32_t kMaxStringBytes = 4096;
 // A buffer of this size always takes at least one row. The runtime fits as many as it can.
 constexpr std::uint32_t chunk_buffer_bytes(std::uint32_t columns) { return columns * (kChunkRows * 8 + 512) + 512; }
 
-struct Extremes {
-  std::int64_t lowest;
-  std::int64_t highest;
-};
-
 struct ChunkColumn {
   // One value a row: i32 (int32), i64 (int64, timestamp, decimal), f64, u8 (boolean), or for a string a u16 code.
   std::uint32_t values;
@@ -26,11 +21,8 @@ struct ChunkColumn {
   std::uint32_t nulls;
   // Strings only. Code c is the bytes from offset bounds[c] up to bounds[c + 1]. Codes hold for this chunk alone,
   // distinct codes are distinct strings, and there may be codes that no row uses.
-  // For i64 values the runtime writes 0. A guest sets it to 1 to ask for their Extremes in the buffer's next chunk.
   std::uint32_t codes;
-  // For strings, u32[codes + 1]. For i64 values, their exact Extremes, aligned to 8 bytes; 0 if they are not given.
-  // A scan's first chunk may have them unasked.
-  std::uint32_t bounds;
+  std::uint32_t bounds;  // u32[codes + 1]. Both are 0 for other types.
 };
 
 }  // namespace tallyhost::abi
