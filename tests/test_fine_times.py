@@ -226,6 +226,18 @@ TIMES = """constexpr Column<"payments.ts", Time> ts;
       }
     };
     TH_ROUTE("POST /counted", Counted);
+    struct ByRow {
+      using Args = Between::Args;
+      using Partial = Between::Partial;
+      static Plan handle(const Request&, const Args&) { return scan(); }
+      static Args row_args(const Args& args) { return args; }
+      static void row(const Args& args, Row<ts> row, Partial& out) {
+        auto [at] = row;
+        if (at >= args.from && (at - args.from) % std::chrono::days(7) <= args.to - args.from) ++out.n;
+      }
+      static Response reduce(const Args&, const Partial& all) { return json(all.n); }
+    };
+    TH_ROUTE("POST /by_row", ByRow);
     struct Kept : Window {
       static Plan handle(const Request&, const Args& args) { return scan(ts >= args.from + std::chrono::hours(1)); }
       static void partition(const Args& args, Rows<ts> rows, Partial& out) {
@@ -301,7 +313,7 @@ def test_a_fine_time_that_a_static_keeps_counts_no_row_after_it(times: Path) -> 
     assert since(times, "kept", "2026-01-31T23:59:59.9999999Z", partitions=1) == 0
 
 
-@pytest.mark.parametrize("name", ["between", "reduced", "counted"])
+@pytest.mark.parametrize("name", ["between", "reduced", "counted", "by_row"])
 def test_two_fine_times_count_no_row_outside_them(times: Path, name: str) -> None:
     assert ask(times, name, {"from": "2026-02-01T00:00:00.0000001Z", "to": "2026-02-01T23:59:59.9999999Z"}) == 0
     assert ask(times, name, {"from": "2026-01-31T23:59:59.9999999Z", "to": "2026-02-01T00:00:00.0000001Z"}) == 5000
