@@ -34,7 +34,9 @@ def shell(commands: str) -> list[str]:
 def build(name: str, targets: str) -> Step:
     stage = name.removesuffix("-build")
     folder = f"build-{stage}" if stage in SANITIZERS else "build"
-    return Step(name, Lane.COMPILE, shell(f"configure {folder} {SANITIZERS.get(stage, '')}; build {folder} {targets}"))
+    return Step(
+        name, Lane.COMPILE, shell(f"configure {folder} {SANITIZERS.get(stage, '')}; build {folder} -k 0 {targets}")
+    )
 
 
 def after(first: Step, *steps: Step) -> Iterator[Step]:
