@@ -26,6 +26,8 @@ CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tall
 
 # How long to wait for something that should happen. No test asserts how long it took.
 PATIENCE_S = 300.0 if os.environ.get("TALLYHOST_SANITIZED") else 90.0
+# That of a node's scans and of its compiler. One test's compilers must not starve those of another test's cluster.
+SCAN_NICENESS = 10
 
 T = TypeVar("T")
 
@@ -33,6 +35,8 @@ T = TypeVar("T")
 def tallyhost(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs the command line. Further options go to subprocess.run."""
     command = [str(TALLYHOST), *map(str, arguments)]
+    if arguments[:1] in (("build",), ("test",)):
+        command = ["/usr/bin/nice", f"-n{SCAN_NICENESS}", *command]
     options.setdefault("timeout", 3 * PATIENCE_S)
     done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert not check or done.returncode == 0, f"{command} exited with {done.returncode}: {done.stderr}"

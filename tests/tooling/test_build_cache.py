@@ -51,9 +51,22 @@ def test_a_damaged_object_is_made_again(tmp_path: Path, objects: Path) -> None:
     assert build(tmp_path / "one") == module
 
 
-def test_a_warning_is_shown_by_every_build(tmp_path: Path) -> None:
+def test_a_warning_is_kept_and_names_the_folder_of_each_build(tmp_path: Path, objects: Path) -> None:
     build(tmp_path / "one", '#define WORD "first"\n#warning look here')
-    assert tallyhost("build", tmp_path / "one").stderr.count("warning: look here") == 1
+    [kept] = objects.iterdir()
+    written = kept.stat().st_mtime_ns
+    messages = tallyhost("build", (tmp_path / "one").rename(tmp_path / "two")).stderr
+    assert messages.count(f"{tmp_path}/two/word.h:2:2: warning: look here") == 1
+    assert kept.stat().st_mtime_ns == written
+
+
+def test_definitions_are_compared_again_when_a_file_changes(tmp_path: Path) -> None:
+    (tmp_path / "a.cc").write_text("inline int rate() { return 1; }\nint a() { return rate(); }")
+    (tmp_path / "b.cc").write_text("")
+    tallyhost("build", tmp_path)
+    (tmp_path / "b.cc").write_text("inline int rate() { return 2; }\nint b() { return rate(); }")
+    for _ in range(2):
+        assert "rate is defined at both" in tallyhost("build", tmp_path, check=False).stderr
 
 
 def test_the_time_of_a_build_is_not_kept(tmp_path: Path, objects: Path) -> None:

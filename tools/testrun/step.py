@@ -15,7 +15,9 @@ from pathlib import Path
 from . import processes
 
 # How ninja, clang, ctest, pytest and the runners of seeds name a failure when it happens.
-FAILURE = re.compile(r"^(FAILED|ERROR)\b|: (fatal )?error: |\*\*\*(Failed|Timeout|Exception|Not Run)|^seed \d+ FAILED")
+FAILURE = re.compile(
+    r"^(FAILED|ERROR)\b|^\S+: (fatal )?error: |\*\*\*(Failed|Timeout|Exception|Not Run)|^seed \d+ FAILED"
+)
 # How long a node may take to end after its test has.
 LEFTOVER_GRACE_S = 30.0
 

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <ranges>
 
+#include "base/codec.h"
 #include "os/child_process.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
@@ -21,7 +22,7 @@ namespace fs = std::filesystem;
 using Words = GuestCompiler::Words;
 
 // Part of every key. Raise it when this file starts to make something else of the same flags and text.
-constexpr std::string_view kRecipe = "1";
+constexpr std::string_view kRecipe = "2";
 
 Words operator+(Words words, const Words& more) {
   words.insert(words.end(), more.begin(), more.end());
@@ -46,6 +47,23 @@ Result<> execute(Words command, ChildOptions options = {}) {
   if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
   return {};
 }
+
+// Messages are kept in colour, which only a terminal gets.
+void show(std::string_view messages) {
+  while (isatty(STDERR_FILENO) == 0 && messages.contains("\33[")) {
+    const std::size_t colour = messages.find("\33[");
+    fmt::print(stderr, "{}", messages.substr(0, colour));
+    messages.remove_prefix(std::min(messages.find('m', colour), messages.size() - 1) + 1);
+  }
+  fmt::print(stderr, "{}", messages);
+}
+
+struct Kept {
+  std::string output;
+  std::string messages;
+  std::string folder;  // As the messages name it.
+  std::string sdk;
+};
 
 bool reads_more_than_its_text(std::string_view text) {
   return std::ranges::any_of(std::array{"__DATE__", "__TIME__", "__TIMESTAMP__", ".incbin"},
@@ -101,14 +119,14 @@ Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& more
 }
 
 Result<GuestCompiler::Outcome> GuestCompiler::run(const Words& arguments, const fs::path& output) const {
-  Words command = Words{program_, "-isystem", sdk_ / "include", hiding(sdk_), "-o", output} + compile_flags_;
-  if (isatty(STDERR_FILENO) != 0) command.emplace_back("-fcolor-diagnostics");
+  const Words command =
+      Words{program_, "-fcolor-diagnostics", "-isystem", sdk_ / "include", hiding(sdk_), "-o", output} + compile_flags_;
   const Descriptor errors = TH_TRY(create(beside(output, ".messages")));
   const Result<> compiled = execute(command + arguments, {.errors = errors.get()});
   const std::string messages = TH_TRY(read_local_file(beside(output, ".messages")));
-  fmt::print(stderr, "{}", messages);
+  show(messages);
   if (!compiled) return std::unexpected(compiled.error());
-  return Outcome{.output = TH_TRY(read_local_file(output)), .warned = !messages.empty()};
+  return Outcome{.output = TH_TRY(read_local_file(output)), .messages = messages};
 }
 
 // Nothing, if the files do not tell what the compiler would make.
@@ -124,26 +142,36 @@ std::optional<BuildKey> GuestCompiler::key_of(const Words& files, const fs::path
 }
 
 // The compiler lists the files anew each time, since a new file may hide one that was read before.
-Result<> GuestCompiler::recall_or_make(const BuildCache& cache, const Words& input, const fs::path& folder,
-                                       const fs::path& output, const std::function<Result<Outcome>()>& make) const {
+Result<std::optional<BuildKey>> GuestCompiler::recall_or_make(const BuildCache& cache, const Words& input,
+                                                              const fs::path& folder, const fs::path& output,
+                                                              const std::function<Result<Outcome>()>& make) const {
   const Words files = prerequisites(TH_TRY(run(input + Words{"-w", "-M", "-MT", "x"}, beside(output, ".d"))).output);
-  const std::optional<BuildKey> key = key_of(files, folder);
-  if (const auto kept = key ? cache.recall(*key) : std::nullopt) return write_scratch(output, *kept);
-  const Outcome made = TH_TRY(make());
-  // A warning must be shown by the next build too, and a file may have been edited meanwhile.
-  if (key && !made.warned && key == key_of(files, folder)) cache.keep(*key, made.output);
-  return {};
+  std::optional<BuildKey> key = key_of(files, folder);
+  const std::string here = folder / "";
+  const std::string sdk = sdk_ / "";
+  const std::optional<Bytes> entry = key ? cache.recall(*key) : std::nullopt;
+  if (const Result<Kept> kept = decode<Kept>(entry ? *entry : std::string_view())) {
+    show(absl::StrReplaceAll(kept->messages, {{kept->folder, here}, {kept->sdk, sdk}}));
+    TH_TRY(write_scratch(output, kept->output));
+    return key;
+  }
+  Outcome made = TH_TRY(make());
+  if (!key || key != key_of(files, folder)) return std::nullopt;  // A file may have been edited meanwhile.
+  cache.keep(*key, encode(Kept{std::move(made.output), std::move(made.messages), here, sdk}));
+  return key;
 }
 
 // A precompiled header names its files by their whole paths, so each copy of the SDK has its own.
 Result<> GuestCompiler::precompile_sdk(const fs::path& output) const {
   const Words input{"-xc++-header", "/dev/null", "--include=tallyhost/service.h"};
-  return recall_or_make(BuildCache("headers"), input, {}, output, [&] {
+  const auto make = [&] {
     return run(input + Words{"-fpch-instantiate-templates", "-Xclang=-fno-pch-timestamp"}, output);
-  });
+  };
+  TH_TRY(recall_or_make(BuildCache("headers"), input, {}, output, make));
+  return {};
 }
 
-Result<> GuestCompiler::compile(const fs::path& source, const fs::path& output) const {
+Result<std::optional<BuildKey>> GuestCompiler::compile(const fs::path& source, const fs::path& output) const {
   const Words input{source, hiding(source.parent_path())};
   return recall_or_make(BuildCache("objects"), input, source.parent_path(), output, [&] -> Result<Outcome> {
     Words header;

@@ -18,13 +18,15 @@ class GuestCompiler {
   static Result<GuestCompiler> open(const std::filesystem::path& sdk, const Words& more_flags,
                                     const std::filesystem::path& scratch);
 
-  // Makes the object file, or recalls it if the same text has been compiled before, in whatever folder.
-  Result<> compile(const std::filesystem::path& source, const std::filesystem::path& output) const;
+  // Makes the object file, or recalls it and its warnings if the same text has been compiled before, in whatever
+  // folder. Returns its key, unless it depends on more than its text.
+  Result<std::optional<BuildKey>> compile(const std::filesystem::path& source,
+                                          const std::filesystem::path& output) const;
   Result<> link(const Words& objects, const std::filesystem::path& output) const;
 
   struct Outcome {
     std::string output;
-    bool warned = false;
+    std::string messages;
   };
   // Any other step short of linking.
   Result<Outcome> run(const Words& arguments, const std::filesystem::path& output) const;
@@ -36,8 +38,10 @@ class GuestCompiler {
 
   // With a service's `folder`, the key depends neither on where that is nor on where the SDK is.
   std::optional<BuildKey> key_of(const Words& files, const std::filesystem::path& folder) const;
-  Result<> recall_or_make(const BuildCache& cache, const Words& input, const std::filesystem::path& folder,
-                          const std::filesystem::path& output, const std::function<Result<Outcome>()>& make) const;
+  Result<std::optional<BuildKey>> recall_or_make(const BuildCache& cache, const Words& input,
+                                                 const std::filesystem::path& folder,
+                                                 const std::filesystem::path& output,
+                                                 const std::function<Result<Outcome>()>& make) const;
   Result<> precompile_sdk(const std::filesystem::path& output) const;
 
   std::filesystem::path sdk_;

@@ -53,8 +53,21 @@ Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t
   return {};
 }
 
-Result<> check_definitions(const std::vector<std::string>& sources, const GuestCompiler& compiler,
-                           const fs::path& scratch) {
+std::optional<BuildKey> joined(const std::vector<std::optional<BuildKey>>& keys) {
+  BuildKey all;
+  // The verdict is this program's own.
+  all.add(fmt::format("{}", fs::last_write_time("/proc/self/exe").time_since_epoch().count()));
+  for (const std::optional<BuildKey>& key : keys) {
+    if (!key) return std::nullopt;
+    all.add(key->name());
+  }
+  return all;
+}
+
+Result<> check_definitions(const std::vector<std::string>& sources, const std::optional<BuildKey>& key,
+                           const GuestCompiler& compiler, const fs::path& scratch) {
+  const BuildCache passed("objects");
+  if (sources.size() == 1 || (key && passed.recall(*key))) return {};
   std::vector<std::string> assemblies(sources.size());
   TH_TRY(in_parallel(sources.size(), [&](std::size_t i) -> Result<> {
     const GuestCompiler::Words arguments{sources[i], "-w", "-S", "-emit-llvm", "-O0", "-g", "-fstandalone-debug"};
@@ -63,6 +76,7 @@ Result<> check_definitions(const std::vector<std::string>& sources, const GuestC
   }));
   Definitions definitions(TH_TRY(sdk_folder()) / "include/tallyhost");
   for (const std::string& assembly : assemblies) TH_TRY(definitions.add(assembly));
+  if (key) passed.keep(*key, "");
   return {};
 }
 
@@ -92,11 +106,13 @@ Result<> build_service(const fs::path& folder, const fs::path& output, const Gue
                        const fs::path& scratch) {
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
   std::vector<std::string> objects(sources.size());
-  TH_TRY(in_parallel(sources.size(), [&](std::size_t i) {
+  std::vector<std::optional<BuildKey>> keys(sources.size());
+  TH_TRY(in_parallel(sources.size(), [&](std::size_t i) -> Result<> {
     objects[i] = scratch / fmt::format("{}.o", i);
-    return compiler.compile(sources[i], objects[i]);
+    keys[i] = TH_TRY(compiler.compile(sources[i], objects[i]));
+    return {};
   }));
-  if (sources.size() > 1) TH_TRY(check_definitions(sources, compiler, scratch));
+  TH_TRY(check_definitions(sources, joined(keys), compiler, scratch));
   return compiler.link(objects, output);
 }
 
