@@ -6,7 +6,7 @@ fixture of a released format is never made again: add one for each release that 
 the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
 `logs/old-changes` needs them too, and has the keyed changes of OLD_CHANGES and keyed deletions.
 `logs/old-texts` needs them too, and `logs/texts-0.3.0` those of that release.
-Both have the keyed writes of OLD_TEXTS.
+Both have the keyed writes of OLD_TEXTS. `logs/old-files` needs the programs of 0.6.0, and has OLD_FILES.
 """
 
 from __future__ import annotations
@@ -59,6 +59,8 @@ OLD_TEXTS = {
     "twins": "code,A B\na,1\n",
     "json_twins": '[{"code": "a", "A B": "1"}]',
 }
+# By their sources.
+OLD_FILES = {"": "k,item\n1,coffee\n1,coffee\n1,tea\n", "b": "k,item\n1,coffee\n1,coffee\n1,cake\n"}
 
 Question = dict[str, Any]
 
@@ -139,7 +141,7 @@ class Story:
         self.note(path=f"/v1/tables/versions/rows?key={name}")
 
     def number(self, name: str) -> None:
-        """A table without a key, whose bodies claim their first rows."""
+        """A table without a key."""
         rows = [{"a": len(name)}, {"a": 1}, {"a": 1}]
         self.cluster.create_table("numbered", NUMBERED)
         self.cluster.insert("numbered", rows)
@@ -264,6 +266,24 @@ def make_old_texts(cluster: Cluster, out: Path) -> None:
     keep_data_folder(cluster, out)
 
 
+def make_old_files(cluster: Cluster, out: Path) -> None:
+    cluster.up(nodes=1, partitions=4, cores=1)
+    columns = [
+        {"name": name, "type": "string" if name == "item" else "int64"} for name in ("k", "item", "_row", "_digest")
+    ]
+    cluster.create_table("tills", {"columns": columns, "partition_by": "k", "primary_key": ["k", "_row", "_digest"]})
+    cluster.create_table("keyed", {"columns": columns[:2], "partition_by": "k", "primary_key": ["k", "item"]})
+    for table, source in (("tills", ""), ("tills", "b"), ("keyed", "")):
+        tallyhost("load", table, "-", "--source", source, "--dir", cluster.dir, input=OLD_FILES[source])
+    rows = cluster.retrying("GET", "/v1/tables/tills/rows?key=1").ok()["rows"]
+    cluster.retrying("POST", "/v1/tables/tills/deletions", [row for row in rows if row["item"] == "tea"]).ok()
+    for key, body in (("first", "k,item\n2,tea\n"), ("grown", "k,item\n2,tea\n2,bun\n")):
+        headers = {"Content-Type": "text/csv", "Idempotency-Key": key}
+        cluster.retrying("POST", "/v1/tables/tills/rows?source=", body, headers=headers).ok()
+    cluster.cli("backup", out / "backup")
+    keep_data_folder(cluster, out)
+
+
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
@@ -278,7 +298,7 @@ def main(name: str) -> None:
         cluster = Cluster(Path(scratch) / "cluster")
         try:
             logs = {"wide-write": make_wide_write, "old-keys": make_old_keys, "old-changes": make_old_changes}
-            logs |= {"old-texts": make_old_texts, "texts-0.3.0": make_old_texts}
+            logs |= {"old-texts": make_old_texts, "texts-0.3.0": make_old_texts, "old-files": make_old_files}
             logs.get(name.removeprefix("logs/"), make)(cluster, out)
         finally:
             cluster.close()

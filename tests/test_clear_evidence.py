@@ -2,10 +2,12 @@
 
 import json
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness import Cluster
 from small_tables import create, create_with, propose, refusal, values
 
 
@@ -72,6 +74,30 @@ def test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake(cluster, tm
     table = create_with(cluster)
     assert "Delta" in refusal(cluster, table, tmp_path / "a b/0.parquet")
     assert "1 inserted" in cluster.cli("load", table, tmp_path / "c d/0.parquet").stdout
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_file_of_a_delta_table_is_live_again_without_its_deletion_vector(
+    cluster: Cluster, tmp_path: Path, order: int
+) -> None:
+    whole = {"path": "a.parquet"}
+    holed = {**whole, "deletionVector": {"storageType": "u", "pathOrInlineDv": "x" * 20, "cardinality": 1}}
+    commits = [[{"add": whole}], [{"add": holed}, {"remove": whole}], [{"add": whole}, {"remove": holed}]]
+    (tmp_path / "_delta_log").mkdir()
+    pq.write_table(pa.table({"k": [1], "id": [0]}), tmp_path / "a.parquet")
+    table = create_with(cluster)
+    for number, actions in enumerate(commits):
+        write(tmp_path / f"_delta_log/{number:020}.json", "\n".join(map(json.dumps, actions[::order])))
+        assert cluster.cli("load", table, tmp_path / "a.parquet", check=False).returncode == number % 2
+
+
+@pytest.mark.parametrize("window_log", [30, 31])
+def test_a_long_window_of_zstd_is_no_damage(cluster: Cluster, tmp_path: Path, window_log: int) -> None:
+    """A frame without a size, as from a pipe, with one block that is not compressed."""
+    text = b"k,id\n1,0\n"
+    head = b"\x28\xb5\x2f\xfd\x00" + bytes([(window_log - 10) << 3]) + (len(text) << 3 | 1).to_bytes(3, "little")
+    (tmp_path / "a.zst").write_bytes(head + text)
+    assert "1 inserted" in cluster.cli("load", create_with(cluster), tmp_path / "a.zst").stdout
 
 
 def test_zeros_in_place_of_a_zstd_frame_are_damage(cluster, tmp_path):

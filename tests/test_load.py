@@ -207,7 +207,7 @@ def test_the_commands_for_tables(cluster, tmp_path):
     tallyhost("load", "made", "-", "--dir", cluster.dir, input=CSV)
     (tmp_path / "keys.csv").write_text("account_id,id,why\n7,2,asked\n")
     delete = ["table", "delete", "made", "--rows", tmp_path / "keys.csv"]
-    assert "unknown_columns=ignore" in cluster.cli(*delete, check=False).stderr
+    assert "--unknown-columns=ignore" in cluster.cli(*delete, check=False).stderr
     assert cluster.cli(*delete, "--unknown-columns=ignore").stdout == "made: 1 deleted\n"
     assert cluster.cli("table", "delete", "made", "--key=7").stdout == "made: 1 deleted\n"
     assert "--yes" in cluster.cli("table", "drop", "made", check=False).stderr

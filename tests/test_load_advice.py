@@ -74,8 +74,8 @@ def test_skip_is_not_advised_once_later_rows_were_sent(cluster, tmp_path):
     # Each piece waits here until the other has come.
     both = threading.Barrier(2)
     with (
-        relay(cluster, lambda method, *_: method == "GET" or both.wait(PATIENCE_S) >= 0) as first,
-        relay(cluster, lambda method, *_: method == "GET" or both.wait(PATIENCE_S) >= 0) as second,
+        relay(cluster, lambda _method, path, _body: "/rows" not in path or both.wait(PATIENCE_S) >= 0) as first,
+        relay(cluster, lambda _method, path, _body: "/rows" not in path or both.wait(PATIENCE_S) >= 0) as second,
     ):
         words = ["load", table, file, "--jobs=2", f"--url={first},{second}", f"--token={cluster.token}"]
         message = tallyhost(*words, check=False).stderr
@@ -124,8 +124,8 @@ def test_an_interrupted_load_settles_its_piece_before_it_ends(cluster, tmp_path)
     table = create_with(cluster, v="string")
     arrived, released = threading.Event(), threading.Event()
 
-    def hold(method, *_):
-        if method == "POST":
+    def hold(method, path, _):
+        if method == "POST" and "/rows" in path:
             arrived.set()
             released.wait(PATIENCE_S)
         return True

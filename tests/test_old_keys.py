@@ -33,6 +33,10 @@ def upgrade(start_cluster: Callable[..., Cluster], tmp_path: Path, fixture: str)
     return cluster, token
 
 
+def rows_of_all(cluster: Cluster, token: str) -> int:
+    return sum(one["rows"] for one in cluster.retrying("GET", "/v1/cluster", token=token).ok()["partitions"])
+
+
 @pytest.fixture
 def upgraded(start_cluster: Callable[..., Cluster], tmp_path: Path) -> tuple[Cluster, str]:
     return upgrade(start_cluster, tmp_path, "old-keys")
@@ -59,9 +63,9 @@ def test_a_repeat_after_a_new_column_doubles_no_row(upgraded: tuple[Cluster, str
     cluster.retrying("PUT", "/v1/tables/early", WIDER, token=token).ok()
     for key in ("early", "late"):
         assert post_old_key(cluster, key, token).ok() == {"inserted": 2, "duplicates": 0}
-    path, rows = "/v1/tables/early/deletions", [{"a": 1, "z": "x"}, {"a": 2, "z": "y"}]
-    assert cluster.retrying("POST", f"{path}?numbered_through=_digest", rows, token=token).ok() == {"deleted": 2}
-    assert cluster.retrying("POST", path, rows, token=token).json().get("reason") == "row_missing"
+    assert cluster.retrying("POST", "/v1/tables/plain/rows", [{"a": a} for a in range(100)], token=token).ok()
+    eventually(lambda: rows_of_all(cluster, token) >= 106 + SALES)
+    assert rows_of_all(cluster, token) == 106 + SALES  # Three tables had two rows each.
 
 
 def test_a_repeat_that_is_now_read_more_strictly_gets_its_first_counts(upgraded: tuple[Cluster, str]) -> None:

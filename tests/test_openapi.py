@@ -4,7 +4,7 @@ import json
 from collections.abc import Iterator
 from typing import Any
 
-from harness import ROOT, Cluster
+from harness import ROOT, Cluster, tallyhost
 from small_tables import create_with
 
 DESCRIPTION = json.loads((ROOT / "docs/openapi.json").read_text())
@@ -28,8 +28,17 @@ def unnamed(value: Any, schema: dict[str, Any], place: str) -> Iterator[str]:
 
 def test_no_answer_has_a_field_that_is_not_described(cluster: Cluster) -> None:
     table = create_with(cluster, v="string")
+    tallyhost("load", table, "-", "--source=feed", "--dir", cluster.dir, input="k,id\n1,1\n")
     missing: set[str] = set()
-    for path in ("/v1/cluster", "/v1/activity", "/v1/tables", "/v1/tables/{name}", "/v1/principals", "/v1/services"):
+    for path in (
+        "/v1/cluster",
+        "/v1/activity",
+        "/v1/tables",
+        "/v1/tables/{name}",
+        "/v1/principals",
+        "/v1/services",
+        "/v1/tables/{name}/sources",
+    ):
         schema = DESCRIPTION["paths"][path]["get"]["responses"]["200"]["content"]["application/json"]["schema"]
         missing.update(unnamed(cluster.retrying("GET", path.format(name=table)).ok(), schema, path))
     assert not missing

@@ -25,8 +25,7 @@ def test_a_repeat_that_needs_the_newer_table_stores_each_row_once(start_cluster:
     cluster.kill(*away)
     time.sleep(3)  # The survivors resign, and so log nothing.
 
-    # A piece is not checked against other files first, which would need every partition.
-    path = "/v1/tables/t/rows?source=till&skipped_lines=0&unknown_columns=ignore&on_conflict=replace"
+    path = "/v1/tables/t/rows?source=till&unknown_columns=ignore&on_conflict=replace"
     rows = [{"a": n, "v": 1, "z": 1} for n in range(ROWS)]
     keys = map(str, itertools.count())
 
@@ -41,5 +40,5 @@ def test_a_repeat_that_needs_the_newer_table_stores_each_row_once(start_cluster:
     gained = {"name": "z", "type": "int64", "nullable": True}
     cluster.create_table("t", {**schema, "columns": [*columns, gained], "version_by": "v"})
     cluster.retrying("POST", path, rows, headers={"Idempotency-Key": key}).ok()
-    options = "source=till&skipped_lines=0&numbered_through=v"
+    options = "source=till"
     assert cluster.retrying("POST", f"/v1/tables/t/deletions?{options}", rows).ok() == {"deleted": ROWS}

@@ -9,7 +9,7 @@ from test_several_sample_files import HEADER, orders
 
 
 @pytest.mark.parametrize("start", ["cup", "mug"])
-def test_samples_that_start_alike_are_counted_or_refused(tmp_path: Path, start: str) -> None:
+def test_samples_that_start_alike_are_counted(tmp_path: Path, start: str) -> None:
     tallyhost("new", "shop", cwd=tmp_path)
     path = tmp_path / "shop" / "tables" / "orders.json"
     schema = json.loads(path.read_text())
@@ -20,4 +20,4 @@ def test_samples_that_start_alike_are_counted_or_refused(tmp_path: Path, start: 
         (tmp_path / f"{second}.csv").write_text(HEADER + orders(range(1), first) + orders(range(1, 2), second))
         flags += ["--rows", f"orders={tmp_path / f'{second}.csv'}"]
     said = tallyhost("test", tmp_path / "shop", "revenue", *flags, check=False).stderr
-    assert "orders has 4 rows" in said or "source" in said
+    assert "orders has 4 rows" in said

@@ -31,10 +31,13 @@ def test_L5_a_file_without_a_key_keeps_every_row(cluster, tmp_path):
     assert "4 inserted" in cluster.cli("load", table, file).stdout
     again = tmp_path / "copy.gz"
     again.write_bytes(gzip.compress("\r\n\r\n".join(["Sales", *lines]).replace(",", ";").encode()))
-    assert "0 inserted, 4 already there" in cluster.cli("load", table, again).stdout
+    assert "0 inserted, 4 already there" in cluster.cli("load", table, again, "--if-alike=copy").stdout
     assert "1 inserted, 4 already" in cluster.cli("load", table, write(file, [*lines, "4,soap,1"])).stdout
     # Another file, with equal rows in equal places.
-    assert "4 inserted" in cluster.cli("load", table, write(file, [lines[0], "4,salt,1", *lines[2:]])).stdout
+    assert (
+        "4 inserted"
+        in cluster.cli("load", table, write(file, [lines[0], "4,salt,1", *lines[2:]]), "--if-changed=rotated").stdout
+    )
     assert len(stored(cluster, table, 4)) == 9
     assert "4 deleted" in cluster.cli("table", "delete", table, "--rows", file).stdout
 
@@ -47,10 +50,9 @@ def test_L5_row_numbers_do_not_depend_on_the_pieces(cluster, tmp_path):
     # A bad row stores none after it, so that mending it repeats none.
     assert "line 2500" in refusal(cluster, table, write(tmp_path / "bad.csv", [*lines[:2499], "x,y", *lines[2499:]]))
     cluster.cli("load", table, file)
-    whole = cluster.retrying(
-        "POST", f"/v1/tables/{table}/rows", file.read_bytes(), headers={"Content-Type": "text/csv"}
-    )
-    assert whole.ok() == {"inserted": 0, "duplicates": len(lines) - 1}
+    # The same rows with more bytes are cut at other places.
+    write(file, [f"{line},{' ' * 1000}" for line in lines])
+    assert f"0 inserted, {len(lines) - 1} already" in cluster.cli("load", table, file, "--resend").stdout
     assert sorted(row["_row"] for row in stored(cluster, table, 7)) == [8, 2 * PIECE_ROWS + 8]
 
 

@@ -46,3 +46,18 @@ def test_only_the_sandbox_and_the_top_tiers_touch_the_system():
         if tier[path.parts[0]] < tier["os"] and path.parts[0] != "sandbox" and (found := SYSTEM_USE.search(text))
     ]
     assert uses == []
+
+
+# Within these modules, a room includes only the rooms before it, and no file that lies beside the rooms.
+ROOMS = {"ingest": ["formats", "proposal", "read", "write", "sources"]}
+
+
+def test_a_room_includes_only_earlier_rooms() -> None:
+    wrong = [
+        f"{path}: {used}"
+        for path, text in production_sources()
+        if len(path.parts) > 2 and (rooms := ROOMS.get(path.parts[0]))
+        for used in re.findall(rf'#include "{path.parts[0]}/([^/"]+)', text)
+        if used not in rooms[: rooms.index(path.parts[1]) + 1]
+    ]
+    assert wrong == []

@@ -86,7 +86,8 @@ bool may_be_stale(const Error& refusal) { return refusal.reason == "unknown_toke
 // Other requests carry what they took from the copy to the partitions or result groups, which refuse it if it is old.
 std::optional<Duration> wait_for_fresh_catalog(const Endpoint& endpoint) {
   // People and commands act on these lists: which version to go back to, which tokens to revoke.
-  if (contains(std::array{list_tables, get_table, list_services, get_service, list_principals}, endpoint.handler))
+  if (contains(std::array{list_tables, get_table, list_sources, list_services, get_service, list_principals},
+               endpoint.handler))
     return kRefreshTimeoutForLists;
   // What these do would outlast a revocation that this node has missed. They need the catalog's leader anyway.
   if (endpoint.method != "GET" &&

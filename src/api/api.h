@@ -5,7 +5,7 @@
 #include "call/calls.h"
 #include "deploy/deployer.h"
 #include "env/http.h"
-#include "ingest/read_options.h"
+#include "ingest/formats/read_options.h"
 
 namespace th {
 

@@ -53,6 +53,8 @@ void count_unstarted_call(ApiParts& parts, const std::string& service, const Err
 // For a call with bad headers, or that this node cannot even authenticate yet. Its id names only the line in the log.
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
+// Of the header Tallyhost-Table-Id.
+Result<std::optional<TableId>> table_id_of(const Exchange& exchange);
 HttpResponse render_unheard(const Unheard& unheard);
 std::unexpected<Error> unknown_call();
 
@@ -66,6 +68,7 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 Handler call_service, get_call, get_receipt;                                              // call_endpoints.cc
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
+Handler list_sources, post_sources, sweep_source;                                         // source_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;       // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc
 Handler get_health, get_ready, get_metrics, get_activity;                                 // monitoring_endpoints.cc

@@ -1,7 +1,7 @@
 #include "api/json.h"
 
 #include "base/contains.h"
-#include "ingest/strict_json.h"
+#include "ingest/formats/strict_json.h"
 
 namespace th {
 

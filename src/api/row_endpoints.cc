@@ -18,11 +18,10 @@ HttpResponse render_inserted(const WriteOutcome& outcome) {
   return json_response(body);
 }
 
-// See Write::total() for the last two.
+// See Write::total() for the last.
 HttpResponse render_deleted(const WriteOutcome& outcome) {
   Json body{{"deleted", outcome.deleted}};
   if (outcome.stale != 0) body["stale"] = outcome.stale;
-  if (outcome.skipped != 0) body["shared"] = outcome.skipped;
   if (outcome.missing != 0) body["missing"] = outcome.missing;
   return json_response(body);
 }
@@ -57,9 +56,7 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
     return std::unexpected(clocks_us.error());
   request.clocks_us = clocks_us.value_or(0);
   request.options = TH_TRY(exchange.options());
-  if (const auto id = exchange.request.header("tallyhost-table-id");
-      id && !absl::SimpleAtoi(std::string(*id), &request.table_id.emplace().value))
-    return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Id must be as it came with the table's schema");
+  request.table_id = TH_TRY(table_id_of(exchange));
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
   if (!request.idempotency_key) {
     TH_TRY(exchange.check_unread(kLongestUnkeyedWait));
@@ -72,6 +69,14 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
 }
 
 }  // namespace
+
+Result<std::optional<TableId>> table_id_of(const Exchange& exchange) {
+  std::optional<TableId> table;
+  if (const auto id = exchange.request.header("tallyhost-table-id");
+      id && !absl::SimpleAtoi(std::string(*id), &table.emplace().value))
+    return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Id must be as it came with the table's schema");
+  return table;
+}
 
 Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }
 

@@ -1,6 +1,6 @@
 #include "api/endpoints.h"
 #include "api/json.h"
-#include "ingest/schema_json.h"
+#include "ingest/formats/schema_json.h"
 
 namespace th {
 namespace {
@@ -37,7 +37,8 @@ Result<> put_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   auto schema = parse_schema(exchange.request.body);
   if (!schema) return refuse_unless_repeated(parts, exchange, std::move(schema).error());
-  return change_catalog(parts, exchange, DefineTable{exchange.parameters[0], *std::move(schema)});
+  return change_catalog(parts, exchange,
+                        DefineTable{exchange.parameters[0], *std::move(schema), /*keeps_sources=*/true});
 }
 
 Result<> drop_table(ApiParts& parts, Exchange& exchange) {

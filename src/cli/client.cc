@@ -32,8 +32,6 @@ void note_epoch(const HttpResponse& response) {
 
 // Nodes that refuse connections for this long are down, not restarting.
 constexpr Duration kUnreachablePatience = 3s;
-// The hold of a deletion that has failed ends by itself. That takes over two minutes, and each new leader adds to it.
-constexpr Duration kLongestHold = 10min;
 constexpr Duration kProbeTimeout = 2s;
 // Leaving a node that has the request throws work away, so it gets longer.
 constexpr Duration kLateProbeTimeout = 5s;
@@ -215,8 +213,7 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
   authorize(request);
   const bool acts = request.method != "GET";
   if (acts && !request.header("idempotency-key")) request.headers.emplace_back("idempotency-key", make_secret());
-  const auto start = Clock::now();
-  auto give_up = start + patience;
+  const auto give_up = Clock::now() + patience;
   auto reached = Clock::now();
   bool told = false;
   bool unanswered = false;
@@ -240,13 +237,11 @@ Result<HttpResponse> Client::send_retrying(HttpRequest request, Duration patienc
     if (error.reason == "timeout") silence = std::min(2 * silence, patience);
     // A gateway gives no reason.
     unanswered = unanswered || error.reason == "timeout" || error.reason == "broken" || error.reason.empty();
-    const bool held = error.reason == "being_deleted" && Clock::now() - start < kLongestHold;
-    if (held) give_up = Clock::now() + patience;
     if (Clock::now() + 2 * pause > give_up || Clock::now() - reached > kUnreachablePatience) {
       if (acts && unanswered) error.detail += "; the request may yet apply, so wait 30 s before you send another";
       return response;
     }
-    if ((error.reason == "not_everywhere" || (held && pause == 1s)) && !std::exchange(told, true))
+    if (error.reason == "not_everywhere" && !std::exchange(told, true))
       fmt::print(stderr, "Retrying, as {}.\n", error.detail);
     std::this_thread::sleep_for(pause);
   }

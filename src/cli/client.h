@@ -31,7 +31,7 @@ class Client {
   Result<HttpResponse> send(HttpRequest request, Duration timeout = 60s);
   // Sends again after retryable errors, or when a node has been silent for `silence`, until `patience` has passed. The
   // default outlasts a write's deadline, and each silence doubles it. All but a GET gets an Idempotency-Key if it has
-  // none, so that it acts once. The wait for a deletion of the same file, of up to ten minutes, does not count.
+  // none, so that it acts once.
   Result<HttpResponse> send_retrying(HttpRequest request, Duration patience = 60s, Duration silence = 35s);
 
   // For a change whose answer holds nothing but which nodes have not heard of it.

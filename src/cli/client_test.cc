@@ -44,9 +44,7 @@ Result<HttpResponse> send_through_refusals(const std::string& reason) {
   return response;
 }
 
-TEST(Client, WaitsOutTheHoldOfADeletionBeyondItsPatience) { EXPECT_TRUE(send_through_refusals("being_deleted")); }
-
-TEST(Client, GivesUpOnOtherRefusals) { EXPECT_FALSE(send_through_refusals("no_leader")); }
+TEST(Client, GivesUpWhenItsPatienceEnds) { EXPECT_FALSE(send_through_refusals("no_leader")); }
 
 }  // namespace
 }  // namespace th

@@ -3,20 +3,16 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/load/checked_file.h"
 #include "cli/load/file_sender.h"
+#include "cli/load/open_sources.h"
 #include "cli/load/progress.h"
-#include "ingest/propose_schema.h"
-#include "ingest/schema_json.h"
+#include "ingest/formats/schema_json.h"
+#include "ingest/proposal/propose_schema.h"
 #include "os/posix_files.h"
 #include "os/time_zones.h"
 
 namespace th {
 namespace {
-
-constexpr std::size_t kPieceBytes = 8_MiB;
-// A node lets the rows of one write take at least 128 MiB when whole, which is 64 times as much.
-constexpr std::size_t kUpdatePieceBytes = 2_MiB;
 
 struct LoadOptions {
   ClientOptions client;
@@ -24,17 +20,19 @@ struct LoadOptions {
   std::vector<std::string> files;
   load::Reading reading;
   std::string on_conflict = "reject";
-  unsigned jobs = 8;
+  load::Choices choices;
+  unsigned jobs = load::Sending().jobs;
   bool propose = false;
 };
 
 Result<> show_file(const load::Reading& reading, const std::string& path, SchemaProposer& proposer) {
   load::Input input = TH_TRY(load::open_input(path, nullptr, reading.file.parquet()));
-  const ReadOptions options = TH_TRY(parse_read_options(TH_TRY(reading.file.query_for(path, input)), find_system_zone));
-  Bytes start = TH_TRY(input.source->read(kPieceBytes));
+  const ReadOptions options =
+      TH_TRY(parse_read_options(TH_TRY(reading.file.query_for(path, input, nullptr)), find_system_zone));
+  Bytes start = TH_TRY(input.text->read(reading.piece_bytes()));
   if (input.parquet && start.empty()) start = "[]";
   TH_TRY(proposer.add_file(reading.format_of(path, input, start), input.declared, [&]() -> Result<Bytes> {
-    return start.empty() ? input.source->read(kPieceBytes) : std::exchange(start, {});
+    return start.empty() ? input.text->read(reading.piece_bytes()) : std::exchange(start, {});
   }));
   return reading.file.allow_from_folders(TH_TRY(proposer.add_folders(options.folders)));
 }
@@ -63,32 +61,6 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-// The node's advice is for one body. This keeps only what is right for the whole load.
-std::unexpected<Error> explain(const LoadOptions& options, load::Failure failure) {
-  std::string& detail = failure.error.detail;
-  if (const std::size_t advice = detail.rfind("Set on_conflict="); failure.overtaken && advice != std::string::npos) {
-    detail.replace(advice, std::string::npos,
-                   "Later rows were sent meanwhile, so if the input repeats a key, the stored row may not be its "
-                   "first. Set on_conflict=replace to keep the last, or skip conflicts in a load into a new table");
-  }
-  if (failure.error.reason == "same_start" && options.files.size() > 1)
-    detail += ". Give that option for this file alone. The files before it are loaded, and those after it are not";
-  return load::explain(failure.file, failure.parquet, std::move(failure.error));
-}
-
-Result<> send_files(const LoadOptions& options, const std::vector<load::CheckedFile>& files,
-                    std::span<const std::size_t> pieces_after_gaps, const load::Destination& destination,
-                    load::Uploader& uploader) {
-  const load::ProgressBar bar(uploader);
-  Result<> sent;
-  for (std::size_t at = 0; at < files.size() && sent; ++at) {
-    const double share = 1 / static_cast<double>(files[at].pieces() * files.size());
-    sent = load::FileSender(destination, files[at], share, uploader).send(pieces_after_gaps[at]);
-  }
-  std::optional<load::Failure> failure = uploader.finish();
-  return failure ? explain(options, *std::move(failure)) : sent;
-}
-
 Result<> run_load(const LoadOptions& options) {
   const ReadOptions read = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
@@ -98,42 +70,41 @@ Result<> run_load(const LoadOptions& options) {
   for (const std::string& path : options.files) {
     if (path != "-" && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
   }
-  // With skip, replace and update, the order of the rows decides which values stay.
-  std::vector<Client> clients;
-  while (clients.size() < (options.on_conflict == "reject" ? options.jobs : 1))
-    clients.push_back(TH_TRY(Client::open(options.client, clients.size())));
-  const HttpResponse table = TH_TRY(clients[0].send_retrying({"GET", "/v1/tables/" + url_escape(options.table)}));
-  const Schema schema = TH_TRY(parse_schema(table.body));
+  Client client = TH_TRY(Client::open(options.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  client.outlast_restarts();
 
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
-  reading.partial_rows = options.on_conflict == "update";
-  reading.altered = header_value(table.headers, "tallyhost-table-version") != "1";
-  reading.piece_bytes = reading.partial_rows ? kUpdatePieceBytes : kPieceBytes;
-  std::vector<load::CheckedFile> files;
-  for (const std::string& path : options.files) {
-    const load::CheckedFile& file = files.emplace_back(TH_TRY(load::CheckedFile::check(schema, reading, path)));
-    if (file.title_lines() > 0)
-      fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", path, file.title_lines());
+  if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
+  const auto files = TH_TRY(check_files(client, table, reading, options.files, load::UnknownFiles::refuse));
+  for (const load::NamedFile& named : files) {
+    if (const std::uint64_t lines = named.file.title_lines())
+      fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", named.file.path(), lines);
   }
-  const bool numbered = numbering_columns(schema) && !reading.partial_rows;
-  std::vector<std::size_t> pieces_after_gaps;
-  for (const load::CheckedFile& file : files) {
-    TH_TRY(file.check_old_readings(clients[0], options.table));
-    pieces_after_gaps.push_back(TH_TRY(file.piece_after_gap(clients[0], options.table)));
-  }
-  load::Uploader uploader(std::move(clients), header_value(table.headers, "tallyhost-table-id"));
-  const load::Destination destination{options.table, options.on_conflict, numbered, schema.version_by != ColumnId()};
-  const Result<> sent = send_files(options, files, pieces_after_gaps, destination, uploader);
-  const load::Totals totals = uploader.totals();
-  if (sent) {
-    fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
-               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
-  } else if (!totals.counts.empty()) {
+  const auto sources = TH_TRY(open_sources(client, table, files, options.choices));
+  // With skip, replace and update, the order of the rows decides which values stay.
+  const unsigned jobs = options.on_conflict == "reject" ? options.jobs : 1;
+  const auto [totals, outcome] = send_files(table, {options.client, jobs, options.on_conflict}, files, sources);
+  if (!outcome && !totals.counts.empty()) {
     fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again, if they are read the same way.\n",
                describe(totals));
   }
-  return sent;
+  TH_TRY(outcome);
+  TH_TRY(close_sources(client, table, sources));
+  fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
+             std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+  return {};
+}
+
+template <class Choice>
+void add_choice(CLI::App& command, const char* flag, Choice& target, std::map<std::string, Choice> choices,
+                const char* help) {
+  command
+      .add_option_function<std::string>(
+          flag, [&target, choices](const std::string& word) { target = choices.at(word); }, help)
+      ->check(CLI::IsMember(choices))
+      ->group("Rows without a key");
 }
 
 }  // namespace
@@ -162,6 +133,15 @@ void add_load_command(CLI::App& app) {
   command.add_option("--jobs", options->jobs, "Requests at a time; one with skip, replace or update")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
+  add_choice(command, "--if-changed", options->choices.if_changed,
+             {{"rotated", load::IfChanged::rotated}, {"edited", load::IfChanged::edited}},
+             "For a file that no longer begins with its loaded rows: keep those, or replace them");
+  add_choice(command, "--if-alike", options->choices.if_alike,
+             {{"copy", load::IfAlike::copy}, {"other", load::IfAlike::other}},
+             "For a new file with the first row of a loaded one: send only what it has more, or all");
+  command
+      .add_flag("--resend", options->choices.resend, "Send the loaded rows again too, which brings deleted ones back")
+      ->group("Rows without a key");
   options->reading.file.add_flags(command);
   add_client_options(command, options->client);
   on_run(command, [options] { return run_load(*options); });

@@ -1,6 +1,6 @@
 #include "cli/missing_claims.h"
 
-#include "ingest/write.h"
+#include "ingest/write/write.h"
 
 namespace th::backup {
 

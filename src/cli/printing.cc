@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "ingest/timestamps.h"
+#include "ingest/formats/timestamps.h"
 
 namespace th {
 

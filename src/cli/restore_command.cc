@@ -3,7 +3,7 @@
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
-#include "ingest/timestamps.h"
+#include "ingest/formats/timestamps.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
 #include "partition/restore.h"

@@ -1,11 +1,8 @@
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
-#include "cli/load/checked_file.h"
-#include "cli/load/whole_file.h"
+#include "cli/load/deletion.h"
 #include "cli/printing.h"
 #include "cli/settling.h"
-#include "ingest/read_rows.h"
-#include "ingest/schema_json.h"
 
 namespace th {
 namespace {
@@ -25,7 +22,7 @@ struct TableOptions {
 };
 
 Result<Bytes> read_input(const std::string& path, const Result<load::Input>& input) {
-  auto bytes = input ? input->source->read(kMostFileBytes + 1) : std::unexpected(input.error());
+  auto bytes = input ? input->text->read(kMostFileBytes + 1) : std::unexpected(input.error());
   if (!bytes) return fail(bytes.error().code, bytes.error().reason, "{}: {}", path, bytes.error().detail);
   if (bytes->size() > kMostFileBytes)
     return fail(Code::too_large, "usage", "{} has more than {} bytes", path, kMostFileBytes);
@@ -117,56 +114,24 @@ Result<> rows(const TableOptions& options) {
   return {};
 }
 
-// A deletion would pass over rows whose keys an earlier release read otherwise. Where rows are numbered it says so.
-Result<> check_old_parquet(const TableOptions& options, const Schema& schema) {
-  if (numbering_columns(schema) || !std::filesystem::is_regular_file(options.file)) return {};
-  const load::Reading reading{.file = options.reading, .partial_rows = true, .piece_bytes = 8_MiB};
-  const Result<load::CheckedFile> file = load::CheckedFile::check(schema, reading, options.file);
-  if (!file) return {};  // The node decides what a deletion may hold.
-  Client client = TH_TRY(Client::open(options.client));
-  return file->check_old_readings(client, options.name);
-}
-
-Result<HttpRequest> deletion_of_rows(const TableOptions& options) {
-  const Schema schema = TH_TRY(parse_schema(TH_TRY(send_request(options.client, {"GET", options.path()})).body));
-  load::WholeFile file =
-      TH_TRY(load::read_whole(schema, options.reading, options.file, kMostFileBytes, !numbering_columns(schema)));
-  if (file.parquet) TH_TRY(check_old_parquet(options, schema));
-  return HttpRequest{"POST",
-                     options.path() + "/deletions?" + as_query(file.query),
-                     {{"content-type", file.content_type}},
-                     std::move(file.body)};
+Result<load::Deleted> delete_rows(const TableOptions& options) {
+  load::FileOptions reading = options.reading;
+  const auto source = reading.read.extract("source");
+  if (options.key.has_value() == (!options.file.empty() || source))
+    return fail(Code::bad_request, "usage", "give either --key or --rows, or only --source");
+  if (!options.file.empty()) return load::delete_file(options.client, options.name, options.reading, options.file);
+  if (reading.any()) return fail(Code::bad_request, "usage", "the options for reading need --rows");
+  if (!options.key) return load::delete_source(options.client, options.name, source.mapped());
+  const Settling settling;
+  const std::string target = options.path() + "/rows?key=" + url_escape(*options.key);
+  return load::Deleted{
+      TH_TRY(request_json(options.client, {"DELETE", target}, "deleted")).at("deleted").get<std::uint64_t>()};
 }
 
 Result<> erase(const TableOptions& options) {
-  if (options.key.has_value() == !options.file.empty())
-    return fail(Code::bad_request, "usage", "give either --key or --rows");
-  if (options.key && options.reading.any())
-    return fail(Code::bad_request, "usage", "the options for reading need --rows");
-  HttpRequest request = options.key ? HttpRequest{"DELETE", options.path() + "/rows?key=" + url_escape(*options.key)}
-                                    : TH_TRY(deletion_of_rows(options));
-  const Settling settling;
-  const Json answer = TH_TRY(request_json(options.client, std::move(request), "deleted"));
-  const auto deleted = answer.at("deleted").get<std::uint64_t>();
-  const auto shared = answer.value("shared", std::uint64_t{0});
-  const auto stale = answer.value("stale", std::uint64_t{0});
-  fmt::print("{}: {} deleted{}{}\n", options.name, deleted,
-             stale > 0 ? fmt::format(", {} kept for a greater version", stale) : "",
-             shared > 0 ? fmt::format(", {} kept for another file that starts with them", shared) : "");
-  std::fflush(stdout);
-  if (deleted == 0 && shared > 0) {
-    return fail(Code::conflict, "same_start",
-                "the stored rows go on otherwise than this file; give --rows the file as it was last loaded, with its "
-                "--source if it had one");
-  }
-  // In such a table a row that is read otherwise has another key, and would stay unnoticed.
-  if (const auto missing = answer.value("missing", std::uint64_t{0}); missing > 0) {
-    return fail(
-        Code::not_found, "rows_missing",
-        "{} rows of the file are not stored as they were read. If they were loaded, give the same options, such "
-        "as --timezone and --source, or give the rows as `tallyhost table rows` prints them",
-        missing);
-  }
+  const auto [deleted, stale] = TH_TRY(delete_rows(options));
+  fmt::print("{}: {} deleted{}\n", options.name, deleted,
+             stale > 0 ? fmt::format(", {} kept for a greater version", stale) : "");
   return {};
 }
 
@@ -190,9 +155,9 @@ void add_table_command(CLI::App& app) {
   CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
   read.add_option("--key", options->key, "A value of the partition column")->required();
   read.add_option("--limit", options->limit, "The most rows; without it, more than 1000 is an error");
-  CLI::App& remove = named("delete", "Delete rows", erase);
+  CLI::App& remove = named("delete", "Delete the rows of a key, a file or a source", erase);
   remove.add_option("--key", options->key, "Every row with this value of the partition column");
-  remove.add_option("--rows", options->file, "A file of primary keys; - is standard input");
+  remove.add_option("--rows", options->file, "A file of primary keys, or one that was loaded; - is standard input");
   options->reading.add_flags(remove);
 }
 

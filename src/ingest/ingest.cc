@@ -48,9 +48,6 @@ struct Ingest::Job {
   std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
   bool note_seen = false;
   bool admitted = false;
-  bool met_claim = false;               // Another write changed its file's claim after the check.
-  std::vector<Proposal> ends_of_holds;  // Of those that the checks of a deletion may have taken.
-  bool sent_shares = false;
   std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
   Error conflict;
@@ -172,7 +169,7 @@ void Ingest::submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(
 void Ingest::look_up(const JobPtr& job) {
   job->noted.reset();
   job->note_seen = false;
-  job->write.forget_checks();
+  job->write.start_over();
   job->catalog = cluster_.catalog();
   job->write.go_by(*job->catalog);
   const std::string& name = job->write.request().table;
@@ -191,7 +188,20 @@ void Ingest::look_up(const JobPtr& job) {
                             "table {} may have been created after this write arrived; nothing was stored in it", name));
   }
   job->write.note_former_table(former_table(*job->catalog, name));
-  parse(job);
+  check_source(job);
+}
+
+void Ingest::check_source(const JobPtr& job) {
+  const std::optional<SourcePlace>& place = job->write.place();
+  if (!place) return parse(job);
+  Proposal question =
+      use_sources(job->table().id, job->catalog->partitions, AdvanceSource{place->name_hash, place->ticket});
+  submit(job, {std::move(question)}, [this, job](const auto& outcomes) {
+    const Result<SourceRecords> records = decode_sources(outcomes.front());
+    if (!records) return finish_if_current(job, std::unexpected(records.error()));
+    for (const SourceRecord& record : *records) job->write.note_position(record.position);
+    parse(job);
+  });
 }
 
 void Ingest::parse(const JobPtr& job) {
@@ -200,7 +210,7 @@ void Ingest::parse(const JobPtr& job) {
   };
   work_on(job, split, [this, job] {
     if (!job->proposals) return refuse_unless_repeated(job, job->proposals.error());
-    std::size_t stored_bytes = job->write.lineage().size_bytes() + job->write.keys().size_bytes();
+    std::size_t stored_bytes = 0;
     for (const Proposal& one : *job->proposals) stored_bytes += one.command.size();
     if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
     if (!job->admitted && !job->proposals->empty()) {
@@ -208,40 +218,23 @@ void Ingest::parse(const JobPtr& job) {
       job->admitted = true;
     }
     promise(*job, job->proposals->size());
-    if (job->write.needs_lookup()) return look_up_keys(job);
-    job->write.needs_check() ? check_source(job) : claim(job);
+    ask_for_old_claim(job);
   });
 }
 
-void Ingest::look_up_keys(const JobPtr& job) {
-  KeyLookup& keys = job->write.keys();
-  sources_.look_up(
-      job->table().id, keys.search(), job->deadline, [&keys] { return keys.verdict(); },
-      [this, job](Result<> allowed) { allowed ? claim(job) : refuse_unless_repeated(job, allowed.error()); });
-}
-
-void Ingest::check_source(const JobPtr& job) {
-  Write& write = job->write;
-  const SourceCheck::Question question{
-      .table = job->table().id,
-      .partitions = job->catalog->partitions,
-      .lineage = &write.lineage(),
-      .deletion = write.request().kind != WriteKind::insert ? std::optional(write.id()) : std::nullopt,
-      .rejects = write.rejects_conflicts(),
-      .expects_claim = job->met_claim,
-      .deadline = job->deadline};
-  if (std::optional<Proposal> end = SourceCheck::end_of_hold(question)) job->ends_of_holds.push_back(*std::move(end));
-  sources_.check(question, [this, job](Result<SourceFinding> finding) {
-    const bool leaves_rows = finding && (finding->last_shared_row > 0 || finding->leaves_all);
-    const Result<> allowed = job->write.note_finding(std::move(finding));
-    if (!allowed) return refuse_unless_repeated(job, allowed.error());
-    leaves_rows ? parse(job) : claim(job);
+void Ingest::ask_for_old_claim(const JobPtr& job) {
+  std::optional<Proposal> question = job->write.ask_for_old_claim();
+  if (!question) return claim(job);
+  submit(job, {*std::move(question)}, [this, job](const auto& outcomes) {
+    const Result<bool> is_old = job->write.follow_old_claim(outcomes.front());
+    if (!is_old) return refuse_unless_repeated(job, is_old.error());
+    *is_old ? parse(job) : claim(job);
   });
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
-  const bool may_have_passed = job->table().version > 1 || error.reason == "same_start" ||
-                               error.reason == "row_conflict" || error.code == Code::bad_request;
+  const bool may_have_passed =
+      job->table().version > 1 || error.code == Code::conflict || error.code == Code::bad_request;
   if (!job->write.request().idempotency_key || job->note_seen || !may_have_passed || error.retryable())
     return finish_if_current(job, std::unexpected(std::move(error)));
   submit(job, job->write.claims(/*only_look=*/true), [this, job, error = std::move(error)](const auto& outcomes) {
@@ -268,7 +261,6 @@ bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note
 }
 
 void Ingest::claim(const JobPtr& job) {
-  if (job->write.only_looks()) return finish_if_current(job, job->write.counts());
   if (!job->write.request().idempotency_key) return commit(job);
   submit(job, job->write.claims(/*only_look=*/false), [this, job](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
@@ -287,42 +279,9 @@ void Ingest::recall(const JobPtr& job) {
 }
 
 void Ingest::commit(const JobPtr& job) {
-  if (job->write.swaps_claim()) return commit_first(job);
   promise(*job, 0);
   if (job->proposals->empty()) return finish_if_current(job, job->write.total({}));
-  job->sent_shares = true;
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
-}
-
-// A file's first row and its claim are stored together, and before any other row. So of two files that start alike and
-// come at once, the second stores nothing, and a file that is cut short keeps its start.
-void Ingest::commit_first(const JobPtr& job) {
-  const auto added = std::make_shared<Result<>>();
-  work_on(
-      job, [job, added] { *added = job->write.add_swap(job->proposals->front()); },
-      [this, job, added] {
-        if (!*added) return finish(job, std::unexpected(added->error()));
-        std::vector<Proposal> first;
-        first.push_back(std::move(job->proposals->front()));
-        job->proposals->erase(job->proposals->begin());
-        submit(job, std::move(first), [this, job](const auto& outcomes) { commit_others(job, outcomes.front()); });
-      });
-}
-
-void Ingest::commit_others(const JobPtr& job, Result<Bytes> first) {
-  promise(*job, 0);
-  const Result<WriteOutcome> there = decode_outcome(first);
-  if (!there && there.error().reason == kSourceChanged) {
-    if (const std::optional<Error>& refusal = job->write.refusal()) return finish(job, std::unexpected(*refusal));
-    job->met_claim = true;
-    job->write.forget_finding();
-    return parse(job);
-  }
-  if (!there || job->proposals->empty()) return conclude(job, std::vector(job->proposals->size() + 1, first));
-  submit(job, *std::move(job->proposals), [this, job, first = std::move(first)](std::vector<Result<Bytes>> outcomes) {
-    outcomes.insert(outcomes.begin(), first);
-    conclude(job, outcomes);
-  });
 }
 
 void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {
@@ -330,7 +289,6 @@ void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outco
   if (!total && total.error().code == Code::not_found) return finish_if_current(job, total);
   // The first try did not reach these partitions, and they no longer take rows that are read as it was.
   if (!total && total.error().reason == "newer_schema" && job->noted) {
-    job->write.keep_numbering();
     job->noted.reset();
     return parse(job);
   }
@@ -346,20 +304,7 @@ void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   release(*job);
   promise(*job, 0);
   count(env_.metrics, outcome, env_.loop.now() - job->start);
-  if (outcome && !job->write.only_looks())
-    written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
-  job->ends_of_holds.empty() ? job->done(std::move(outcome)) : end_holds(job, std::move(outcome));
-}
-
-// While a share of this try, or of another under its key, may yet be applied, the hold is left to a retry or to expire.
-void Ingest::end_holds(const JobPtr& job, Result<WriteOutcome> outcome) {
-  Proposer& proposer = cluster_.proposer();
-  if (outcome || !outcome.error().retryable()) {
-    return proposer.submit(std::move(job->ends_of_holds), kRefreshPatience,
-                           [job, outcome = std::move(outcome)](const auto& /*outcomes*/) { job->done(outcome); });
-  }
-  if (!job->sent_shares && !job->write.request().idempotency_key)
-    proposer.submit(std::move(job->ends_of_holds), env_.limits.write_deadline, [](const auto& /*outcomes*/) {});
+  if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
   job->done(std::move(outcome));
 }
 
@@ -368,9 +313,7 @@ void Ingest::end_holds(const JobPtr& job, Result<WriteOutcome> outcome) {
 void Ingest::finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome) {
   const std::string& name = job->write.request().table;
   if (!outcome && outcome.error().code == Code::not_found) {
-    outcome = job->write.request().table_id
-                  ? fail(Code::not_found, "unknown_table", "table {} has been dropped since its schema was read", name)
-                  : no_such_table(name);
+    outcome = job->write.request().table_id ? dropped_table(name) : no_such_table(name);
   }
   const bool rests_on_copy =
       outcome || contains(std::array{Code::not_found, Code::bad_request, Code::too_large}, outcome.error().code);

@@ -5,8 +5,8 @@
 
 #include "base/metrics.h"
 #include "cluster/cluster.h"
-#include "ingest/source_check.h"
-#include "ingest/write.h"
+#include "ingest/sources/sources.h"
+#include "ingest/write/write.h"
 
 namespace th {
 
@@ -21,6 +21,7 @@ class Ingest {
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
   void write(WriteRequest request, Done<WriteOutcome> done);
+  Sources& sources() { return sources_; }
   // Inserted or replaced through this node since it started.
   std::uint64_t written_rows() const { return static_cast<std::uint64_t>(written_rows_.Value()); }
 
@@ -33,20 +34,17 @@ class Ingest {
   Result<> hold(Job& job, std::size_t size_bytes);
   void release(Job& job);
   void look_up(const JobPtr& job);
+  void check_source(const JobPtr& job);
   void parse(const JobPtr& job);
   // Whether the partitions have time for these commands too. With none, whether they have time for any.
   Result<> admit(std::span<const Proposal> proposals) const;
-  void look_up_keys(const JobPtr& job);
-  void check_source(const JobPtr& job);
+  void ask_for_old_claim(const JobPtr& job);
   void claim(const JobPtr& job);
   void recall(const JobPtr& job);
   void commit(const JobPtr& job);
-  void commit_first(const JobPtr& job);
-  void commit_others(const JobPtr& job, Result<Bytes> first);
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
-  void end_holds(const JobPtr& job, Result<WriteOutcome> outcome);
   void note_tables();
   // The dropped table of this one's name under whose id a release before 0.3.0 may have kept a key, or none.
   TableId former_table(const Catalog& catalog, const std::string& name) const;
@@ -65,7 +63,7 @@ class Ingest {
   Env& env_;
   Cluster& cluster_;
   ZoneFinder* find_zone_;
-  SourceCheck sources_;
+  Sources sources_;
   prometheus::Counter& written_rows_;
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;
@@ -92,6 +90,10 @@ inline std::unexpected<Error> waited_too_long(Duration wait) {
 
 inline std::unexpected<Error> no_such_table(std::string_view name) {
   return fail(Code::not_found, "unknown_table", "there is no table {}", name);
+}
+
+inline std::unexpected<Error> dropped_table(std::string_view name) {
+  return fail(Code::not_found, "unknown_table", "table {} has been dropped since its schema was read", name);
 }
 
 }  // namespace th

@@ -1,8 +1,8 @@
 #include "ingest/key_reader.h"
 
-#include "ingest/cells.h"
+#include "ingest/formats/cells.h"
 #include "ingest/ingest.h"
-#include "ingest/stored_rows.h"
+#include "ingest/read/stored_rows.h"
 
 namespace th {
 namespace {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "cluster/cluster.h"
-#include "ingest/leader_reads.h"
-#include "ingest/write.h"
+#include "ingest/read/leader_reads.h"
+#include "ingest/write/write.h"
 
 namespace th {
 

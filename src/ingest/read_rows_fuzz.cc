@@ -1,7 +1,7 @@
 // No input crashes a reader, a row that is accepted reads back the same from JSON, and cutting changes no row or line.
 
 #include "base/check.h"
-#include "ingest/test_reading.h"
+#include "ingest/formats/test_reading.h"
 
 namespace th {
 namespace {

@@ -6,7 +6,7 @@
 #include "deploy/protocol.h"
 #include "fake/world.h"
 #include "ingest/key_reader.h"
-#include "ingest/source_check.h"
+#include "ingest/sources/sources.h"
 #include "replica/protocol.h"
 #include "shard/protocol.h"
 
@@ -43,11 +43,11 @@ void deliver(std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace th;
-  deliver<ReadKey, FindNumbered, ToCoordinator, Refusing, Wave, Replies, FetchSlice, cluster::Announce, cluster::Gather,
-          cluster::Claim, cluster::Install, cluster::Summon, cluster::FetchCatalog, cluster::Sweep, cluster::WhoLeads,
-          cluster::Leaders, cluster::Reclaim, cluster::Propose, cluster::Proposed, cluster::Inspect, cluster::Ping,
-          deploy::Fetch, deploy::Keep, deploy::Warm, replica::Batch, replica::Cargo, replica::OpenSnapshot,
-          replica::ReadSnapshot, replica::CloseSnapshot, replica::Outdated>(
+  deliver<ReadKey, FindSourceRows, ToCoordinator, Refusing, Wave, Replies, FetchSlice, cluster::Announce,
+          cluster::Gather, cluster::Claim, cluster::Install, cluster::Summon, cluster::FetchCatalog, cluster::Sweep,
+          cluster::WhoLeads, cluster::Leaders, cluster::Reclaim, cluster::Propose, cluster::Proposed, cluster::Inspect,
+          cluster::Ping, deploy::Fetch, deploy::Keep, deploy::Warm, replica::Batch, replica::Cargo,
+          replica::OpenSnapshot, replica::ReadSnapshot, replica::CloseSnapshot, replica::Outdated>(
       {reinterpret_cast<const char*>(data), size});
   return 0;
 }

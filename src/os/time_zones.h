@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ingest/read_options.h"
+#include "ingest/formats/read_options.h"
 
 namespace th {
 

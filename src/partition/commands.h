@@ -91,6 +91,7 @@ struct AskSource {
 struct UseSources {
   TableId table;
   SourceRequest request;
+  WriteId write;  // Only for ChangeSources, whose late copy could make a forgotten record again.
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.

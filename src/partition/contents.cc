@@ -208,10 +208,14 @@ Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex inde
   return encode(Result<Claim>(claim));
 }
 
-Result<Bytes> use_sources(Contents& contents, const UseSources& use) {
+Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex index) {
   const auto table = contents.tables.find(use.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, use.table);
-  return encode(TH_TRY(contents.sources_of(table->second).apply(use.request)));
+  const WriteId write = std::holds_alternative<ChangeSources>(use.request) ? use.write : WriteId();
+  if (auto earlier = TH_TRY(contents.writes.recall(write))) return *std::move(earlier);
+  Bytes encoded = encode(TH_TRY(contents.sources_of(table->second).apply(use.request)));
+  contents.writes.remember(write, encoded, contents.restored.place_of(index));
+  return encoded;
 }
 
 void drop_table(Contents& contents, TableId table) {
@@ -285,7 +289,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
                         [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
-                        [&](const UseSources& use) -> Applied { return use_sources(*this, use); },
+                        [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },

@@ -5,7 +5,7 @@
 // What the entries of old_claim.h do. Whether such an entry stored its rows rests on it, so it stays for their replay.
 namespace th {
 
-// The SourceClaims of one table in one partition. They are rows of a table of their own, so they take no memory.
+// The claims of one table in one partition. They are rows of a table of their own, so they take no memory.
 // Errors are local faults, and each change is harmless to repeat. One thread at a time.
 class OldClaims {
  public:

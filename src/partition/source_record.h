@@ -20,7 +20,7 @@ struct SourceTicket {
   bool operator==(const SourceTicket&) const = default;
 };
 
-// It outlives the source's rows, and holds none of their values. The hashes are those of ingest/row_run.h.
+// It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
 struct SourceRecord {
   std::string name;
   SourceTicket ticket;
@@ -32,6 +32,7 @@ struct SourceRecord {
   std::uint64_t position = 0;                  // Every partition has acknowledged the rows up to here.
   std::uint64_t adopted_rows = 0;              // The first ones, which an earlier release stored under other numbers.
   bool deleting = false;
+  bool half_numbered = false;  // Some row brought its own `_row` or `_digest`, so only its file can find it.
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0; }

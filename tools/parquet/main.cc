@@ -2,9 +2,8 @@
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
-// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column. Two more
-// follow. old-values or new-values says whether to spell values as releases before 0.3.0 did. nan-is-null, nan-is-text
-// or nan-is-nan says what becomes of a float that is not a number.
+// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column. One more
+// follows: nan-is-null, nan-is-text or nan-is-nan says what becomes of a float that is not a number.
 
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
@@ -198,8 +197,7 @@ arrow::Status run(std::span<char*> targets) {
   if (targets.empty()) return describe(*reader);
   std::unique_ptr<FileReader> finer;
   const parquet::arrow::SchemaManifest& manifest = reader->manifest();
-  if (targets.size() != manifest.schema_fields.size() + 2) return arrow::Status::IOError("its columns have changed");
-  const bool old_values = std::string_view(targets[targets.size() - 2]) == "old-values";
+  if (targets.size() != manifest.schema_fields.size() + 1) return arrow::Status::IOError("its columns have changed");
   std::vector<Column> columns;
   std::vector<int> leaves;
   for (const parquet::arrow::SchemaField& field : manifest.schema_fields) {
@@ -209,10 +207,9 @@ arrow::Status run(std::span<char*> targets) {
     const parquet::ColumnDescriptor& stored = *manifest.descr->Column(leaves.emplace_back(field.column_index));
     column.meaning = meaning_of(*stored.logical_type());
     column.target.nan_is_null = std::string_view(targets.back()) == "nan-is-null";
-    column.target.nan_is_text = old_values || std::string_view(targets.back()) == "nan-is-text";
+    column.target.nan_is_text = std::string_view(targets.back()) == "nan-is-text";
     const bool int96 = stored.physical_type() == parquet::Type::INT96;
-    column.target.shortest_floats = old_values;
-    column.writer = old_values ? Writer::other : writer_of(*reader->parquet_reader()->metadata(), int96);
+    column.writer = writer_of(*reader->parquet_reader()->metadata(), int96);
     if (!int96) continue;
     if (!finer) {
       ARROW_ASSIGN_OR_RAISE(finer, open_reader(file, arrow::TimeUnit::NANO));

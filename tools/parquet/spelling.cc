@@ -90,12 +90,9 @@ Speller spell_floats(std::shared_ptr<Array> values, Target target) {
   return [values = std::move(values), target](std::string& out, std::int64_t row) -> const char* {
     const auto value = values->Value(row);
     if (std::isnan(value) && target.kind == Kind::text && !target.nan_is_null && !target.nan_is_text)
-      return "the float is not a number; set null=nan for no value, or null= to store the text nan, as earlier "
-             "releases "
-             "did";
+      return "the float is not a number; set null=nan for no value, or null= to store the text nan";
     if (std::isnan(value)) return append_number(out, target.nan_is_null ? "null" : R"("nan")", {});
-    if (std::isinf(value) || (target.kind == Kind::text && target.shortest_floats))
-      return append_number(out, spell(value), {Kind::text});
+    if (std::isinf(value)) return append_number(out, spell(value), {Kind::text});
     // Ids become floats beside a missing one, so 100000 must not be spelled 1e+05.
     const bool plain = std::abs(value) >= kLeastPlain && std::abs(value) < kLeastScientific;
     if (target.kind == Kind::text) {

@@ -22,8 +22,7 @@ struct Target {
   Kind kind = Kind::unread;
   int scale = 0;
   bool nan_is_null = false;
-  bool nan_is_text = false;      // In a string column. With neither, it is refused there.
-  bool shortest_floats = false;  // In a string column.
+  bool nan_is_text = false;  // In a string column. With neither, it is refused there.
 };
 
 // What Parquet says of a column and Arrow's type does not.

@@ -246,8 +246,6 @@ def _check_deleted(counts: Mapping[str, int], rows: Sequence[Row]) -> None:
             f"{counts['deleted']} rows were deleted, and {counts['missing']} were not found by their content; "
             "pass them as rows() returns them, or give the source that they were inserted with"
         )
-    if counts.get("shared") and not counts["deleted"]:
-        raise TallyhostError("no row was deleted, as another stored file or body starts with these rows")
 
 
 class _SpentKeys:

@@ -1,8 +1,8 @@
 #include "cli/develop/sample_tables.h"
 
 #include "cli/load/whole_file.h"
-#include "ingest/schema_json.h"
-#include "ingest/write.h"
+#include "ingest/formats/schema_json.h"
+#include "ingest/write/write.h"
 #include "os/local_files.h"
 #include "os/time_zones.h"
 
@@ -28,7 +28,7 @@ SampleTables::SampleTables(std::uint32_t partitions) : store_(world_.boot(NodeId
 Result<> SampleTables::create(const std::string& table, const std::filesystem::path& schema_file) {
   const TableId id(static_cast<std::uint32_t>(catalog_.tables.size() + 1));
   const Schema schema = TH_TRY(parse_schema(TH_TRY(read_local_file(schema_file))));
-  catalog_.tables[table] = {id, 1, schema};
+  catalog_.tables[table] = {id, 1, schema, /*keeps_sources=*/true};
   const Bytes command = encode(PartitionCommand(PutTable{id, 1, schema}));
   for (std::uint32_t i = 0; i < partitions_.size(); ++i) TH_TRY(decode_outcome(apply(PartitionId(i), command)));
   return {};
@@ -38,8 +38,10 @@ Result<std::uint64_t> SampleTables::load(const std::string& table, const std::st
                                          const load::FileOptions& options) {
   // The partitions would take a second write under one id for a repeat.
   const WriteId id{std::bit_cast<decltype(WriteId::id)>(std::array<std::uint64_t, 2>{++loads_, 0})};
-  load::WholeFile file = TH_TRY(
-      load::read_whole(catalog_.tables.at(table).schema, options, path, Limits{}.body_bytes, /*keys_suffice=*/false));
+  const Result<load::Snapshot> snapshot = load::Snapshot::take(path);
+  if (!snapshot) return load::explain(path, false, snapshot.error());
+  load::WholeFile file =
+      TH_TRY(load::read_whole(catalog_.tables.at(table).schema, options, *snapshot, Limits{}.body_bytes));
   WriteRequest request{
       .content_type = file.content_type, .options = std::move(file.query), .body = std::move(file.body)};
   Write write = TH_TRY(Write::open(std::move(request), id, find_system_zone));
@@ -49,12 +51,6 @@ Result<std::uint64_t> SampleTables::load(const std::string& table, const std::st
   }
   const WriteOutcome total = TH_TRY(write.total(outcomes));
   if (total.conflicts != 0) return std::unexpected(write.explain(total));
-  if (!write.lineage().empty() && total.duplicates != 0 && total.inserted != 0) {
-    return fail(Code::conflict, "same_start",
-                "its first {} rows are those of another sample, so the two would count as one source; put both into "
-                "one file, or leave out the one that this file has grown from",
-                total.duplicates);
-  }
   return total.inserted;
 }
 

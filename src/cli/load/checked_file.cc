@@ -11,187 +11,190 @@ namespace {
 
 // A core reads about as many rows a second as a small cluster stores.
 constexpr std::size_t kPiecesAtOnce = 4;
+constexpr std::size_t kPieceBytes = 8_MiB;
+// A node lets the rows of one write take at least 128 MiB when whole, which is 64 times as much.
+constexpr std::size_t kUpdatePieceBytes = 2_MiB;
 
 Result<Bytes> read_start(Input& input, std::size_t size_bytes) {
-  Bytes start = TH_TRY(input.source->read(size_bytes));
+  Bytes start = TH_TRY(input.text->read(size_bytes));
   return input.parquet && start.empty() ? "[]" : start;
+}
+
+std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow& row) {
+  std::vector<std::uint64_t> hashes;
+  for (std::size_t columns = 0; columns <= schema.columns.size(); ++columns) {
+    RowHasher hasher(schema, columns);
+    hasher.add(row);
+    hashes.push_back(hasher.run().hash);
+  }
+  return hashes;
 }
 
 std::unexpected<Error> changed() {
   return fail(Code::failed, "changed", "it has changed since it was checked, other than by growing");
 }
 
-// Finished exports often end with a quote. So it counts as the first of a pair only if the file has such pairs, other
-// than as whole fields.
-bool ends_a_quoted_value(std::string_view text) {
-  if (!text.ends_with('"')) return false;
-  const auto is_edge = [&](std::size_t at) {
-    return at >= text.size() || std::string_view(",;|\t\r\n ").contains(text[at]);
-  };
-  for (std::size_t at = text.find(R"("")"); at != std::string_view::npos; at = text.find(R"("")", at + 2)) {
-    if ((at > 0 && !is_edge(at - 1)) || !is_edge(at + 2)) return false;
-  }
-  return true;
-}
-
 }  // namespace
+
+std::size_t Reading::piece_bytes() const { return purpose == Purpose::update ? kUpdatePieceBytes : kPieceBytes; }
 
 Format Reading::format_of(const std::string& path, const Input& input, std::string_view start) const {
   if (input.parquet || format == "json") return Format::json;
   return format.empty() ? guess_format(path, start) : Format::csv;
 }
 
-Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& reading, const std::string& path) {
+Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& reading, const std::string& path,
+                                       std::uint64_t likely_rows) {
   Result<Snapshot> snapshot = Snapshot::take(path);
-  if (!snapshot) return explain(path, false, snapshot.error());
-  CheckedFile file(schema, reading, *std::move(snapshot));
-  if (const Result<> surveyed = file.survey(); !surveyed) return explain(path, file.parquet_, surveyed.error());
+  if (!snapshot) return load::explain(path, false, snapshot.error());
+  CheckedFile file(schema, reading, std::make_shared<const Snapshot>(*std::move(snapshot)));
+  if (const Result<> surveyed = file.survey(likely_rows); !surveyed) return file.explain(surveyed.error());
   return file;
 }
 
-Result<> CheckedFile::survey() {
-  Input input = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
+Result<> CheckedFile::settle_options(const Input& input) {
   parquet_ = input.parquet;
   packed_ = input.packed;
-  declared_ = input.declared;
-  query_ = TH_TRY(reading_->file.query_for(path(), input));
+  query_ = TH_TRY(reading_.file.query_for(path(), input, schema_));
   options_ = TH_TRY(parse_read_options(query_, find_system_zone));
-  options_.partial_rows = reading_->partial_rows;
-  Bytes start = TH_TRY(read_start(input, reading_->piece_bytes));
-  format_ = reading_->format_of(path(), input, start);
-  whole_.run = start_of_source(options_);
-  if (start.size() == reading_->piece_bytes && !(options_.partial_rows && numbering_columns(*schema_))) {
-    ReadOptions options = options_;
-    if (reading_->file.folders != "columns") options.folders.clear();  // They give no column then.
-    old_texts_ = OldTexts(*schema_, format_, options, start, reading_->altered);
-  }
+  options_.partial_rows = reading_.purpose == Purpose::update;
+  options_.keys_suffice = reading_.purpose == Purpose::erase;
+  return {};
+}
+
+Result<> CheckedFile::survey(std::uint64_t likely_rows) {
+  Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
+  TH_TRY(settle_options(input));
+  Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
+  format_ = reading_.format_of(path(), input, start);
 
   std::deque<std::future<Surveyed>> surveys;
   Result<> bad_piece;
   const auto take_until = [&](std::size_t left) {
-    for (; surveys.size() > left && bad_piece; surveys.pop_front()) {
-      const Surveyed piece = surveys.front().get();
-      if (piece.survey) {
-        add(*piece.survey, piece);
-      } else {
-        bad_piece = std::unexpected(piece.survey.error());
-      }
-    }
+    for (; surveys.size() > left && bad_piece; surveys.pop_front()) bad_piece = add(surveys.front().get(), likely_rows);
     return bad_piece;
   };
   const Result<> was_cut = cut(input, std::move(start), [&](Piece piece) {
-    surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)] { return survey_piece(piece); }));
+    surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)]() mutable {
+      return survey_piece(std::move(piece), kMaxColumns, UINT64_MAX);
+    }));
     return take_until(kPiecesAtOnce - 1);
   });
   if (!was_cut && was_cut.error().reason == "damaged") return was_cut;  // It explains any bad row.
   TH_TRY(take_until(0));
   TH_TRY(was_cut);
-  TH_TRY(reading_->file.allow_from_folders(whole_.from_folders));
+  TH_TRY(reading_.file.allow_from_folders(whole_.from_folders));
   return whole_.verdict();
 }
 
-CheckedFile::Surveyed CheckedFile::survey_piece(const Piece& piece) const {
+CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns, std::uint64_t most_rows) const {
   ReadOptions options = options_;
   options.skipped_lines = piece.skipped_lines;
   Surveyed surveyed{.checksum = checksum(piece.body)};
-  surveyed.survey = old_texts_.empty() ? survey_rows(*schema_, format_, options, piece.body)
-                                       : old_texts_.survey(options, piece.body, surveyed.ends);
+  RowHasher hasher(*schema_, columns);
+  RowSink hash = [&](const ReadRow& row) {
+    if (hasher.run().rows < most_rows) hasher.add(row);
+    if (surveyed.first_row.empty()) surveyed.first_row = hashes_by_columns(*schema_, row);
+  };
+  surveyed.survey = survey_rows(*schema_, format_, options, piece.body, hash);
+  surveyed.run = hasher.run();
+  surveyed.piece = std::move(piece);
   return surveyed;
 }
 
-void CheckedFile::add(const Survey& survey, const Surveyed& piece) {
-  if (!old_texts_.empty()) {
-    Query of_a_row;
-    if (!options_.numbered_through.empty()) of_a_row["numbered_through"] = options_.numbered_through;
-    if (options_.partial_rows) of_a_row["on_conflict"] = "update";
-    old_texts_.add(piece.ends, of_a_row);
+Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
+  const Survey survey = TH_TRY(std::move(piece.survey));
+  if (run_.rows == 0) first_row_ = std::move(piece.first_row);
+  if (run_.rows < likely_rows && likely_rows < run_.rows + piece.run.rows) {
+    likely_start_ = run_;
+    likely_start_.append(survey_piece(std::move(piece.piece), kMaxColumns, likely_rows - run_.rows).run);
   }
-  Query& query = pieces_.emplace_back(Checked{piece.checksum, {}, whole_.run}).query;
-  if (numbering_columns(*schema_) && whole_.run.rows > 0)
-    query = {{"skipped_rows", std::to_string(whole_.run.rows)}, {"skipped_digest", std::to_string(whole_.run.digest)}};
-  // A column that the table gains during the load must not count in the later pieces' digests.
-  if (numbering_columns(*schema_) && options_.ignore_unknown_columns && options_.numbered_through.empty())
-    query["numbered_through"] = schema_->columns.back().name;
+  run_.append(piece.run);
+  if (run_.rows == likely_rows) likely_start_ = run_;
+  Query& query = pieces_.emplace_back(Checked{piece.checksum, query_, run_.rows}).query;
   // The file as a whole allows that reading, which the piece alone may not show.
   if (!survey.spelling.marks.first_doubt) query["decimal_mark"] = "point";
   if (options_.timezone) query["sum_of_times"] = std::to_string(survey.sum_of_times);
   whole_.append(survey);
+  return {};
 }
 
-Result<> CheckedFile::send(Send send) const {
-  const auto send_all = [&]() -> Result<> {
-    Input input = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
-    std::size_t sent = 0;
-    TH_TRY(cut(input, TH_TRY(read_start(input, reading_->piece_bytes)), [&](Piece piece) -> Result<> {
-      if (sent == pieces_.size() || checksum(piece.body) != pieces_[sent].checksum) return changed();
-      Query query = pieces_[sent++].query;
-      query.insert(query_.begin(), query_.end());
-      query["skipped_lines"] = std::to_string(piece.skipped_lines);
-      return send(std::move(piece.body), std::move(query));
-    }));
-    return sent == pieces_.size() ? Result<>() : changed();
-  };
-  const Result<> sent = send_all();
-  return sent ? sent : explain(path(), parquet_, sent.error());
-}
-
-Result<FileMark> CheckedFile::mark_at(std::uint64_t rows) const {
-  std::optional<FileMark> mark;
-  auto piece = pieces_.begin();
-  const Result<> read = send([&](const Bytes& body, const Query& query) -> Result<> {
-    const RowRun before = (piece++)->before;
-    if (piece != pieces_.end() && piece->before.rows < rows) return {};
-    ReadOptions options = TH_TRY(parse_read_options(query, find_system_zone));
-    options.skipped_check = before.check;
-    RowSink find = [&](const ReadRow& row) {
-      if (row.through.rows == rows) mark = row.through.mark();
-    };
-    TH_TRY(read_rows(*schema_, format_, options, body, find));
-    return changed();  // The rest is not needed.
+Result<> CheckedFile::send(std::uint64_t passed_rows, Fn<Result<>(Part)> send) const {
+  if (passed_rows >= rows()) return {};
+  auto next = pieces_.begin();
+  std::uint64_t through = 0;
+  Result<> sent = cut_again([&](Piece piece) -> Result<> {
+    if (next == pieces_.end() || checksum(piece.body) != next->checksum) return changed();
+    Part part{std::move(piece.body), next->query, std::exchange(through, next->through), next->through};
+    ++next;
+    part.query["skipped_lines"] = std::to_string(piece.skipped_lines);
+    return part.through > std::max(part.after, passed_rows) ? send(std::move(part)) : Result<>();
   });
-  if (mark) return *mark;
-  return read ? changed() : std::unexpected(read.error());
+  if (sent && next != pieces_.end()) sent = changed();
+  return sent ? sent : explain(sent.error());
 }
 
-Result<> CheckedFile::check_old_readings(Client& client, const std::string& table) const {
-  const Result<> checked = [&]() -> Result<> {
-    std::vector<Parting> partings = TH_TRY(part_from_old_parquet());
-    std::ranges::move(old_texts_.partings(), std::back_inserter(partings));
-    for (const Parting& parting : partings) TH_TRY(refuse_if_stored_so(client, table, parting));
-    return {};
-  }();
-  return checked ? checked : explain(path(), parquet_, checked.error());
-}
-
-Result<std::size_t> CheckedFile::piece_after_gap(Client& client, const std::string& table) const {
-  const Result<std::size_t> piece = find_piece_after_gap(client, table, old_texts_.piece_ends());
-  return piece ? piece : explain(path(), parquet_, piece.error());
-}
-
-Result<std::vector<Parting>> CheckedFile::part_from_old_parquet() const {
-  std::vector<Parting> partings;
-  const bool numbered = numbering_columns(*schema_).has_value();
-  if (reading_->file.new_parquet || (numbered && options_.partial_rows)) return partings;
-  if (!parquet_ || !may_read_otherwise(*schema_, declared_, options_, reading_->file.nan_is_null())) return partings;
-  for (const OldReading& reading : old_readings(reading_->file.parquet(), numbered && !whole_.from_folders.empty())) {
-    const Input present = TH_TRY(snapshot_.open(schema_, reading_->file.parquet()));
-    const Input old = TH_TRY(snapshot_.open(schema_, reading.options));
-    Query old_query = query_;
-    if (reading.without_folders) old_query.erase("folders");
-    if (reading_->file.nan_is_null()) old_query.erase("null");
-    if (reading.options.old_values && reading.options.nan_is_null) old_query["null"] = "nan";
-    if (std::optional<Parting> parting = TH_TRY(find_parting(*schema_, end().rows, {*old.source, old_query},
-                                                             {*present.source, query_}, options_.partial_rows)))
-      partings.emplace_back(*std::move(parting)).flags = reading.flags;
+Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t columns) const {
+  const bool is_checked = !pieces_.empty();
+  if (is_checked && rows > run_.rows) return std::nullopt;
+  for (const RowRun& known : {run_, likely_start_}) {
+    if (known.rows == rows && columns >= schema_->columns.size()) return known;
   }
-  return partings;
+  RowRun run;
+  std::size_t at = 0;
+  const Result<> read = cut_again([&](Piece piece) -> Result<> {
+    const Surveyed surveyed = survey_piece(std::move(piece), columns, rows - run.rows);
+    if (is_checked && (at == pieces_.size() || surveyed.checksum != pieces_[at++].checksum)) return changed();
+    run.append(surveyed.run);
+    std::ignore = TH_TRY(surveyed.survey);
+    return run.rows < rows ? Result<>() : fail(Code::failed, "enough", "the rest is not needed");
+  });
+  if (run.rows == rows) return run;
+  if (read || read.error().code == Code::bad_request) return std::nullopt;
+  return explain(read.error());
+}
+
+Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
+  if (source.columns > schema_->columns.size())
+    return explain({Code::conflict, kSourceChanged, "the table has just gained a column; run this command again"});
+  return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
+}
+
+Result<bool> CheckedFile::needs_options_of(const SourceRecord& source) const {
+  if (source.options == reading_.file.recorded() || TH_TRY(begins_with(source))) return false;
+  CheckedFile as_before(*schema_, reading_, snapshot_);
+  as_before.reading_.file.follow(source.options);
+  as_before.format_ = format_;
+  if (!as_before.settle_options({.packed = packed_, .parquet = parquet_})) return false;
+  return as_before.begins_with(source);
+}
+
+std::uint64_t CheckedFile::first_row(std::size_t columns) const {
+  return first_row_.at(std::min(columns, schema_->columns.size()));
+}
+
+// A table gains only nullable columns, at its end.
+std::set<std::uint64_t> CheckedFile::first_rows() const {
+  std::size_t columns = schema_->columns.size();
+  std::set hashes{first_row(columns)};
+  while (columns > 0 && schema_->columns[columns - 1].nullable) hashes.insert(first_row(--columns));
+  return hashes;
+}
+
+void CheckedFile::describe(SourceRecord& source) const {
+  source.options = reading_.file.recorded();
+  source.columns = static_cast<std::uint32_t>(schema_->columns.size());
+  source.first_row = first_row(source.columns);
+  source.rows = run_.rows;
+  source.hash = run_.hash;
+  source.half_numbered = whole_.half_numbered;
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const {
-  const std::size_t size_bytes = reading_->piece_bytes;
+  const std::size_t size_bytes = reading_.piece_bytes();
   Cutter cutter(*schema_, format_, options_);
   Bytes bytes = std::move(start);
-  for (; bytes.size() == size_bytes; bytes = TH_TRY(input.source->read(size_bytes))) {
+  for (; bytes.size() == size_bytes; bytes = TH_TRY(input.text->read(size_bytes))) {
     if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(take(*std::move(piece)));
   }
   Piece last = cutter.finish(bytes);
@@ -199,13 +202,18 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) c
   return take(std::move(last));
 }
 
-// Where rows are numbered, half a line would stay for good, beside the whole row.
+Result<> CheckedFile::cut_again(Fn<Result<>(Piece)> take) const {
+  Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
+  Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
+  return cut(input, std::move(start), std::move(take));
+}
+
+// Where rows are numbered, no key would let the whole row replace half of it.
 Result<> CheckedFile::settle_last_line(Piece& last) const {
   if (format_ != Format::csv) return {};
-  const bool numbered = numbering_columns(*schema_) && !options_.partial_rows;
-  const bool unfinished =
-      snapshot_.seems_unfinished() || (numbered && snapshot_.changed_lately() && !ends_a_quoted_value(last.body));
-  return reading_->file.settle_last_line(last.body, !packed_ && unfinished);
+  const bool numbered = numbering_columns(*schema_) && reading_.purpose == Purpose::insert;
+  const bool unfinished = snapshot_->seems_unfinished() || (numbered && snapshot_->changed_lately());
+  return reading_.file.settle_last_line(last.body, !packed_ && unfinished);
 }
 
 }  // namespace th::load

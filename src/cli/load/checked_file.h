@@ -1,22 +1,23 @@
 #pragma once
 
+#include <set>
+
 #include "cli/load/file_options.h"
-#include "cli/load/old_parquet.h"
-#include "cli/load/old_texts.h"
 #include "cli/load/snapshot.h"
-#include "ingest/cutter.h"
-#include "ingest/read_rows.h"
+#include "ingest/formats/cutter.h"
+#include "ingest/sources/row_run.h"
 
 namespace th::load {
 
-// How all files of a load are read.
+enum class Purpose : std::uint8_t { insert, update, erase };
+
+// How all files of a command are read.
 struct Reading {
   FileOptions file;
   std::string format;  // Empty, "csv" or "json".
-  bool partial_rows = false;
-  std::size_t piece_bytes = 0;
-  bool altered = false;  // The table may have gained columns.
+  Purpose purpose = Purpose::insert;
 
+  std::size_t piece_bytes() const;
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
 };
 
@@ -25,63 +26,80 @@ struct Reading {
 // a compressed file shows damage only at its end. Errors name the file. One thread.
 class CheckedFile {
  public:
-  // The schema and the reading outlive it.
-  static Result<CheckedFile> check(const Schema& schema, const Reading& reading, const std::string& path);
+  // The schema outlives it. begins_with() costs nothing more for a source of `likely_rows`.
+  static Result<CheckedFile> check(const Schema& schema, const Reading& reading, const std::string& path,
+                                   std::uint64_t likely_rows = 0);
 
-  // Reads the file again, and gives each piece with the options that make a node read it as a part of the whole.
-  using Send = Fn<Result<>(Bytes body, Query query)>;
-  Result<> send(Send send) const;
+  struct Part {
+    Bytes body;
+    Query query;                // Makes a node read it as a part of the whole.
+    std::uint64_t after = 0;    // The rows before it,
+    std::uint64_t through = 0;  // and those with its own.
+  };
+  // Reads the file again, and gives each piece that has a row after the first `passed_rows`.
+  Result<> send(std::uint64_t passed_rows, Fn<Result<>(Part)> send) const;
 
-  // Of the file's first rows, in a table that numbers them. For less than all, it reads the file again.
-  Result<FileMark> mark_at(std::uint64_t rows) const;
-  FileMark end() const { return whole_.run.mark(); }
-  // Refuses it if the table holds its rows as an earlier release read them, and so under other keys or digests.
-  Result<> check_old_readings(Client& client, const std::string& table) const;
-  // The piece at which it may go on from stored rows, though its first piece has gone from the table. Or zero.
-  Result<std::size_t> piece_after_gap(Client& client, const std::string& table) const;
-  // Whether a node may refuse its first piece for an old reading.
-  bool has_old_texts() const { return !old_texts_.empty(); }
+  // Of its first rows in the table's first columns. Nothing if it has fewer rows.
+  Result<std::optional<RowRun>> start(std::uint64_t rows, std::size_t columns) const;
+  // Whether it begins with all of the source's rows.
+  Result<bool> begins_with(const SourceRecord& source) const;
+  // Whether it does so only if it is read with the source's options.
+  Result<bool> needs_options_of(const SourceRecord& source) const;
+  // Sets all that the record says of the rows and of their reading.
+  void describe(SourceRecord& source) const;
 
-  const std::string& path() const { return snapshot_.path(); }
+  std::unexpected<Error> explain(Error error) const { return load::explain(path(), parquet_, std::move(error)); }
+  const std::string& path() const { return snapshot_->path(); }
+  const Snapshot& snapshot() const { return *snapshot_; }
   bool parquet() const { return parquet_; }
   Format format() const { return format_; }
-  std::size_t pieces() const { return pieces_.size(); }
-  std::uint64_t rows_before(std::size_t piece) const { return pieces_[piece].before.rows; }
+  std::uint64_t rows() const { return run_.rows; }
+  // The hash of its first row in the table's first columns. It has a row.
+  std::uint64_t first_row(std::size_t columns) const;
+  // Each hash that the record of a copy can have for that row, whatever columns the table has gained since.
+  std::set<std::uint64_t> first_rows() const;
+  // Whether the nodes number any of its rows, which have no key then.
+  bool numbered() const { return whole_.numbered; }
   std::uint64_t title_lines() const { return whole_.spelling.title_lines; }
 
  private:
   struct Checked {
     std::uint64_t checksum = 0;
     Query query;
-    RowRun before;
+    std::uint64_t through = 0;
   };
-
-  CheckedFile(const Schema& schema, const Reading& reading, Snapshot snapshot)
-      : schema_(&schema), reading_(&reading), snapshot_(std::move(snapshot)) {}
-  Result<> survey();
   struct Surveyed {
+    Piece piece;
     Result<Survey> survey;
     std::uint64_t checksum = 0;
-    OldTexts::Ends ends;
+    std::vector<std::uint64_t> first_row;
+    RowRun run;
   };
-  Surveyed survey_piece(const Piece& piece) const;
-  void add(const Survey& survey, const Surveyed& piece);
-  Result<std::vector<Parting>> part_from_old_parquet() const;
+
+  CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)
+      : schema_(&schema), reading_(std::move(reading)), snapshot_(std::move(snapshot)) {}
+  Result<> settle_options(const Input& input);
+  Result<> survey(std::uint64_t likely_rows);
+  // Its run has at most `most_rows`, and holds for the rows before a bad one too.
+  Surveyed survey_piece(Piece piece, std::size_t columns, std::uint64_t most_rows) const;
+  Result<> add(Surveyed piece, std::uint64_t likely_rows);
   Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const;
+  Result<> cut_again(Fn<Result<>(Piece)> take) const;
   Result<> settle_last_line(Piece& last) const;
 
   const Schema* schema_;
-  const Reading* reading_;
-  Snapshot snapshot_;
+  Reading reading_;
+  std::shared_ptr<const Snapshot> snapshot_;
   bool parquet_ = false;
   bool packed_ = false;
   Format format_ = Format::csv;
-  DeclaredTypes declared_;
   Query query_;
   ReadOptions options_;
-  OldTexts old_texts_;
   Survey whole_;
   std::vector<Checked> pieces_;
+  std::vector<std::uint64_t> first_row_;  // By the number of columns, from none to all.
+  RowRun likely_start_;
+  RowRun run_;
 };
 
 }  // namespace th::load

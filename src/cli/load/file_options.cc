@@ -4,8 +4,23 @@
 
 #include "cli/commands.h"
 #include "cli/load/lake_tables.h"
+#include "ingest/formats/column_names.h"
 
 namespace th::load {
+namespace {
+
+// Without a table, any name may become a column's.
+bool lies_in_a_columns_folder(const std::string& path, const Schema* table) {
+  std::error_code ignored;
+  const FolderValues above = folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string());
+  if (table == nullptr) return !above.empty();
+  const ColumnNames names(*table);
+  return std::ranges::any_of(
+      above, [&](const auto& folder) { return names.find(folder.first) || names.fits_several(folder.first); });
+}
+
+}  // namespace
+
 void FileOptions::add_flags(CLI::App& command) {
   add_read_options(command, read);
   command.add_option("--folders", folders, "Whether a folder such as country=DE/ gives a column that the file lacks")
@@ -16,24 +31,29 @@ void FileOptions::add_flags(CLI::App& command) {
       ->group("Reading");
   command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
       ->group("Reading");
-  command
-      .add_flag("--old-parquet", old_parquet,
-                "Read floats as text, Spark's times and --null=nan as releases before 0.3.0 did")
-      ->group("Reading");
-  command.add_flag("--new-parquet", new_parquet, "Do not look for the rows as --old-parquet would read them")
-      ->group("Reading");
 }
 
-Result<Query> FileOptions::query_for(const std::string& path, const Input& input) const {
+Query FileOptions::recorded() const {
+  Query options = read;
+  options.erase("source");
+  if (!folders.empty()) options["folders"] = folders;
+  return options;
+}
+
+void FileOptions::follow(Query recorded) {
+  read = std::move(recorded);
+  const auto choice = read.extract("folders");
+  folders = choice ? choice.mapped() : "";
+}
+
+Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
   if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
   Query query = read;
-  // The converter applies it to floats, and to no text. Releases before 0.3.0 applied it to both.
-  const bool only_floats = input.parquet && nan_is_null() && !old_parquet;
+  // The converter applies it to floats, and to no text.
+  const bool only_floats = input.parquet && nan_is_null();
   if (only_floats) query.erase("null");
   const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(path);
-  std::error_code ignored;
-  if (folders == "columns" && values.empty() && path != "-" &&
-      !folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string()).empty()) {
+  if (folders == "columns" && values.empty() && path != "-" && lies_in_a_columns_folder(path, table)) {
     return fail(Code::bad_request, "ambiguous",
                 "only the folders in its path count, and it has none such as country=DE/, though it lies in one; give "
                 "its whole path, or set folders=ignore");
@@ -66,6 +86,8 @@ Result<> FileOptions::settle_last_line(Bytes& text, bool unfinished) const {
 
 std::string flag_of(const std::string& option) { return "--" + absl::StrReplaceAll(option, {{"_", "-"}}); }
 
+std::string title_of(const std::string& path) { return path == "-" ? "standard input" : path; }
+
 std::unexpected<Error> explain(const std::string& path, bool parquet, Error error) {
   std::string& detail = error.detail;
   // What stands before the advice may quote the file.
@@ -83,7 +105,7 @@ std::unexpected<Error> explain(const std::string& path, bool parquet, Error erro
                                                 {R"(--null=\N)", R"(--null='\N')"}}));
   }
   if (parquet && detail.starts_with("line ")) detail.replace(0, 4, "row");
-  return fail(error.code, error.reason, "{}: {}", path == "-" ? "standard input" : path, detail);
+  return fail(error.code, error.reason, "{}: {}", title_of(path), detail);
 }
 
 }  // namespace th::load

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
-#include "cli/load/source.h"
+#include "cli/load/input.h"
 
 namespace th::load {
 
@@ -16,18 +16,17 @@ struct FileOptions {
   std::string folders;    // Empty, "columns" or "ignore".
   std::string last_line;  // Empty, "whole" or "skip": for one without a line end.
   bool live_files = false;
-  bool old_parquet = false;
-  bool new_parquet = false;
 
   void add_flags(CLI::App& command);
-  bool any() const {
-    return !read.empty() || !folders.empty() || !last_line.empty() || live_files || old_parquet || new_parquet;
-  }
+  bool any() const { return !read.empty() || !folders.empty() || !last_line.empty() || live_files; }
   bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
-  ParquetOptions parquet() const { return {nan_is_null(), old_parquet, read.contains("null")}; }
+  ParquetOptions parquet() const { return {nan_is_null(), read.contains("null")}; }
+  // Those that can change a value, as the record of a source keeps them.
+  Query recorded() const;
+  void follow(Query recorded);
 
   // The options for one file. It refuses a Parquet file of a table that also keeps its deleted rows in such files.
-  Result<Query> query_for(const std::string& path, const Input& input) const;
+  Result<Query> query_for(const std::string& path, const Input& input, const Schema* table) const;
   // Refuses to take the named column from a file's path unasked. An empty name passes.
   Result<> allow_from_folders(const std::string& column) const;
   // For the end of a file of CSV. `unfinished` is whether its writer may have more to add.
@@ -35,6 +34,8 @@ struct FileOptions {
 };
 
 std::string flag_of(const std::string& option);
+// The path, or "standard input".
+std::string title_of(const std::string& path);
 // Names the file, and spells the options that the advice names as flags.
 std::unexpected<Error> explain(const std::string& path, bool parquet, Error error);
 

@@ -1,121 +1,98 @@
 #include "cli/load/file_sender.h"
 
-#include <absl/strings/numbers.h>
+#include "cli/load/progress.h"
 
 namespace th::load {
 namespace {
 
-// A claim has two marks, and another load may move it meanwhile.
-constexpr int kMostTries = 8;
+// Pieces are acknowledged in any order, and a position has no gap before it. Safe from any thread.
+class Position {
+ public:
+  explicit Position(std::uint64_t start) : position_(start) {}
 
-std::unexpected<Error> stopped() { return fail(Code::failed, "stopped", "an earlier piece was not stored"); }
+  // The new position, if this piece has moved it.
+  std::optional<std::uint64_t> acknowledge(std::uint64_t after, std::uint64_t through) {
+    const std::scoped_lock lock(mutex_);
+    const std::uint64_t before = position_;
+    ahead_[after] = through;
+    while (!ahead_.empty() && ahead_.begin()->first <= position_) position_ = ahead_.extract(ahead_.begin()).mapped();
+    return position_ > before ? std::optional(position_) : std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::uint64_t position_;
+  std::map<std::uint64_t, std::uint64_t> ahead_;
+};
+
+std::uint64_t passed_rows(const Sending& sending, const CheckedFile& file, const std::optional<SourceRecord>& source) {
+  return sending.on_conflict && source && source->numbers_rows() ? std::min(source->position, file.rows()) : 0;
+}
+
+// If the uploader has failed, its error is the one to report.
+Result<> send_file(const RemoteTable& table, const Sending& sending, const CheckedFile& file,
+                   const std::optional<SourceRecord>& source, double rows_of_all, Uploader& uploader) {
+  const std::uint64_t passed = passed_rows(sending, file, source);
+  const auto position = std::make_shared<Position>(passed);
+  std::uint64_t unsent = file.rows();
+  const Result<> sent = file.send(passed, [&](CheckedFile::Part part) -> Result<> {
+    unsent = std::min(unsent, part.after);
+    Upload upload{.file = file.path(),
+                  .parquet = file.parquet(),
+                  .share = static_cast<double>(part.through - std::max(part.after, passed)) / rows_of_all};
+    part.query.erase("source");
+    if (sending.on_conflict) part.query["on_conflict"] = *sending.on_conflict;
+    if (source && source->numbers_rows()) {
+      part.query["place"] = spell_place({hash_of_source_name(source->name), source->ticket, part.after});
+      if (sending.on_conflict) {
+        upload.then = [&table, &record = *source, position, after = part.after,
+                       through = part.through](Client& client) {
+          const std::optional<std::uint64_t> moved = position->acknowledge(after, through);
+          return moved ? table.advance(client, record, *moved) : Result<>();
+        };
+      }
+    }
+    upload.request = table.post(fmt::format("{}?{}", sending.on_conflict ? "rows" : "deletions", as_query(part.query)),
+                                file.format() == Format::csv ? "text/csv" : "application/json", std::move(part.body));
+    if (uploader.add(std::move(upload))) return {};
+    return fail(Code::failed, "stopped", "an earlier piece was not stored");
+  });
+  uploader.count_duplicates(std::min(unsent, passed));
+  return sent;
+}
+
+// The node's advice is for one body. This keeps only what is right for the whole load.
+std::unexpected<Error> explain(Failure failure) {
+  std::string& detail = failure.error.detail;
+  if (const std::size_t advice = detail.rfind("Set on_conflict="); failure.overtaken && advice != std::string::npos) {
+    detail.replace(advice, std::string::npos,
+                   "Later rows were sent meanwhile, so if the input repeats a key, the stored row may not be its "
+                   "first. Set on_conflict=replace to keep the last, or skip conflicts in a load into a new table");
+  }
+  return load::explain(failure.file, failure.parquet, std::move(failure.error));
+}
 
 }  // namespace
 
-HttpRequest insert_request(const std::string& table, const Query& query, Format format, Bytes body) {
-  return {"POST",
-          fmt::format("/v1/tables/{}/rows?{}", url_escape(table), as_query(query)),
-          {{"content-type", format == Format::csv ? "text/csv" : "application/json"}},
-          std::move(body)};
-}
-
-Result<> FileSender::send(std::size_t piece_after_gap) {
-  if (piece_after_gap > 0 && piece_after_gap < file_.pieces())
-    TH_TRY(show_later_pieces(piece_after_gap, /*same_file=*/false));
-  bool speaks_for_more = to_.numbered && file_.pieces() > 1;
-  return file_.send([&](Bytes body, Query query) -> Result<> {
-    if ((checking_ || (sent_ == 1 && file_.has_old_texts())) && !uploader_.settle()) return stopped();
-    if (std::exchange(speaks_for_more, false)) {
-      TH_TRY(send_first(body, std::move(query)));
-    } else if (!send_piece(std::move(body), std::move(query))) {
-      return stopped();
-    }
-    return ++sent_ == file_.pieces() || !checking_ ? replace_skipped() : Result<>();
-  });
-}
-
-Result<> FileSender::replace_skipped() {
-  if (skipped_.empty()) return {};
-  std::size_t piece = 0;
-  return file_.send([&](Bytes body, Query query) -> Result<> {
-    const auto skipped = skipped_.extract(piece++);
-    if (!skipped) return {};
-    query["on_conflict"] = "replace";
-    HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
-    const bool added = uploader_.add({file_.path(), file_.parquet(), std::move(request), 0, skipped.mapped()});
-    return added && uploader_.settle() ? Result<>() : stopped();
-  });
-}
-
-Result<> FileSender::send_first(const Bytes& body, Query query) {
-  query["file_marks"] = spell_mark(file_.end());
-  query["look"] = "offered";
-  for (int tries = 0; tries < kMostTries; ++tries) {
-    if (send_piece(body, query)) return {};
-    const std::optional<Error> asked = uploader_.forgive({kMarkNeeded, kOtherFile, kLookNeeded, kLookForConflicts});
-    if (!asked) return stopped();
-    if (asked->reason == kLookNeeded || asked->reason == kLookForConflicts) {
-      TH_TRY(show_later_pieces(1, /*same_file=*/asked->reason == kLookForConflicts));
-      query.erase("look");
-      continue;
-    }
-    only_stored_ = asked->reason == kOtherFile;
-    if (only_stored_) {
-      query.erase("file_marks");
-      query.erase("look");
-      continue;
-    }
-    std::uint64_t row = 0;
-    if (!absl::SimpleAtoi(asked->detail.substr(asked->detail.rfind(' ') + 1), &row)) return not_from_a_node();
-    claimed_rows_ = std::max(claimed_rows_, row);
-    query["file_marks"] += "," + spell_mark(TH_TRY(file_.mark_at(row)));
+Sent send_files(const RemoteTable& table, const Sending& sending, std::span<const NamedFile> files,
+                std::span<const std::optional<SourceRecord>> sources) {
+  std::vector<Client> clients;
+  while (clients.size() < sending.jobs) {
+    Result<Client> client = Client::open(sending.client, clients.size());
+    if (!client) return {.outcome = std::unexpected(client.error())};
+    clients.push_back(*std::move(client));
   }
-  return fail(Code::conflict, "same_start", "other loads of files that start like it are under way; load it again");
-}
+  double rows_of_all = 0;
+  for (std::size_t at = 0; at < files.size(); ++at)
+    rows_of_all += static_cast<double>(files[at].file.rows() - passed_rows(sending, files[at].file, sources[at]));
 
-// Up to the first that has no stored row, but as far as the file's own claim reaches. One that only ends without any
-// may have had those deleted.
-Result<> FileSender::show_later_pieces(std::size_t from, bool same_file) {
-  std::size_t piece = 0;
-  bool enough = false;
-  const Result<> shown = file_.send([&](Bytes body, Query query) -> Result<> {
-    if (piece++ < from) return {};
-    query.insert({{"look", "checks"}, {"check_source", "true"}, {"on_conflict", to_.on_conflict}});
-    if (same_file) query["same_file"] = "true";
-    const std::uint64_t stored_before = uploader_.totals().seen_stored;
-    HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
-    if (!uploader_.add(
-            {.file = file_.path(), .parquet = file_.parquet(), .request = std::move(request), .only_look = true}) ||
-        !uploader_.settle())
-      return stopped();
-    const bool claim_goes_on = same_file && piece < file_.pieces() && file_.rows_before(piece) < claimed_rows_;
-    enough = uploader_.totals().seen_stored == stored_before && !claim_goes_on;
-    return enough ? stopped() : Result<>();
-  });
-  return enough ? Result<>() : shown;
-}
-
-bool FileSender::send_piece(Bytes body, Query query) {
-  const std::uint64_t old_rows_before = old_rows();
-  const std::uint64_t skipped_before = uploader_.totals().counts["skipped"];
-  // With versions, a replace undoes no later change.
-  const bool puts_off = checking_ && to_.on_conflict == "replace" && !to_.versioned && file_.pieces() > 1;
-  query["on_conflict"] = puts_off ? "skip" : to_.on_conflict;
-  if (checking_) query["check_source"] = "true";
-  if (only_stored_) query["only_stored"] = "true";
-  HttpRequest request = insert_request(to_.table, query, file_.format(), std::move(body));
-  if (!uploader_.add({file_.path(), file_.parquet(), std::move(request), share_}) || (checking_ && !uploader_.settle()))
-    return false;
-  // After one such piece all are sent again, since the last row with a key must stay.
-  const std::uint64_t skipped = uploader_.totals().counts["skipped"] - skipped_before;
-  if (puts_off && (skipped > 0 || !skipped_.empty())) skipped_[sent_] = skipped;
-  checking_ = checking_ && (only_stored_ || old_rows() > old_rows_before);
-  return true;
-}
-
-std::uint64_t FileSender::old_rows() const {
-  auto counts = uploader_.totals().counts;
-  return counts["duplicates"] + counts["replaced"] + counts["skipped"] + counts["stale"];
+  Uploader uploader(std::move(clients), sending.on_conflict ? "inserted" : "deleted");
+  const ProgressBar bar(&uploader);
+  Result<> sent;
+  for (std::size_t at = 0; at < files.size() && sent; ++at)
+    sent = send_file(table, sending, files[at].file, sources[at], rows_of_all, uploader);
+  if (std::optional<Failure> failure = uploader.finish()) sent = explain(*std::move(failure));
+  return {uploader.totals(), std::move(sent)};
 }
 
 }  // namespace th::load

@@ -34,6 +34,7 @@ std::string unescape(std::string_view uri) {
 }
 
 // The files that the log's commits have added whole, and not removed. Files in two folders may have one name.
+// The actions of one commit have no order, and it may remove a file with one deletion vector and add it with another.
 std::set<std::string> live_in_delta(const fs::path& log) {
   std::error_code ignored;
   std::set<fs::path> commits;
@@ -44,6 +45,7 @@ std::set<std::string> live_in_delta(const fs::path& log) {
   for (const fs::path& commit : commits) {
     std::ifstream lines(commit);
     if (!lines) return {};
+    std::set<std::string> added;
     for (std::string line; std::getline(lines, line);) {
       const auto action = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
       if (!action.is_object()) return {};
@@ -51,9 +53,12 @@ std::set<std::string> live_in_delta(const fs::path& log) {
         if (!action.contains(kind) || !action[kind].is_object()) continue;
         const std::string name = unescape(action[kind].value("path", ""));
         live.erase(name);
-        if (kind == "add" && action[kind].value("deletionVector", nlohmann::json()).is_null()) live.insert(name);
+        if (!action[kind].value("deletionVector", nlohmann::json()).is_null()) continue;
+        added.erase(name);
+        if (kind == "add") added.insert(name);
       }
     }
+    live.merge(added);
   }
   return live;
 }

@@ -8,10 +8,10 @@
 #include <array>
 #include <csignal>
 
-#include "cli/load/source.h"
-#include "ingest/bad_input.h"
-#include "ingest/column_names.h"
-#include "ingest/json_fields.h"
+#include "cli/load/input.h"
+#include "ingest/formats/bad_input.h"
+#include "ingest/formats/column_names.h"
+#include "ingest/formats/json_fields.h"
 #include "os/child_process.h"
 #include "os/posix_files.h"
 
@@ -33,7 +33,7 @@ std::unexpected<Error> unreadable(std::string_view cause) {
 }
 
 // The output of one run of the converter.
-class Converter final : public Source {
+class Converter final : public Stream {
  public:
   static Result<std::unique_ptr<Converter>> start(int file, std::vector<std::string> arguments, double lines) {
     std::array<int, 2> ends{};
@@ -108,9 +108,8 @@ Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOption
     targets.push_back(at ? target_of(table->columns[*at]) : names ? "unread" : "unknown");
   }
   if (targets.empty()) return unreadable("it has no columns");
-  targets.emplace_back(parquet.old_values ? "old-values" : "new-values");
   targets.emplace_back(parquet.nan_is_null ? "nan-is-null" : parquet.nan_is_text ? "nan-is-text" : "nan-is-nan");
-  input.source = TH_TRY(Converter::start(descriptor, std::move(targets), rows));
+  input.text = TH_TRY(Converter::start(descriptor, std::move(targets), rows));
   return input;
 }
 

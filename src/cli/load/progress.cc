@@ -20,18 +20,23 @@ void draw(const Totals& totals, double seconds) {
 
 }  // namespace
 
-ProgressBar::ProgressBar(const Uploader& uploader) {
+ProgressBar::ProgressBar(const Uploader* uploader) {
   if (isatty(STDERR_FILENO) == 0) return;
-  thread_ = std::jthread([&uploader](const std::stop_token& stop) {
+  thread_ = std::jthread([uploader](const std::stop_token& stop) {
     const auto start = std::chrono::steady_clock::now();
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any woken;
     while (!woken.wait_for(lock, stop, 200ms, [&stop] { return stop.stop_requested(); })) {
-      draw(uploader.totals(), std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+      draw(uploader != nullptr ? uploader->totals() : Totals(),
+           std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
     }
     fmt::print(stderr, "\r\x1b[K");
   });
+}
+
+void print_note(std::string_view text) {
+  fmt::print(stderr, "{}{}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", text);
 }
 
 std::string describe(const Totals& totals) {

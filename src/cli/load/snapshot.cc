@@ -1,7 +1,9 @@
 #include "cli/load/snapshot.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -36,11 +38,19 @@ Result<Descriptor> spool(const Descriptor& pipe) {
   }
 }
 
+// These refuse a lease with EAGAIN whenever their server has not delegated the file, which says nothing of writers.
+bool is_on_a_server(const Descriptor& file) {
+  struct statfs system{};
+  if (fstatfs(file.get(), &system) != 0) return false;
+  return system.f_type == NFS_SUPER_MAGIC || system.f_type == CIFS_SUPER_MAGIC || system.f_type == SMB2_SUPER_MAGIC;
+}
+
 // The kernel grants the file's owner a lease only while nobody has it open for writing. Others, and users of a
 // file system without leases, get no answer.
 std::optional<bool> has_writer(const Descriptor& file) {
   fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that comes meanwhile sends this, which is ignored.
-  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? std::optional(true) : std::nullopt;
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0)
+    return errno == EAGAIN && !is_on_a_server(file) ? std::optional(true) : std::nullopt;
   fcntl(file.get(), F_SETLEASE, F_UNLCK);
   return false;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/load/source.h"
+#include "cli/load/input.h"
 
 namespace th::load {
 

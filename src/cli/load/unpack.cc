@@ -1,17 +1,18 @@
 #define ZLIB_CONST
 #include <zlib.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include "base/check.h"
-#include "cli/load/source.h"
+#include "cli/load/input.h"
 
 namespace th::load {
 namespace {
 
 // Takes any number of frames one after another, as `cat a.gz b.gz` makes.
-class Unpacker : public Source {
+class Unpacker : public Stream {
  public:
-  explicit Unpacker(std::unique_ptr<Source> packed) : packed_(std::move(packed)) {}
+  explicit Unpacker(std::unique_ptr<Stream> packed) : packed_(std::move(packed)) {}
 
   Result<std::size_t> read_some(std::span<char> buffer) final {
     while (true) {
@@ -50,7 +51,7 @@ class Unpacker : public Source {
   }
 
  private:
-  std::unique_ptr<Source> packed_;
+  std::unique_ptr<Stream> packed_;
   Bytes held_;
   std::string_view input_;
   bool frame_ended_ = false;
@@ -59,7 +60,7 @@ class Unpacker : public Source {
 
 class Gunzip final : public Unpacker {
  public:
-  explicit Gunzip(std::unique_ptr<Source> packed) : Unpacker(std::move(packed)) {
+  explicit Gunzip(std::unique_ptr<Stream> packed) : Unpacker(std::move(packed)) {
     constexpr int kGzipWrapper = 16;
     TH_CHECK(inflateInit2(&stream_, kGzipWrapper + MAX_WBITS) == Z_OK);
   }
@@ -87,13 +88,19 @@ class Gunzip final : public Unpacker {
 
 class Unzstd final : public Unpacker {
  public:
-  using Unpacker::Unpacker;
+  // As `zstd --long=31` does. A window takes memory only as the text fills it.
+  explicit Unzstd(std::unique_ptr<Stream> packed) : Unpacker(std::move(packed)) {
+    const int longest = ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound;
+    TH_CHECK(ZSTD_isError(ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, longest)) == 0);
+  }
 
  private:
   Result<Step> unpack(std::string_view input, std::span<char> output) override {
     ZSTD_inBuffer in{input.data(), input.size(), 0};
     ZSTD_outBuffer out{output.data(), output.size(), 0};
     const std::size_t status = ZSTD_decompressStream(context_.get(), &out, &in);
+    if (ZSTD_getErrorCode(status) == ZSTD_error_memory_allocation)
+      return fail(Code::failed, "no_memory", "there is too little memory to unpack it; pack it again without --long");
     if (ZSTD_isError(status) != 0) return damaged(ZSTD_getErrorName(status));
     return Step{in.pos, out.pos, status == 0};
   }
@@ -105,7 +112,7 @@ class Unzstd final : public Unpacker {
 
 }  // namespace
 
-std::unique_ptr<Source> gunzip(std::unique_ptr<Source> packed) { return std::make_unique<Gunzip>(std::move(packed)); }
-std::unique_ptr<Source> unzstd(std::unique_ptr<Source> packed) { return std::make_unique<Unzstd>(std::move(packed)); }
+std::unique_ptr<Stream> gunzip(std::unique_ptr<Stream> packed) { return std::make_unique<Gunzip>(std::move(packed)); }
+std::unique_ptr<Stream> unzstd(std::unique_ptr<Stream> packed) { return std::make_unique<Unzstd>(std::move(packed)); }
 
 }  // namespace th::load

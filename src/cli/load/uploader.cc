@@ -2,33 +2,31 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/contains.h"
+#include "cli/load/remote_table.h"
 #include "cli/settling.h"
 
 namespace th::load {
 namespace {
 
-constexpr Duration kPatience = 3min;
-
-Result<Counts> send(Client& client, HttpRequest request) {
+Result<Counts> send(Client& client, HttpRequest request, const char* main_count) {
   const Settling settling;
-  return parse_counts(TH_TRY(client.send_retrying(std::move(request), kPatience)));
+  return parse_counts(TH_TRY(client.send_retrying(std::move(request), kPatience)), main_count);
 }
 
 }  // namespace
 
-Result<Counts> parse_counts(const HttpResponse& success) {
+Result<Counts> parse_counts(const HttpResponse& success, const char* main_count) {
   try {
     Counts counts = nlohmann::json::parse(success.body).get<Counts>();
-    if (!counts.contains("inserted") || !counts.contains("duplicates")) return not_from_a_node();
+    if (!counts.contains(main_count)) return not_from_a_node();
     return counts;
   } catch (const nlohmann::json::exception&) {
     return not_from_a_node();
   }
 }
 
-Uploader::Uploader(std::vector<Client> clients, std::optional<std::string_view> table_id)
-    : clients_(std::move(clients)), table_id_(table_id) {
+Uploader::Uploader(std::vector<Client> clients, const char* main_count)
+    : clients_(std::move(clients)), main_count_(main_count) {
   for (Client& client : clients_) {
     client.outlast_restarts();
     threads_.emplace_back([this, &client] { work(client); });
@@ -44,17 +42,9 @@ bool Uploader::add(Upload upload) {
   return true;
 }
 
-bool Uploader::settle() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return (!waiting_ && stored_ + forgiven_ == taken_) || !failures_.empty(); });
-  return failures_.empty();
-}
-
-std::optional<Error> Uploader::forgive(std::initializer_list<std::string_view> reasons) {
+void Uploader::count_duplicates(std::uint64_t rows) {
   const std::scoped_lock lock(mutex_);
-  if (failures_.size() != 1 || !contains(reasons, failures_.begin()->second.error.reason)) return std::nullopt;
-  ++forgiven_;
-  return failures_.extract(failures_.begin()).mapped().error;
+  if (rows > 0) totals_.counts["duplicates"] += rows;
 }
 
 std::optional<Failure> Uploader::finish() {
@@ -85,24 +75,12 @@ void Uploader::work(Client& client) {
     const std::uint64_t number = taken_++;
     changed_.notify_all();
     lock.unlock();
-    if (table_id_) upload.request.headers.emplace_back("tallyhost-table-id", *table_id_);
-    const auto counts = send(client, std::move(upload.request));
+    const Result<Counts> counts = send(client, std::move(upload.request), main_count_);
+    const Result<> outcome = !counts ? std::unexpected(counts.error()) : upload.then ? upload.then(client) : Result<>();
     lock.lock();
-    if (!counts) {
-      failures_.emplace(number, Failure{upload.file, upload.parquet, counts.error()});
-      changed_.notify_all();
-      continue;
-    }
-    if (upload.only_look) {
-      totals_.seen_stored += counts->at("duplicates");
-    } else if (!upload.skipped_before) {
-      for (const auto& [name, count] : *counts) totals_.counts[name] += count;
-    } else {
-      totals_.counts["skipped"] -= *upload.skipped_before;
-      totals_.counts["replaced"] += *upload.skipped_before;
-    }
-    totals_.share += upload.share;
-    ++stored_;
+    for (const auto& [name, count] : counts.value_or(Counts())) totals_.counts[name] += count;
+    if (outcome) totals_.share += upload.share;
+    if (!outcome) failures_.emplace(number, Failure{upload.file, upload.parquet, outcome.error()});
     changed_.notify_all();
   }
 }

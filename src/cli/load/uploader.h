@@ -13,23 +13,20 @@ namespace th::load {
 // As the cluster names them: inserted, duplicates and so on.
 using Counts = std::map<std::string, std::uint64_t>;
 
-// Refuses a success that is not a node's answer to an insert.
-Result<Counts> parse_counts(const HttpResponse& success);
+// Refuses a success that is not a node's answer, which has this count.
+Result<Counts> parse_counts(const HttpResponse& success, const char* main_count);
 
 struct Upload {
   std::string file;  // For messages.
   bool parquet = false;
   HttpRequest request;
-  double share = 0;  // Of the whole load.
-  // If the body was sent before: how many of its rows were skipped, which it now replaces. Only they are counted.
-  std::optional<std::uint64_t> skipped_before;
-  bool only_look = false;  // It stores nothing, and is not counted.
+  double share = 0;            // Of the whole load.
+  Fn<Result<>(Client&)> then;  // If set, it runs on the same thread once the request has succeeded.
 };
 
 struct Totals {
   Counts counts;
   double share = 0;
-  std::uint64_t seen_stored = 0;  // The rows that looks have counted as stored.
 };
 
 struct Failure {
@@ -42,16 +39,14 @@ struct Failure {
 // Sends requests from one thread for each client, retrying, and stops at the first that fails. At most one waits.
 class Uploader {
  public:
-  // `table_id` came with the schema by which the rows were read. No other table of that name takes them.
-  Uploader(std::vector<Client> clients, std::optional<std::string_view> table_id);
+  // A node's answer to each request has the count `main_count`.
+  Uploader(std::vector<Client> clients, const char* main_count);
   ~Uploader() { finish(); }
 
   // Waits for room. False once a request has failed.
   bool add(Upload upload);
-  // Waits for all that were added, and lets more follow. False once a request has failed.
-  bool settle();
-  // After settle() has given false: takes the failure back if it has one of these reasons, so that more can follow.
-  std::optional<Error> forgive(std::initializer_list<std::string_view> reasons);
+  // For rows that need not be sent.
+  void count_duplicates(std::uint64_t rows);
   // Waits for all that were added. Of those that failed, gives the one that was added first.
   std::optional<Failure> finish();
   // Safe from any thread.
@@ -61,13 +56,11 @@ class Uploader {
   void work(Client& client);
 
   std::vector<Client> clients_;
-  const std::optional<std::string> table_id_;
+  const char* main_count_;
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<Upload> waiting_;
   std::uint64_t taken_ = 0;
-  std::uint64_t stored_ = 0;
-  std::uint64_t forgiven_ = 0;
   bool closed_ = false;
   Totals totals_;
   std::map<std::uint64_t, Failure> failures_;

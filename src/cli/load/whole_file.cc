@@ -1,29 +1,27 @@
 #include "cli/load/whole_file.h"
 
-#include "cli/load/snapshot.h"
-#include "ingest/read_rows.h"
+#include "ingest/formats/read_rows.h"
 #include "os/time_zones.h"
 
 namespace th::load {
 
-Result<WholeFile> read_whole(const Schema& schema, const FileOptions& options, const std::string& path,
-                             std::size_t most_bytes, bool keys_suffice) {
+Result<WholeFile> read_whole(const Schema& schema, const FileOptions& options, const Snapshot& snapshot,
+                             std::size_t most_bytes) {
+  const std::string& path = snapshot.path();
   WholeFile file;
   const Result<> read = [&]() -> Result<> {
-    const Snapshot snapshot = TH_TRY(Snapshot::take(path));
     const Input input = TH_TRY(snapshot.open(&schema, options.parquet()));
     file.parquet = input.parquet;
-    file.body = TH_TRY(input.source->read(most_bytes + 1));
+    file.body = TH_TRY(input.text->read(most_bytes + 1));
     if (file.body.size() > most_bytes)
       return fail(Code::too_large, "usage", "it has more than {} MiB, which is the most here", most_bytes / 1_MiB);
     const Format format = input.parquet ? Format::json : guess_format(path, file.body);
     file.content_type = format == Format::csv ? "text/csv" : "application/json";
     if (format == Format::csv)
       TH_TRY(options.settle_last_line(file.body, !input.packed && snapshot.seems_unfinished()));
-    file.query = TH_TRY(options.query_for(path, input));
+    file.query = TH_TRY(options.query_for(path, input, &schema));
     if (!file.query.contains("folders")) return {};
-    ReadOptions as_read = TH_TRY(parse_read_options(file.query, find_system_zone));
-    as_read.partial_rows = keys_suffice;
+    const ReadOptions as_read = TH_TRY(parse_read_options(file.query, find_system_zone));
     return options.allow_from_folders(TH_TRY(survey_rows(schema, format, as_read, file.body)).from_folders);
   }();
   if (!read) return explain(path, file.parquet, read.error());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/load/file_options.h"
+#include "cli/load/snapshot.h"
 
 namespace th::load {
 
@@ -12,8 +13,8 @@ struct WholeFile {
   bool parquet = false;
 };
 
-// With `keys_suffice`, its rows may lack the other columns. Errors name the file.
-Result<WholeFile> read_whole(const Schema& schema, const FileOptions& options, const std::string& path,
-                             std::size_t most_bytes, bool keys_suffice);
+// Errors name the file.
+Result<WholeFile> read_whole(const Schema& schema, const FileOptions& options, const Snapshot& snapshot,
+                             std::size_t most_bytes);
 
 }  // namespace th::load

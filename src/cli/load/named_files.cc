@@ -1,0 +1,95 @@
+#include "cli/load/named_files.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/clock.h>
+
+#include "ingest/formats/encoding.h"
+#include "os/secret.h"
+
+namespace th::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Links are followed, so that one file has one name. Nothing for what is no file in a folder.
+std::optional<std::string> name_of(const Reading& reading, const std::string& path) {
+  std::string name;
+  if (const auto given = reading.file.read.find("source"); given != reading.file.read.end()) name = given->second;
+  std::error_code ignored;
+  if (name.empty() && path != "-" && fs::is_regular_file(path, ignored)) name = fs::canonical(path, ignored);
+  if (name.empty()) return std::nullopt;
+  const bool prints = check_name(name, 0) && std::ranges::none_of(name, absl::ascii_iscntrl);
+  return prints ? name : absl::CEscape(name);
+}
+
+std::string make_up_name() {
+  constexpr std::size_t kHexDigits = 12;
+  return fmt::format("pipe-{}-{}", absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()),
+                     make_secret().substr(0, kHexDigits));
+}
+
+std::unexpected<Error> needs_adoption(const RemoteTable& table) {
+  return fail(Code::conflict, "unknown_files",
+              "table {0} is from a release that kept no record of its files, so a file that it holds would be stored "
+              "twice. Say once which files it holds, with `tallyhost source adopt {0} FILE...`, or run `tallyhost "
+              "source adopt {0} --none` if none of them will be loaded again. Nothing was stored",
+              table.name());
+}
+
+}  // namespace
+
+Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
+                                           std::span<const std::string> paths, UnknownFiles unknown_files) {
+  std::vector<std::string> names;
+  std::vector<bool> made_up;
+  for (const std::string& path : paths) {
+    const std::optional<std::string> name = name_of(reading, path);
+    names.push_back(name ? *name : make_up_name());
+    made_up.push_back(!name);
+  }
+  names.emplace_back(kAdoptionMark);
+  std::map<std::string, std::optional<SourceRecord>> records;
+  for (const SourceRecord& record : TH_TRY(table.find_sources(client, names))) records[record.name] = record;
+  const bool refuses = unknown_files == UnknownFiles::refuse && !records[names.back()];
+
+  std::vector<NamedFile> files;
+  for (std::size_t at = 0; at < paths.size(); ++at) {
+    const std::optional<SourceRecord>& earlier = records[names[at]];
+    CheckedFile file = TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
+    if (refuses && file.numbered()) return needs_adoption(table);
+    files.push_back({std::move(file), names[at], made_up[at], earlier});
+  }
+  return files;
+}
+
+Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files) {
+  std::vector<std::string> names;
+  std::set<std::uint64_t> first_rows;
+  for (const NamedFile& one : files) {
+    names.push_back(one.name);
+    if (one.file.rows() == 0) continue;
+    first_rows.merge(table.may_have_gained_columns() ? one.file.first_rows()
+                                                     : std::set{one.file.first_row(kMaxColumns)});
+  }
+  return table.find_sources(client, names, std::vector(first_rows.begin(), first_rows.end()));
+}
+
+Result<SourceRecord> find_named(Client& client, const RemoteTable& table, const std::string& name) {
+  std::error_code ignored;
+  for (const std::string& spelling : {name, fs::weakly_canonical(fs::absolute(name, ignored), ignored).string()}) {
+    const SourceRecords found = TH_TRY(table.find_sources(client, {&spelling, 1}));
+    if (!found.empty() && spelling != kAdoptionMark) return found.front();
+  }
+  return fail(Code::not_found, "unknown_source", "table {0} has no source {1}; `tallyhost source list {0}` shows them",
+              table.name(), shell_word(name));
+}
+
+std::string shell_word(std::string_view text) {
+  const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || std::string_view("+-./:@_").contains(c); };
+  if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
+  return fmt::format("'{}'", absl::StrReplaceAll(std::string(text), {{"'", R"('\'')"}}));
+}
+
+}  // namespace th::load

@@ -1,0 +1,70 @@
+#include "cli/load/open_sources.h"
+
+#include "cli/load/progress.h"
+
+namespace th::load {
+namespace {
+
+// Each try that fails has lost to another command, so this many loads of one file may start at once.
+constexpr int kMostTries = 16;
+
+// Nothing says which rows of the edited file stand for those that have gone, so it would bring them back.
+Result<> check_whole(Client& client, const RemoteTable& table, const SourceRecord& source) {
+  if (source.adopted_rows > 0) {
+    return fail(
+        Code::conflict, "ambiguous_source",
+        "an earlier release loaded {} rows of the source {}, which cannot be found by its name. Delete them, run "
+        "`tallyhost table delete {} --source={}`, and load the file again. Nothing was stored",
+        source.adopted_rows, shell_word(source.name), table.name(), shell_word(source.name));
+  }
+  if (source.deleting) return {};
+  const std::uint64_t stored = TH_TRY(table.count_rows_of(client, source));
+  if (stored >= source.rows) return {};
+  return fail(Code::conflict, "ambiguous_source",
+              "{} rows of the source {} have {}, and the edited file may bring them back. If it may, run `tallyhost "
+              "table delete {} --source={}` and load it again. Nothing was stored",
+              source.rows - stored, shell_word(source.name),
+              source.position == source.rows ? "been deleted or have expired" : "been deleted or have yet to be loaded",
+              table.name(), shell_word(source.name));
+}
+
+Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& plan) {
+  SourceRecords replaced = plan.replaced();
+  for (const SourceRecord& source : replaced) TH_TRY(check_whole(client, table, source));
+  for (SourceRecord& source : replaced) {
+    TH_TRY(table.begin_deletion(client, source));
+    const std::uint64_t deleted = TH_TRY(table.delete_rows_of(client, source));
+    print_note(fmt::format("{}: {} earlier rows deleted", source.name, deleted));
+    plan.note_stored(source);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
+                                                              std::span<const NamedFile> files, Choices choices) {
+  const ProgressBar bar(nullptr);
+  for (int tries = 1;; ++tries) {
+    SourcePlan plan(TH_TRY(find_related(client, table, files)), choices);
+    for (const NamedFile& file : files) TH_TRY(plan.add(file));
+    TH_TRY(delete_replaced(client, table, plan));
+    const Result<> changed = table.change_sources(client, plan.changes());
+    if (changed) return plan.sources();
+    if (changed.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(changed.error());
+  }
+}
+
+Result<> close_sources(Client& client, const RemoteTable& table, std::span<const std::optional<SourceRecord>> sources) {
+  std::vector<SourceChange> changes;
+  for (std::optional<SourceRecord> source : sources) {
+    if (!source || source->numbers_rows() || source->position == source->rows) continue;
+    source->position = source->rows;
+    changes.push_back({source, source});
+  }
+  // Another load has taken a name over. These rows have keys, so nothing rests on the position.
+  const Result<> changed = table.change_sources(client, changes);
+  return !changed && changed.error().reason == kSourceChanged ? Result<>() : changed;
+}
+
+}  // namespace th::load

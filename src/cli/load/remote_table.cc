@@ -1,0 +1,100 @@
+#include "cli/load/remote_table.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/codec.h"
+#include "cli/settling.h"
+#include "ingest/formats/schema_json.h"
+#include "ingest/sources/sources.h"
+
+namespace th::load {
+namespace {
+
+// Takes what one request may hold off the front. With the longest names, that is still a few MiB.
+template <class T>
+std::vector<T> take_some(std::span<const T>& all) {
+  constexpr std::size_t kMost = 256;
+  const std::span<const T> some = all.first(std::min(all.size(), kMost));
+  all = all.subspan(some.size());
+  return {some.begin(), some.end()};
+}
+
+}  // namespace
+
+Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
+  const HttpResponse response = TH_TRY(client.send_retrying({"GET", "/v1/tables/" + url_escape(name)}));
+  RemoteTable table;
+  table.name_ = name;
+  table.schema_ = TH_TRY(parse_schema(response.body));
+  table.id_ = header_value(response.headers, "tallyhost-table-id");
+  table.altered_ = header_value(response.headers, "tallyhost-table-version") != "1";
+  return table;
+}
+
+HttpRequest RemoteTable::post(std::string_view path, const char* content_type, Bytes body) const {
+  HttpRequest request{"POST",
+                      fmt::format("/v1/tables/{}/{}", url_escape(name_), path),
+                      {{"content-type", content_type}},
+                      std::move(body)};
+  if (id_) request.headers.emplace_back("tallyhost-table-id", *id_);
+  return request;
+}
+
+template <class Answer>
+Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes request) const {
+  const HttpResponse response =
+      TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), kPatience));
+  const nlohmann::json text = nlohmann::json::parse(response.body)["encoded"];
+  Bytes encoded;
+  if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &encoded)) return not_from_a_node();
+  Result<Answer> answer = decode<Answer>(encoded);
+  if (!answer) return not_from_a_node();
+  return answer;
+}
+
+Result<SourceRecords> RemoteTable::use(Client& client, const SourceRequest& request) const {
+  return ask<SourceRecords>(client, "sources", encode(request));
+}
+
+Result<SourceRecords> RemoteTable::find_sources(Client& client, std::span<const std::string> names,
+                                                std::span<const std::uint64_t> first_rows) const {
+  SourceRecords found;
+  while (!names.empty() || !first_rows.empty())
+    std::ranges::move(TH_TRY(use(client, FindSources{take_some(names), take_some(first_rows)})),
+                      std::back_inserter(found));
+  return found;
+}
+
+Result<> RemoteTable::change_sources(Client& client, std::span<const SourceChange> changes) const {
+  if (changes.empty()) return {};
+  const Settling settling;
+  while (!changes.empty()) std::ignore = TH_TRY(use(client, ChangeSources{take_some(changes)}));
+  return {};
+}
+
+Result<> RemoteTable::advance(Client& client, const SourceRecord& source, std::uint64_t position) const {
+  std::ignore = TH_TRY(use(client, AdvanceSource{hash_of_source_name(source.name), source.ticket, position}));
+  return {};
+}
+
+Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const {
+  if (source.deleting) return {};
+  const SourceRecord before = source;
+  source.deleting = true;
+  ++source.ticket.generation;
+  return change_sources(client, std::array{SourceChange{before, source}});
+}
+
+Result<std::uint64_t> RemoteTable::sweep(Client& client, const SourceRecord& source, bool deletes) const {
+  std::uint64_t rows = 0;
+  for (std::optional next = PartitionId(0); next;) {
+    const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(SweepSource{source.ticket, *next, deletes})));
+    rows += swept.rows;
+    next = swept.next;
+  }
+  return rows;
+}
+
+}  // namespace th::load

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+
+#include "cli/client.h"
+#include "partition/source_record.h"
+#include "rows/schema.h"
+
+namespace th::load {
+
+// A table as a command found it at its start. No later table of that name takes its requests. Safe from any thread
+// that has a client of its own.
+class RemoteTable {
+ public:
+  static Result<RemoteTable> open(Client& client, const std::string& name);
+
+  const std::string& name() const { return name_; }
+  const Schema& schema() const { return schema_; }
+  bool may_have_gained_columns() const { return altered_; }
+
+  // A POST to a path below the table's.
+  HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
+
+  Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
+                                     std::span<const std::uint64_t> first_rows = {}) const;
+  // Very many are made in parts, in their order.
+  Result<> change_sources(Client& client, std::span<const SourceChange> changes) const;
+  Result<> advance(Client& client, const SourceRecord& source, std::uint64_t position) const;
+  // Fences the source's loads, and marks its record so that no other begins.
+  Result<> begin_deletion(Client& client, SourceRecord& source) const;
+
+  // These two scan the table, and give a number of rows.
+  Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const {
+    return sweep(client, source, false);
+  }
+  Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const {
+    return sweep(client, source, true);
+  }
+
+ private:
+  template <class Answer>
+  Result<Answer> ask(Client& client, std::string_view path, Bytes request) const;
+  Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
+  Result<std::uint64_t> sweep(Client& client, const SourceRecord& source, bool deletes) const;
+
+  std::string name_;
+  Schema schema_;
+  std::optional<std::string> id_;
+  bool altered_ = false;
+};
+
+// How long a command tries one request. It outlasts the restart of a cluster.
+inline constexpr Duration kPatience = 3min;
+
+}  // namespace th::load

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <set>
+
+#include "cli/load/named_files.h"
+
+namespace th::load {
+
+// What the user has said of files that could be two things.
+enum class IfChanged : std::uint8_t { refuse, rotated, edited };
+enum class IfAlike : std::uint8_t { refuse, copy, other };
+struct Choices {
+  IfChanged if_changed = IfChanged::refuse;
+  IfAlike if_alike = IfAlike::refuse;
+  bool resend = false;
+};
+
+// Decides which source each file of a load is, and how the records change. It asks no node.
+//
+//   The file has   and                                   It is
+//   a known name   begins with all of that source's rows  the same or grown
+//   a known name   does not                              edited or rotated: IfChanged says which
+//   a new name     has the first row of some source      a copy or another source: IfAlike says which
+//   a new name     has not                               new
+//
+// That is for rows without a key. A file whose rows have one is refused only if new options would change their keys.
+class SourcePlan {
+ public:
+  // Takes what find_related() gave.
+  SourcePlan(const SourceRecords& stored, Choices choices);
+
+  // Each file sees the records as those before it have left them.
+  Result<> add(const NamedFile& named);
+
+  // For each file, its record once the changes are made. Nothing if it has none.
+  std::vector<std::optional<SourceRecord>> sources() const;
+  // The sources whose rows must go before the changes are made, as their files were edited.
+  SourceRecords replaced() const;
+  // The record of such a source, as its deletion has left it.
+  void note_stored(const SourceRecord& record) { stored_[record.name] = record; }
+  std::vector<SourceChange> changes() const;
+
+ private:
+  Result<> add_keyed(const NamedFile& named);
+  Result<> add_known(const NamedFile& named, SourceRecord known);
+  // `predecessor` is the id of the source that had its name.
+  Result<> add_unknown(const NamedFile& named, std::uint64_t predecessor);
+  void go_on_with(const CheckedFile& file, SourceRecord source);
+  void want(const SourceRecord& record);
+
+  Choices choices_;
+  std::map<std::string, SourceRecord> stored_;
+  std::map<std::string, SourceRecord> wanted_;
+  std::map<std::uint64_t, std::set<std::string>> by_first_row_;  // Of `wanted_`.
+  std::set<std::string> unrivalled_;                             // See SourceChange::starts_like_no_other.
+  std::set<std::string> retired_;
+  std::set<std::string> replaced_;
+  std::vector<std::optional<std::string>> of_files_;
+};
+
+// The first ticket of a source whose rows have no key.
+SourceTicket new_ticket();
+// Such as "--timezone=UTC --null=NA", or "no options".
+std::string spell_options(const Query& options);
+
+}  // namespace th::load

@@ -1,0 +1,121 @@
+#include "cli/json_client.h"
+#include "cli/load/source_plan.h"
+#include "cli/printing.h"
+
+namespace th {
+namespace {
+
+struct SourceOptions {
+  ClientOptions client;
+  std::string table;
+  std::vector<std::string> names;  // Of sources to forget, or of files to adopt.
+  load::Reading reading;
+  std::uint64_t rows = 0;  // Zero for all.
+  bool none = false;
+  bool json = false;
+};
+
+Result<> list(const SourceOptions& options) {
+  std::map<std::string, Json> sources;
+  for (std::string from = "0"; !from.empty();) {
+    const std::string target =
+        fmt::format("/v1/tables/{}/sources?from={}", url_escape(options.table), url_escape(from));
+    const Json page = TH_TRY(request_json(options.client, {"GET", target}, "sources"));
+    for (const Json& source : page.at("sources")) sources[source.at("name")] = source;
+    from = page.value("next", "");
+  }
+  std::vector<std::vector<std::string>> rows{{"SOURCE", "POSITION", "ROWS", "STATE", "OPTIONS"}};
+  for (const auto& [name, source] : sources) {
+    if (options.json) fmt::print("{}\n", source.dump());
+    const bool whole = source.at("position") == source.at("rows");
+    const auto read_with = source.at("options").get<load::Query>();
+    rows.push_back({name, source.at("position").dump(), source.at("rows").dump(),
+                    source.at("deleting") == true ? "deleting"
+                    : whole                       ? "loaded"
+                                                  : "unfinished",
+                    read_with.empty() ? "-" : load::spell_options(read_with)});
+  }
+  if (!options.json) print_table(rows);
+  return {};
+}
+
+Result<> forget(const SourceOptions& options) {
+  Client client = TH_TRY(Client::open(options.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  SourceRecords sources;
+  for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
+  for (const SourceRecord& source : sources) {
+    TH_TRY(table.change_sources(client, std::array{SourceChange{.expected = source}}));
+    fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
+               source.numbers_rows() ? ", and another load of that file would store them a second time" : "");
+  }
+  return {};
+}
+
+Result<SourceRecord> adopted(const load::NamedFile& named, std::uint64_t rows) {
+  SourceRecord record{named.name, load::new_ticket()};
+  named.file.describe(record);
+  const std::optional<RowRun> start = TH_TRY(named.file.start(rows > 0 ? rows : record.rows, record.columns));
+  if (!start) return fail(Code::bad_request, "usage", "{} has only {} rows", named.file.path(), record.rows);
+  record.hash = start->hash;
+  record.rows = record.position = record.adopted_rows = start->rows;
+  return record;
+}
+
+Result<> adopt(const SourceOptions& options) {
+  if (options.none != options.names.empty())
+    return fail(Code::bad_request, "usage", "name the files that the table holds, or give --none");
+  if (options.names.size() != 1 && (options.rows > 0 || options.reading.file.read.contains("source")))
+    return fail(Code::bad_request, "usage", "--rows and --source are for one file, so adopt each by itself");
+  Client client = TH_TRY(Client::open(options.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  if (!numbering_columns(table.schema())) {
+    fmt::print("Table {} has a key, so there is nothing to adopt.\n", options.table);
+    return {};
+  }
+  std::vector<SourceChange> changes;
+  std::string report;
+  for (const load::NamedFile& named :
+       TH_TRY(check_files(client, table, options.reading, options.names, load::UnknownFiles::allow))) {
+    // Until a load has gone on from it, an adoption can be put right by another.
+    const bool in_use = named.earlier && named.earlier->rows > named.earlier->adopted_rows;
+    if (in_use || !named.file.numbered()) {
+      report += fmt::format("{}: {}\n", named.name, in_use ? "has a record already" : "has no rows without a key");
+      continue;
+    }
+    const SourceRecord record = TH_TRY(adopted(named, options.rows));
+    changes.push_back({named.earlier, record});
+    report += fmt::format("{}: its first {} rows count as loaded\n", named.name, record.rows);
+  }
+  changes.push_back({.wanted = SourceRecord{std::string(kAdoptionMark)}});
+  TH_TRY(table.change_sources(client, changes));
+  fmt::print("{}Table {} takes any other file for a new one.\n", report, options.table);
+  return {};
+}
+
+}  // namespace
+
+void add_source_command(CLI::App& app) {
+  const auto options = std::make_shared<SourceOptions>();
+  CLI::App& command =
+      *app.add_subcommand("source", "Show and change what a table remembers of its files")->require_subcommand(1);
+  const auto named = [&](const char* name, const char* help, Result<> (*run)(const SourceOptions&)) -> CLI::App& {
+    CLI::App& action = add_action(command, name, help, options, run);
+    action.add_option("TABLE", options->table)->required();
+    return action;
+  };
+  named("list", "List the sources, and how far each is loaded", list).add_flag("--json", options->json, "Print NDJSON");
+  named("forget", "Forget sources and keep their rows", forget)
+      .add_option("NAME", options->names, "As `source list` shows it, or the path of its file")
+      ->required();
+  CLI::App& taking = named("adopt", "Say which files a release before 0.7.0 has loaded into a table", adopt);
+  taking.add_option("FILE", options->names, "Files that the table holds, and that may be loaded again");
+  taking.add_flag("--none", options->none, "None of the table's files will be loaded again");
+  taking.add_option("--rows", options->rows, "How many rows were loaded, if the file has grown since")
+      ->check(CLI::PositiveNumber);
+  taking.add_option("--format", options->reading.format, "If the name and the first bytes mislead")
+      ->check(CLI::IsMember({"csv", "json"}));
+  options->reading.file.add_flags(taking);
+}
+
+}  // namespace th

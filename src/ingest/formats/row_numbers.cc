@@ -1,0 +1,47 @@
+#include "ingest/formats/row_numbers.h"
+
+#include <bit>
+#include <cstring>
+
+#include "base/contains.h"
+#include "base/hash.h"
+
+namespace th {
+namespace {
+
+std::optional<std::size_t> key_named(const Schema& schema, std::string_view name) {
+  const Column* column = schema.find(name);
+  if (column == nullptr || column->type != ColumnType::int64 || !contains(schema.primary_key, column->id)) return {};
+  return static_cast<std::size_t>(column - schema.columns.data());
+}
+
+}  // namespace
+
+std::optional<NumberingColumns> numbering_columns(const Schema& schema) {
+  const auto row = key_named(schema, kRowColumn);
+  const auto digest = row ? key_named(schema, kDigestColumn) : std::nullopt;
+  if (!row || !digest) return std::nullopt;
+  return NumberingColumns{*row, *digest};
+}
+
+std::uint64_t strong_hash(std::string_view bytes) {
+  std::uint64_t hash = 0;
+  std::memcpy(&hash, sha256(bytes).data(), sizeof hash);
+  return hash;
+}
+
+std::int64_t digest_of(std::uint64_t source_id, std::uint64_t position) {
+  static_assert(std::endian::native == std::endian::little);
+  const auto bytes = std::bit_cast<std::array<char, sizeof position>>(position);
+  return static_cast<std::int64_t>(checksum({bytes.data(), bytes.size()}, source_id));
+}
+
+Schema as_in_files(Schema schema) {
+  if (const auto columns = numbering_columns(schema)) {
+    schema.columns[columns->row].nullable = true;
+    schema.columns[columns->digest].nullable = true;
+  }
+  return schema;
+}
+
+}  // namespace th

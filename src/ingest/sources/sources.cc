@@ -1,0 +1,100 @@
+#include "ingest/sources/sources.h"
+
+#include "base/codec.h"
+#include "ingest/read/stored_rows.h"
+#include "ingest/write/write.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kMostKeyBytes = 4_MiB;  // Half a piece of a load, so they fit wherever that does.
+constexpr Duration kAskPatience = 10s;        // A core scans some hundred million rows in that time.
+
+Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& request, LeaderHint leader) {
+  const Schema& schema = *TH_TRY(stored_schema(version, request.table));
+  SourceRows found{leader, 0};
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  if (!numbering) return found;
+  const ScanSpec spec{request.table, schema.primary_key};
+  std::vector<std::size_t> positions;
+  for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));
+  RowBatchBuilder keys(schema);
+  std::vector<Value> row(schema.columns.size());
+  std::uint64_t count = 0;
+  TH_TRY(visit_stored_rows(version, spec, nullptr, [&, numbers = *numbering](std::span<const Value> key) {
+    for (std::size_t at = 0; at < key.size(); ++at) row[positions[at]] = key[at];
+    const auto position = static_cast<std::uint64_t>(std::get<std::int64_t>(row[numbers.row]));
+    if (std::get<std::int64_t>(row[numbers.digest]) != digest_of(request.sweep.ticket.id, position)) return true;
+    ++count;
+    if (request.sweep.deletes) keys.append(row);
+    found.more = keys.size_bytes() >= kMostKeyBytes;
+    return !found.more;
+  }));
+  found.count = count;
+  found.primary_keys = std::move(keys).finish();
+  return found;
+}
+
+}  // namespace
+
+Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write) {
+  return {group_of(partition_for(std::int64_t{table.value}, partitions)),
+          encode(PartitionCommand(UseSources{table, std::move(request), write}))};
+}
+
+Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
+  if (!outcome) return std::unexpected(outcome.error());
+  return TH_TRY(decode<Result<SourceRecords>>(*outcome));
+}
+
+Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
+    : cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan) {}
+
+void Sources::use(TableId table, SourceRequest request, const WriteId& write, Instant deadline,
+                  Done<SourceRecords> done) {
+  cluster_.proposer().submit(
+      {use_sources(table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
+      [done = std::move(done)](const auto& outcomes) mutable { done(decode_sources(outcomes.front())); });
+}
+
+// A deletion fences the source's loads in the partition first, or a late piece could follow the scan.
+void Sources::sweep(TableId table, const SweepSource& sweep, Instant deadline, Done<Swept> done) {
+  if (sweep.partition.value >= cluster_.catalog()->partitions)
+    return done(fail(Code::bad_request, "bad_source", "there is no partition {}", sweep.partition));
+  const FindSourceRows request{table, sweep};
+  if (!sweep.deletes) return find(request, deadline, std::move(done));
+  erase(request, {}, deadline, [=, this, done = std::move(done)](const Result<>& fenced) mutable {
+    fenced ? find(request, deadline, std::move(done)) : done(std::unexpected(fenced.error()));
+  });
+}
+
+void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> done) {
+  reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
+    if (!found) return done(std::unexpected(found.error()));
+    Swept swept{found->count.value_or(0)};
+    const PartitionId next(request.partition().value + (found->more ? 0 : 1));
+    if (next.value < cluster_.catalog()->partitions) swept.next = next;
+    if (!request.sweep.deletes || swept.rows == 0) return done(swept);
+    erase(request, std::move(found->primary_keys), deadline,
+          [swept, done = std::move(done)](const Result<>& erased) mutable {
+            erased ? done(swept) : done(std::unexpected(erased.error()));
+          });
+  });
+}
+
+// It needs no id, as no load stores these keys again.
+void Sources::erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done) {
+  const auto& tables = cluster_.catalog()->tables;
+  const auto table = std::ranges::find(tables, request.table, [](const auto& entry) { return entry.second.id; });
+  if (table == tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
+  DeleteRows command{
+      .table = request.table, .partition_keys = no_keys(table->second.schema), .primary_keys = std::move(primary_keys)};
+  command.span = {request.sweep.ticket};
+  cluster_.proposer().submit({{group_of(request.partition()), encode(PartitionCommand(std::move(command)))}}, deadline,
+                             [done = std::move(done)](const auto& outcomes) mutable {
+                               const Result<WriteOutcome> outcome = decode_outcome(outcomes.front());
+                               done(outcome ? Result<>() : std::unexpected(outcome.error()));
+                             });
+}
+
+}  // namespace th

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "ingest/read/leader_reads.h"
+#include "partition/commands.h"
+
+namespace th {
+
+// For the partition that keeps the records of the table's sources.
+Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write = {});
+Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
+
+// Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
+struct SweepSource {
+  SourceTicket ticket;
+  PartitionId partition;
+  bool deletes = false;
+};
+struct Swept {
+  std::uint64_t rows = 0;
+  std::optional<PartitionId> next;  // To sweep. It is the same one if that may have more rows.
+};
+
+struct SourceRows {
+  LeaderHint leader;
+  std::optional<std::uint64_t> count;
+  Bytes primary_keys;  // From a RowBatchBuilder.
+  bool more = false;
+
+  bool served() const { return count.has_value(); }
+};
+
+struct FindSourceRows {
+  static constexpr MessageKind kKind{601, Lane::bulk};
+  using Reply = SourceRows;
+  TableId table;
+  SweepSource sweep;
+
+  PartitionId partition() const { return sweep.partition; }
+  static bool is_large() { return true; }
+};
+
+// A node's way to the records of sources, and to the rows of one. Loop thread only.
+class Sources {
+ public:
+  Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
+
+  void use(TableId table, SourceRequest request, const WriteId& write, Instant deadline, Done<SourceRecords> done);
+  void sweep(TableId table, const SweepSource& sweep, Instant deadline, Done<Swept> done);
+
+ private:
+  void find(const FindSourceRows& request, Instant deadline, Done<Swept> done);
+  void erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done);
+
+  Cluster& cluster_;
+  LeaderReads<FindSourceRows> reads_;
+};
+
+}  // namespace th

@@ -1,0 +1,44 @@
+#include "ingest/write/key_claim.h"
+
+#include <cstring>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace th {
+
+KeyNote note_of(const TableInfo& table) {
+  return {table.id, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by};
+}
+
+TableInfo table_as_noted(TableInfo table, const KeyNote& note) {
+  TH_CHECK(note.table == table.id && note.columns <= table.schema.columns.size());
+  table.version = note.version;
+  table.schema.columns.resize(note.columns);
+  table.schema.version_by = note.version_by;
+  return table;
+}
+
+WriteId claim_of(WriteId rows) {
+  rows.id[0] ^= 1U;
+  return rows;
+}
+
+GroupId home_of(const WriteId& id, std::uint32_t partitions) {
+  std::int64_t spread = 0;
+  std::memcpy(&spread, id.id.data(), sizeof spread);
+  return group_of(partition_for(spread, partitions));
+}
+
+Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions) {
+  return {home_of(id, partitions), encode(PartitionCommand(ClaimKey{id, table, note ? encode(*note) : Bytes()}))};
+}
+
+Result<std::optional<KeyNote>> decode_claim(const Result<Bytes>& outcome) {
+  if (!outcome) return std::unexpected(outcome.error());
+  const Bytes note = TH_TRY(TH_TRY(decode<Result<Bytes>>(*outcome)));
+  if (note.empty()) return std::nullopt;
+  return TH_TRY(decode<KeyNote>(note));
+}
+
+}  // namespace th

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "cluster/proposer.h"
+#include "partition/commands.h"
+
+namespace th {
+
+// Only in the notes of releases before 0.7.0, for a body that they numbered by its content.
+struct SourceVerdict {
+  std::uint64_t last_shared_row = 0;    // A deletion left the rows up to here to another file.
+  std::optional<std::uint64_t> unused;  // The notes of release 0.3.0 have it.
+};
+
+// The table as a keyed write was first read by it. It is kept with the key, and a repeat is read in the same way. Its
+// rows then go to the partitions that remember them, whatever the table has gained since.
+struct KeyNote {
+  TableId table;
+  std::uint64_t version = 0;
+  std::uint32_t columns = 0;
+  ColumnId version_by;
+  std::optional<SourceVerdict> source;
+};
+
+KeyNote note_of(const TableInfo& table);
+// The table as it was when the note was made. The note must be of that table, and not of a later version.
+TableInfo table_as_noted(TableInfo table, const KeyNote& note);
+
+// The id under which a key is claimed. It differs from that of its rows, which the same partition may get.
+WriteId claim_of(WriteId rows);
+// The partition that keeps this id's claim.
+GroupId home_of(const WriteId& id, std::uint32_t partitions);
+// Without a note it only asks for the first one.
+Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions);
+// The first note, if there is one.
+Result<std::optional<KeyNote>> decode_claim(const Result<Bytes>& outcome);
+
+}  // namespace th

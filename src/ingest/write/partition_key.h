@@ -1,0 +1,19 @@
+#pragma once
+
+#include "rows/schema.h"
+
+namespace th {
+
+std::size_t position_of(const Schema& schema, ColumnId column);
+// An empty list of values of the partition column.
+abi::Values no_keys(const Schema& schema);
+PartitionId partition_of_key(const Value& key, std::uint32_t partitions);
+
+// One value of a table's partition column.
+struct PartitionKey {
+  PartitionId partition;
+  abi::Values values;
+};
+Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view text, std::uint32_t partitions);
+
+}  // namespace th

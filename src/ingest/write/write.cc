@@ -1,0 +1,341 @@
+#include "ingest/write/write.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/codec.h"
+#include "base/contains.h"
+#include "base/hash.h"
+#include "ingest/formats/bad_input.h"
+#include "replica/shipper.h"
+#include "rows/row_batch.h"
+
+namespace th {
+namespace {
+
+Result<OnConflict> parse_on_conflict(std::string_view rule) {
+  if (rule == "reject") return OnConflict::reject;
+  if (rule == "skip") return OnConflict::skip;
+  if (rule == "replace") return OnConflict::replace;
+  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip, replace or update");
+}
+
+std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
+  return fail(Code::too_large, reason, "{} take more than {} bytes when stored; send fewer at a time", what,
+              limit_bytes);
+}
+
+void set_id(WriteId& id, const Digest& digest) { std::memcpy(id.id.data(), digest.data(), id.id.size()); }
+
+// Makes an id of its own for each salt.
+void salt(WriteId& id, std::uint64_t salt) {
+  auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(id.id);
+  halves[1] ^= salt;
+  id.id = std::bit_cast<decltype(id.id)>(halves);
+}
+
+// With null in the columns outside the primary key and the version. It lies in `values`.
+ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
+  values.clear();
+  for (const Column& column : schema.columns) {
+    const bool kept = contains(schema.primary_key, column.id) || column.id == schema.version_by;
+    values.push_back(kept ? row.values[values.size()] : Value());
+  }
+  row.values = values;
+  return row;
+}
+
+// The SourceSpan of each share of a piece, or nothing for any other body.
+class Spans {
+ public:
+  Spans(const std::optional<SourcePlace>& place, std::uint64_t position) {
+    if (place) whole_ = {place->ticket, position, place->after, place->after};
+  }
+
+  // Shares are numbered in the order of their first rows.
+  void add(std::size_t share, std::uint64_t position) {
+    if (!whole_) return;
+    if (share == shares_.size()) shares_.push_back({whole_->after});
+    shares_[share].steps.push_back(static_cast<std::uint32_t>(position - shares_[share].last));
+    whole_->through = shares_[share].last = position;
+  }
+
+  std::optional<SourceSpan> take(std::size_t share) {
+    std::optional<SourceSpan> span = whole_;
+    if (span && share < shares_.size()) span->steps = std::move(shares_[share].steps);
+    return span;
+  }
+
+ private:
+  struct Share {
+    std::uint64_t last = 0;
+    std::vector<std::uint32_t> steps;
+  };
+
+  std::optional<SourceSpan> whole_;
+  std::vector<Share> shares_;
+};
+
+}  // namespace
+
+Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* find_zone) {
+  Write write;
+  write.unkeyed_ = unkeyed;
+  if (request.kind == WriteKind::delete_key) {
+    if (!request.options.contains("key") || request.options.size() != 1 || !request.body.empty()) {
+      return fail(Code::bad_request, "bad_option",
+                  "give ?key= with one value of the partition column, and nothing else");
+    }
+  } else {
+    auto options = request.options;
+    std::string rule = "reject";
+    if (request.kind == WriteKind::insert) {
+      if (auto given = options.extract("on_conflict")) rule = std::move(given.mapped());
+    }
+    if (rule != "update") write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
+    write.options_ = TH_TRY(parse_read_options(options, find_zone));
+    write.options_.partial_rows = rule == "update";
+    write.options_.keys_suffice = request.kind == WriteKind::delete_rows;
+    write.format_ = TH_TRY(format_of(request.content_type, request.body));
+  }
+  write.request_ = std::move(request);
+  return write;
+}
+
+WriteId Write::key_in(TableId table) const {
+  WriteId id = unkeyed_;
+  id.keyed = true;
+  set_id(id, sha256(fmt::format("{} {} {}", request_.principal, table, request_.idempotency_key.value_or(""))));
+  return id;
+}
+
+void Write::derive_id() {
+  id_ = unkeyed_;
+  // A partition that stored its share in a table that has since been dropped must not pass over it in the next one.
+  if (!request_.idempotency_key) return salt(id_, table_->id.value);
+  const std::string& key = *request_.idempotency_key;
+  const Bytes options = encode(request_.options);
+  const std::uint64_t fingerprint =
+      strong_hash(fmt::format("{} {} {}", std::to_underlying(request_.kind), to_hex(sha256(request_.body)), options));
+  id_.keyed = true;
+  name_claim_ = id_;
+  set_id(name_claim_, sha256(fmt::format("name {} {} {} {}", request_.principal, request_.table, fingerprint, key)));
+
+  id_ = key_in(table_->id);
+  id_.fingerprint = old_fingerprint_ ? old_fingerprint() : fingerprint;
+  key_claim_ = claim_of(id_);
+  // Partitions forget a key at different times, so only the claim may refuse its next use.
+  if (!old_fingerprint_) salt(id_, fingerprint);
+}
+
+Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
+  table_ = &table;
+  partitions_ = partitions;
+  targets_.clear();
+  derive_id();
+  options_.twins_are_unknown = trusted_;
+  if (!request_.options.contains("space_rows")) options_.space_rows = trusted_ ? SpaceRows::skip : SpaceRows::reject;
+  if (old_fingerprint_) read_as_before(options_);
+  if (options_.keys_suffice && trusted_) options_.keep_totals = true;
+  if (request_.kind == WriteKind::delete_key) return split_key(limits);
+  if (numbering_columns(table.schema)) choose_numbers();
+  std::vector<Proposal> proposals = TH_TRY(split_rows(limits));
+  old_claim_.reset();
+  if (numbered_ && !table.keeps_sources && is_known_by_content() && !old_claim_seen_ && options_.old_columns == 0)
+    TH_TRY(seek_old_claim());
+  return proposals;
+}
+
+bool Write::is_known_by_content() const {
+  return !options_.place && (request_.kind != WriteKind::insert || !request_.idempotency_key || options_.source);
+}
+
+// The content counts as bytes, so a body keeps its numbers under any options and any later schema.
+void Write::choose_numbers() {
+  if (old_fingerprint_) options_.old_columns = known_columns();
+  if (options_.place) {
+    options_.source_id = options_.place->ticket.id;
+  } else if (is_known_by_content()) {
+    options_.source_id =
+        strong_hash(encode(sha256(request_.body)) + encode(options_.folders) + options_.source.value_or(""));
+  } else {
+    options_.source_id = strong_hash(
+        fmt::format("{} {} {}", request_.principal_ordinal, id_.fingerprint, request_.idempotency_key.value_or("")));
+  }
+}
+
+Result<> Write::read(RowSink sink) const { return read_rows(table_->schema, format_, options_, request_.body, sink); }
+
+// Rows that have been erased since must not even reach a log again.
+void Write::note_position(std::uint64_t position) {
+  if (request_.kind == WriteKind::insert) passed_through_ = position;
+}
+
+void Write::start_over() {
+  trusted_ = old_claim_seen_ = false;
+  options_.old_columns = 0;
+  passed_through_ = 0;
+}
+
+std::optional<std::size_t> Write::needed_version() const {
+  const Schema& schema = table_->schema;
+  if (!schema.version_by || (!is_update() && on_conflict_ != OnConflict::replace)) return std::nullopt;
+  return position_of(schema, schema.version_by);
+}
+
+Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
+  const Schema& schema = table_->schema;
+  const std::size_t key = position_of(schema, schema.partition_by);
+  const std::optional<std::size_t> version = needed_version();
+  std::vector<RowBatchBuilder> batches;
+  std::vector<GivenColumns> given;  // Beside the batches of an update.
+  Spans spans(options_.place, passed_through_);
+  std::vector<std::uint32_t> batch_numbers(partitions_);  // From 1.
+  // Even on a small node, a full body of ordinary rows must fit. A large node has room for more writes, not larger
+  // ones.
+  const std::uint64_t most_bytes = std::clamp(limits.write_bodies_bytes, 2 * limits.body_bytes, 4 * limits.body_bytes);
+  std::uint64_t total_bytes = 0;
+  std::uint64_t total_rows = 0;
+  Result<> fits;
+  const std::optional<NumberingColumns> numbering = numbering_columns(schema);
+  std::vector<std::uint8_t> given_columns;
+  std::vector<Value> key_values;
+  passed_rows_ = 0;
+  numbered_ = false;
+  old_shares_.reset();
+  if (old_fingerprint_ && numbering && key == numbering->digest && table_->version > 1)
+    old_shares_.emplace(schema, partitions_, OldRun::start(options_.source));
+  options_.sink_verdict = &fits;  // Reading on could take until the deadline, and so hide the refusal.
+  const Result<> was_read = read([&](ReadRow row) {
+    if (version && row.values[*version] == Value()) {
+      fits = at_place(row.line, schema.columns[*version].name,
+                      bad_value("there is no value, and a replace or update needs one for the table's version_by"));
+      return;
+    }
+    numbered_ = numbered_ || row.numbered;
+    if (passes_over(row)) {
+      ++passed_rows_;
+      return;
+    }
+    const PartitionId partition = partition_of_key(row.values[key], partitions_);
+    if (old_shares_) old_shares_->add(row, partition);
+    if (request_.kind == WriteKind::delete_rows) row = key_of(schema, row, key_values);
+    std::uint32_t& number = batch_numbers[partition.value];
+    if (number == 0) {
+      targets_.push_back(partition);
+      batches.emplace_back(schema);
+      if (is_update()) given.emplace_back();
+      number = static_cast<std::uint32_t>(batches.size());
+    }
+    RowBatchBuilder& batch = batches[number - 1];
+    const auto size_bytes = [&] { return batch.size_bytes() + (is_update() ? given[number - 1].bitmaps.size() : 0); };
+    const std::size_t bytes_before = size_bytes();
+    batch.append(row.values);
+    if (request_.kind == WriteKind::insert) spans.add(number - 1, row.position);
+    if (is_update()) {
+      given_columns.assign(row.given.begin(), row.given.end());
+      if (numbering) given_columns[numbering->digest] = 0;  // So a wrong digest inserts no row.
+      given[number - 1].append(given_columns);
+    }
+    ++total_rows;
+    total_bytes += size_bytes() - bytes_before;
+    if (size_bytes() > limits.body_bytes) {
+      fits = too_large("partition_bytes", "the rows for one partition", limits.body_bytes);
+    } else if (total_bytes > most_bytes) {
+      fits = too_large("stored_bytes", "the rows", most_bytes);
+    }
+  });
+  options_.sink_verdict = nullptr;
+  TH_TRY(was_read);
+  rows_ = total_rows;
+  std::vector<Proposal> proposals;
+  proposals.reserve(batches.size());
+  for (std::size_t at = 0; at < batches.size(); ++at) {
+    const std::uint64_t count = batches[at].rows();
+    Bytes rows = std::move(batches[at]).finish();
+    PartitionCommand command;
+    if (is_update()) {
+      // The rows that it makes whole have the limits of a replace, of which each partition gets its share.
+      const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
+      command = UpdateRows{id_,
+                           table_->id,
+                           std::move(rows),
+                           std::move(given[at]),
+                           std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
+                           schema.version_by,
+                           known_columns(),
+                           catalog_version_,
+                           today_us_};
+    } else if (request_.kind == WriteKind::insert) {
+      command = WriteRows{id_,
+                          table_->id,
+                          on_conflict_,
+                          std::move(rows),
+                          schema.version_by,
+                          known_columns(),
+                          catalog_version_,
+                          std::nullopt,
+                          today_us_,
+                          spans.take(at)};
+    } else {
+      command = DeleteRows{id_,
+                           table_->id,
+                           no_keys(schema),
+                           std::move(rows),
+                           known_columns(),
+                           schema.version_by,
+                           options_.place ? 0 : limits.deleted_version_retention.count(),  // A source goes whole.
+                           spans.take(at)};
+    }
+    proposals.push_back({group_of(targets_[at]), encode(command)});
+    // Its leader would refuse it when the other shares are already under way.
+    if (proposals.back().command.size() > replica::most_command_bytes(limits))
+      return too_large("partition_bytes", "the rows for one partition", replica::most_command_bytes(limits));
+  }
+  return proposals;
+}
+
+Result<std::vector<Proposal>> Write::split_key(const Limits& limits) {
+  PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
+  targets_.push_back(key.partition);
+  const PartitionCommand command = DeleteRows{.write = id_,
+                                              .table = table_->id,
+                                              .partition_keys = std::move(key.values),
+                                              .keep_us = limits.deleted_version_retention.count()};
+  return std::vector<Proposal>{{group_of(key.partition), encode(command)}};
+}
+
+std::vector<Proposal> Write::claims(bool only_look) const {
+  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_));
+  std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
+  // Earlier releases claimed a key with a write of no rows.
+  if (old_fingerprint_)
+    claims.front().command = encode(
+        PartitionCommand(WriteRows{.write = key_claim_, .table = table_->id, .catalog_version = catalog_version_}));
+  if (destroys() && former_table_) {
+    WriteId former = claim_of(key_in(former_table_));
+    former.fingerprint = old_fingerprint();
+    claims.push_back(claim_key(former, table_->id, std::nullopt, partitions_));
+  }
+  // The first claim ends with its table. This one keeps a repeat from erasing what the next table of the name has.
+  if (destroys()) claims.push_back(claim_key(name_claim_, table_->id, note, partitions_));
+  return claims;
+}
+
+Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& outcomes) const {
+  if (destroys()) {
+    const std::optional<KeyNote> first = TH_TRY(decode_claim(outcomes.back()));
+    const bool old_repeat =
+        former_table_ && TH_TRY(outcomes[1]) != encode(Result<Bytes>()) && decode_outcome(outcomes[1]);
+    if (old_repeat || (first && first->table != table_->id)) {
+      return fail(Code::key_reused, "earlier_table",
+                  "this request was sent under this key to an earlier table named {}; use a new key for the new table",
+                  request_.table);
+    }
+  }
+  if (!old_fingerprint_) return decode_claim(outcomes.front());
+  std::ignore = TH_TRY(decode_outcome(outcomes.front()));
+  return std::nullopt;
+}
+
+}  // namespace th

@@ -1,0 +1,131 @@
+// How Write turns the partitions' outcomes into one answer.
+
+#include "ingest/write/write.h"
+
+#include <algorithm>
+#include "base/codec.h"
+#include "base/contains.h"
+#include "ingest/formats/cells.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kNamedConflicts = 10;
+
+std::string name_row(const Schema& schema, const ReadRow& row) {
+  std::vector<std::string> parts;
+  for (const ColumnId id : schema.primary_key) {
+    const std::size_t at = position_of(schema, id);
+    parts.push_back(fmt::format("{}={}", schema.columns[at].name, cell_to_json(schema.columns[at], row.values[at])));
+  }
+  return fmt::format("line {} ({})", row.line, fmt::join(parts, ", "));
+}
+
+// The columns that keep a row of an update from being inserted.
+std::string name_lacking(const Schema& schema, const ReadRow& row) {
+  std::vector<std::string_view> names;
+  for (std::size_t at = 0; at < schema.columns.size(); ++at) {
+    if (row.given[at] == 0 && !schema.columns[at].nullable) names.push_back(schema.columns[at].name);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void add(WriteOutcome& total, const WriteOutcome& more) {
+  total.inserted += more.inserted;
+  total.duplicates += more.duplicates;
+  total.replaced += more.replaced;
+  total.updated += more.updated;
+  total.stale += more.stale;
+  total.skipped += more.skipped;
+  total.deleted += more.deleted;
+  total.conflicts += more.conflicts;
+}
+
+Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
+  WriteOutcome total;
+  std::optional<Error> first_error;
+  std::vector<PartitionId> failed;
+  conflicts_.clear();
+  for (std::size_t at = 0; at < outcomes.size(); ++at) {
+    Result<WriteOutcome> outcome = decode_outcome(outcomes[at]);
+    if (!outcome && !outcome.error().retryable()) return outcome;
+    if (!outcome) {
+      if (!first_error) first_error = std::move(outcome).error();
+      failed.push_back(targets_[at]);
+      continue;
+    }
+    add(total, *outcome);
+    if (outcome->conflicts > 0) conflicts_[targets_[at]] = std::move(outcome->conflicting_rows);
+  }
+  if (request_.kind == WriteKind::insert) total.duplicates += passed_rows_;
+  if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema))
+    total.missing = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted + total.stale));
+  // Rows of another source have other numbers, and a client that reads only the count would not notice.
+  if (!first_error && request_.kind == WriteKind::delete_rows && numbered_ && !options_.source && !options_.place &&
+      options_.old_columns == 0 && total.missing == rows_) {
+    return fail(
+        Code::conflict, "row_missing",
+        "no stored row came in this very body without an Idempotency-Key. If it had a source, give that. If the "
+        "rows are from a file, run `tallyhost table delete`. Otherwise give them with their {} and {}",
+        kRowColumn, kDigestColumn);
+  }
+  if (!first_error) return total;
+  std::ranges::sort(failed);
+  return fail(first_error->code, first_error->reason,
+              "{} of {} partitions did not confirm their rows ({}{}): {}; send the request again", failed.size(),
+              outcomes.size(), fmt::join(std::span(failed).first(std::min(failed.size(), kNamedConflicts)), ", "),
+              failed.size() > kNamedConflicts ? ", ..." : "", first_error->detail);
+}
+
+Error Write::explain(const WriteOutcome& total) const {
+  const Schema& schema = table_->schema;
+  const std::size_t key = position_of(schema, schema.partition_by);
+  std::vector<std::uint32_t> seen(partitions_);
+  std::uint64_t unstored = 0;
+  std::vector<std::string> named;
+  std::string lacking;  // Of the first row that is named.
+  const Result<> again = read([&](const ReadRow& row) {
+    const auto conflict = conflicts_.find(partition_of_key(row.values[key], partitions_));
+    if (conflict == conflicts_.end() || passes_over(row)) return;
+    ++unstored;
+    if (!contains(conflict->second, seen[conflict->first.value]++) || named.size() == kNamedConflicts) return;
+    if (named.empty()) lacking = name_lacking(schema, row);
+    named.push_back(name_row(schema, row));
+  });
+  if (!again) return again.error();
+  if (is_update() && numbering_columns(schema)) {
+    return {Code::conflict, "row_missing",
+            fmt::format("no stored row has the numbers of {}{}, and an update adds none to this table; give {} exactly "
+                        "as it is printed. Not stored: all {} sent to the same partitions. In other partitions, "
+                        "updated: {}",
+                        fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "", kDigestColumn,
+                        unstored, total.updated)};
+  }
+  if (is_update()) {
+    return {
+        Code::conflict, "row_missing",
+        fmt::format("{} no stored row to update, and too few columns to be inserted: {}{}. {} lacks {}. Not stored: "
+                    "all {} sent to the same partitions. In other partitions, updated: {}, inserted: {}, already "
+                    "there: {}, stale: {}",
+                    total.conflicts == 1 ? "1 row has" : fmt::format("{} rows have", total.conflicts),
+                    fmt::join(named, ", "), total.conflicts > named.size() ? " and more" : "",
+                    total.conflicts == 1 ? "It" : "The first", lacking, unstored, total.updated, total.inserted,
+                    total.duplicates, total.stale)};
+  }
+  return {Code::conflict, "row_conflict",
+          fmt::format(
+              "{} {} the primary key of a row with other values: {}{}. Not stored: all {} sent to the same partitions. "
+              "In other partitions, stored: {}, already there: {}. Set on_conflict=skip to keep the old values, or "
+              "on_conflict=replace",
+              total.conflicts, total.conflicts == 1 ? "row has" : "rows have", fmt::join(named, ", "),
+              total.conflicts > named.size() ? " and more" : "", unstored, total.inserted, total.duplicates)};
+}
+
+Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome) {
+  if (!outcome) return std::unexpected(outcome.error());
+  return TH_TRY(decode<Result<WriteOutcome>>(*outcome));
+}
+
+}  // namespace th

@@ -1,0 +1,86 @@
+"""A table that release 0.6.0 has filled keeps its rows, and takes no file until the user has said which it holds."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from format_fixtures import FIXTURES, OLD_FILES
+from harness import Cluster, eventually
+from small_tables import refusal, stored
+from tills import (
+    EDITED,
+    OTHER,
+    TILL_A,
+    TILL_B,
+    items,
+    load,
+    post,
+    refused_deletion,
+    schema,
+    sources,
+    unload,
+    write,
+)
+
+
+@pytest.fixture(params=["data", "backup"])
+def upgraded(request: pytest.FixtureRequest, start_cluster: StartCluster, tmp_path: Path) -> Cluster:
+    """The table `tills` has both tills' files, but for the last row of the first. `keyed` has the first."""
+    assert OLD_FILES == {"": TILL_A, "b": TILL_B}
+    with tarfile.open(FIXTURES / "logs" / "old-files.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    cluster = start_cluster(nodes=1, partitions=4)
+    if request.param == "backup":
+        cluster.cli("restore", tmp_path / "backup")
+        return cluster
+    cluster.stop(1)
+    cluster.wipe(1)
+    (tmp_path / "data").rename(cluster.data_dir(1))
+    cluster.start(1)
+    settings = cluster.dir / "cluster.json"
+    settings.write_text(settings.read_text().replace(cluster.token, (tmp_path / "token").read_text()))
+    eventually(lambda: cluster.request("GET", "/v1/tables").status == 200)
+    return cluster
+
+
+def test_no_file_is_loaded_until_the_old_ones_are_adopted(upgraded: Cluster, tmp_path: Path) -> None:
+    first, second = write(tmp_path / "a.csv", TILL_A + "1,bun\n"), write(tmp_path / "b.csv", TILL_B)
+    upgraded.create_table("tills", schema("note"))
+    assert "source adopt tills" in refusal(upgraded, "tills", first)
+    assert load(upgraded, "keyed", first) == (1, 3)
+    assert upgraded.cli("source", "adopt", "tills", first, "--rows=5", check=False).returncode == 2
+    assert "first 4 rows" in upgraded.cli("source", "adopt", "tills", first, second).stdout
+    assert "first 3 rows" in upgraded.cli("source", "adopt", "tills", first, "--rows=3").stdout
+    assert OTHER in refusal(upgraded, "tills", write(tmp_path / "c.csv", TILL_A.replace("tea", "jam")))
+    assert load(upgraded, "tills", first, write(second, TILL_B + "1,jam\n")) == (2, 6)
+    assert load(upgraded, "tills", first, second, "--resend") == (0, 8)
+    assert "has a record already" in upgraded.cli("source", "adopt", "tills", first).stdout
+    assert "an earlier release" in refusal(upgraded, "tills", write(first, TILL_B), EDITED)
+    assert items(upgraded, "tills") == ["bun", "cake", *["coffee"] * 4, "jam"]
+
+
+def test_the_user_may_say_that_no_old_file_comes_again(upgraded: Cluster, tmp_path: Path) -> None:
+    assert upgraded.cli("source", "adopt", "tills", check=False).returncode == 2
+    upgraded.cli("source", "adopt", "tills", "--none")
+    assert load(upgraded, "tills", write(tmp_path / "a.csv", TILL_A)) == (3, 0)
+    assert sources(upgraded, "tills") == {"a.csv": (3, 3)} and len(stored(upgraded, "tills")) == 8
+    upgraded.create_table("later", schema())
+    assert load(upgraded, "later", tmp_path / "a.csv") == (3, 0)
+
+
+def test_an_old_body_is_not_stored_again_whether_or_not_it_has_grown(upgraded: Cluster) -> None:
+    assert post(upgraded, "tills", TILL_B, "?source=b").ok() == {"inserted": 0, "duplicates": 3}
+    assert post(upgraded, "tills", TILL_B + "1,bun\n", "?source=b").json()["reason"] == "same_start"
+    assert post(upgraded, "tills", "k,item\n2,tea\n", "?source=", "first").ok() == {"inserted": 1, "duplicates": 0}
+    assert (len(stored(upgraded, "tills")), len(stored(upgraded, "tills", 2))) == (5, 2)
+    assert post(upgraded, "tills", TILL_B, "?source=c").ok()["inserted"] == 3
+
+
+def test_an_old_file_is_deleted_whether_or_not_it_was_adopted(upgraded: Cluster, tmp_path: Path) -> None:
+    first = write(tmp_path / "a.csv", TILL_A)
+    assert "are not stored" in refused_deletion(upgraded, "tills", write(tmp_path / "start.csv", "k,item\n1,coffee\n"))
+    assert unload(upgraded, "tills", write(tmp_path / "b.csv", TILL_B), "--source=b") == 3
+    upgraded.cli("source", "adopt", "tills", first)
+    assert unload(upgraded, "tills", first) == 2
+    assert not stored(upgraded, "tills") and not sources(upgraded, "tills")
