@@ -150,7 +150,9 @@ def test_a_marked_function_that_is_not_additive_gets_a_warning_and_runs_plainly(
     edit(source, "static void row(Row<", f"static constexpr bool {mark} = true; static void partition(Rows<")
     edit(source, "auto [product, total] = row;", '++out.by_product["all"].orders; for (auto [product, total] : row) {')
     edit(source, "sales.revenue += total;", "sales.revenue += total; }")
-    assert re.search(r"warning: .*Revenue.*no longer read.*static void row\(Row<", tallyhost("build", shop).stderr)
+    assert re.search(
+        r"(?s)warning: .*no longer read.*static void row\(Row<.*Revenue\);", tallyhost("build", shop).stderr
+    )
     done = tallyhost("test", shop, "revenue")
     assert done.stdout.startswith('{"all":{"orders":4,"revenue":0.00},"kettle":{"orders":3,"revenue":39.90}')
 

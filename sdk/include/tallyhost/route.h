@@ -47,11 +47,13 @@ Decision handle_route(const Request& request, std::string_view path) {
 }
 
 template <class Route>
-constexpr RouteEntry route_entry(std::string_view pattern) {
+constexpr auto route_entry(std::string_view pattern) {
   const std::size_t space = pattern.find(' ');
   RouteEntry entry{pattern.substr(0, space), pattern.substr(space + 1), {}, handle_route<Route>};
   if constexpr (requires { Route::budget; }) entry.budget = Route::budget;
-  if constexpr (requires { typename Route::Partial; }) entry.stage = type_name<Route>();
+  if constexpr (requires { typename Route::Partial; }) {
+    if constexpr (decltype(check_stage<Route>())::value) entry.stage = type_name<Route>();
+  }
   return entry;
 }
 

@@ -31,14 +31,13 @@ constexpr bool holds_time() {
   return AnyTime<T> || std::is_same_v<T, Instant>;
 }
 
-// A use of this is a warning that names the stage.
-template <class Stage>
-[[deprecated(
+template <bool Marked>
+void check_marks() __attribute__((diagnose_if(
+    Marked,
     "the marks `additive` and `combine` are no longer read, so remove them. partition() reads all its rows in every "
     "call. For hosts to reuse their work, write `static void row(Row<a, b> row, Partial& out) { auto [x, y] = row; "
-    "out.sums[x] += y; }` in its place, and move any keep() to `static void rank(const Args& args, Partial& "
-    "out)`")]] void
-mark_of() {}
+    "out.sums[x] += y; }` in its place, and move any keep() to `static void rank(const Args& args, Partial& out)`",
+    "warning"))) {}
 
 template <bool Wasted>
 void check_reuse() __attribute__((diagnose_if(
@@ -47,6 +46,19 @@ void check_reuse() __attribute__((diagnose_if(
     "leave its first parameter out, or add a row_args() that returns only what it needs",
     "warning"))) {}
 
+// Asking for its type gives the stage's error or warnings at once, so that the compiler shows the line that asked.
+template <class Stage>
+auto check_stage() {
+  constexpr bool kIsSound = !std::is_void_v<decltype(check_shape<Stage>())>;
+  if constexpr (kIsSound) {
+    check_marks<(requires { typename std::bool_constant<Stage::additive>; }) ||
+                (requires { typename std::bool_constant<Stage::combine>; })>();
+    check_reuse<kShapeOf<Stage> == abi::Shape::row && kReadsArgs<Stage> && !HasRowArgs<Stage> &&
+                holds_time<typename Stage::Args>()>();
+  }
+  return std::bool_constant<kIsSound>{};
+}
+
 template <class Stage>
 struct StageAdapter {
   using Args = typename Stage::Args;
@@ -54,12 +66,6 @@ struct StageAdapter {
   static constexpr abi::Shape kShape = kShapeOf<Stage>;
 
   static abi::Stage describe() {
-    if constexpr (
-        requires { typename std::bool_constant<Stage::additive>; } ||
-        requires { typename std::bool_constant<Stage::combine>; }) {
-      mark_of<Stage>();
-    }
-    check_reuse<kShape == abi::Shape::row && kReadsArgs<Stage> && !HasRowArgs<Stage> && holds_time<Args>()>();
     abi::Stage stage;
     stage.name = type_name<Stage>();
     stage.shape = kShape;
@@ -122,7 +128,7 @@ struct StageAdapter {
 
 template <class Stage>
 StageCall call_stage([[maybe_unused]] const typename Stage::Args& args) {
-  if constexpr (!std::is_void_v<decltype(check_shape<Stage>())>) return StageAdapter<Stage>::call(args);
+  if constexpr (decltype(check_stage<Stage>())::value) return StageAdapter<Stage>::call(args);
   return {};
 }
 
