@@ -16,13 +16,10 @@ template <Budget Caps>
 struct TopCard {
   using Args = NoArgs;
   struct Partial { Top<std::int64_t, Sum<>> spend; TH_FIELDS(spend) };
-  static constexpr bool combine = true;
   static constexpr Budget budget = Caps;
   static Plan handle(const Request&, const Args&) { return scan(); }
-  static void partition(Rows<card, amount> rows, Partial& out) {
-    out.spend.keep(1);
-    for (auto [cards, amounts] : rows.chunks()) out.spend.add(cards, amounts);
-  }
+  static void rank(const Args&, Partial& out) { out.spend.keep(1); }
+  static void row(Row<card, amount> row, Partial& out) { out.spend[std::get<0>(row)] += std::get<1>(row); }
   static Response reduce(const Args&, const Partial& all) { return json(table(all.spend, "card", "sum")); }
 };
 TH_ROUTE("POST /memory", TopCard<Budget{.memory_bytes = 4 << 20}>);

@@ -60,13 +60,11 @@ def test_the_state_does_not_quote_what_a_service_said_of_its_rows(cluster: Clust
     tallyhost("build", tmp_path, "--output", tmp_path / "cards.wasm")
     cluster.deploy("cards", tmp_path / "cards.wasm")
 
-    def reported() -> str:
+    for _ in range(30):
         assert cluster.call("cards/count", {}).ok() == {"cards": 50}
-        problems = json.dumps(cluster.status()["problems"])
-        return problems if "fails when" in problems else ""
-
-    assert "4000-0000-" not in eventually(reported, "the audit's finding")
-    assert any("is listed twice" in cluster.log(node) for node in cluster.ids)
+    cluster.insert(table, [{"k": 7, "id": 1, "card": "4000-0000-0007"}])
+    assert "4000-0000-0007 is listed twice" in cluster.call("cards/count", {}).json()["detail"]
+    assert not any("4000-0000-" in json.dumps(cluster.status(node)) for node in cluster.ids)
 
 
 def test_the_audit_log_has_no_query_and_always_the_outcome(cluster: Cluster) -> None:

@@ -1,4 +1,4 @@
-"""A right `additive` stage goes on answering long windows after the first row that adds to a rare member."""
+"""A stage of `row` goes on answering long windows after the first row that adds to a rare member."""
 
 import time
 from pathlib import Path
@@ -18,23 +18,21 @@ constexpr Column<"pay.disputed", bool> disputed;
 struct Summary {
   struct Args { std::int64_t from, to; TH_FIELDS(from, to) };
   struct Partial { Sum<> total; Count disputes; TH_FIELDS(total, disputes) };
-  static constexpr bool additive = true;
   static constexpr Budget budget{.cpu_ms = 10000};
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
-  static void partition(Rows<amount, disputed> rows, Partial& out) {
-    for (auto [spent, is_disputed] : rows) {
-      std::uint64_t mixed = spent;  // So that these few rows cost as much as some millions.
-      for (int round = 0; round < 2000; ++round) mixed = (mixed ^ (mixed >> 31)) * 0x9e3779b97f4a7c15;
-      if (mixed != 0) out.total += spent;
-      if (is_disputed) ++out.disputes;
-    }
+  static void row(Row<amount, disputed> row, Partial& out) {
+    auto [spent, is_disputed] = row;
+    std::uint64_t mixed = spent;  // So that these few rows cost as much as some millions.
+    for (int round = 0; round < 2000; ++round) mixed = (mixed ^ (mixed >> 31)) * 0x9e3779b97f4a7c15;
+    if (mixed != 0) out.total += spent;
+    if (is_disputed) ++out.disputes;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.disputes); }
 };
 TH_ROUTE("POST /summary", Summary);
 """
 ROWS = 120_000
-LIMITS = {"slice_rows": 4096, "audited_rows": 2000, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
 
 
 @pytest.mark.serial
@@ -60,6 +58,6 @@ def test_a_long_window_is_answered_after_the_first_rare_row(
 
     started = time.monotonic()
     assert await_answer(90) == 0
-    first_check_s = time.monotonic() - started
+    first_answer_s = time.monotonic() - started
     payments.insert(cluster, [Payment(1, ROWS, disputed=disputed)])
-    assert await_answer(5 + 4 * first_check_s) == disputed
+    assert await_answer(5 + 4 * first_answer_s) == disputed

@@ -16,14 +16,12 @@ constexpr Column<"pay.amount", std::int64_t> amount;
 struct TopCards {
   struct Args { std::int64_t most; TH_FIELDS(most) };
   struct Partial { Top<std::int64_t, Sum<>> spend; TH_FIELDS(spend) };
-  static constexpr bool combine = true;
   static Plan handle(const Request&, const Args&) { return scan(); }
-  static void partition(const Args& args, Rows<card, amount> rows, Partial& out) {
-    out.spend.keep(1);
-    for (auto [which, spent] : rows) {
-      if (spent > args.most) fail("an amount is too large");
-      out.spend[which] += spent;
-    }
+  static void rank(const Args&, Partial& out) { out.spend.keep(1); }
+  static void row(const Args& args, Row<card, amount> row, Partial& out) {
+    auto [which, spent] = row;
+    if (spent > args.most) fail("an amount is too large");
+    out.spend[which] += spent;
   }
   static Response reduce(const Args&, const Partial& all) { return json(table(all.spend, "card", "sum")); }
 };

@@ -1,12 +1,14 @@
 """The SDK's checks let right services through, and catch the slips that look most like them."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
 from harness import tallyhost
 from test_slips import table
+from two_inputs import AS_WRITTEN, as_key, check_wrong_join, refused_routes
 
 HEAD = """#include <tallyhost/service.h>
 #include <map>
@@ -140,21 +142,17 @@ REFUSED = {
     "bare_empty_measure": (stage("return scan(amount >= Max<int64_t>().value()).run<Counting>({});"), "empty optional"),
     "empty_carried": (stage("return scan().run<Carried>({args.least, Max<int64_t>().value()});"), "empty optional"),
     "cut_by_atol": (stage("return json(std::atol(std::to_string(all.n.narrow() + 3200000000).c_str()));"), "32 bits"),
-    "join_by_keys": (
-        stage(
-            inputs=TWO,
-            body=f"""Map<int64_t, int64_t> spent, kinds; {FILL}
+}
+WRONG_JOINS = {
+    "join_by_keys": stage(
+        inputs=TWO,
+        body=f"""Map<int64_t, int64_t> spent, kinds; {FILL}
                 for (auto s : spent.keys()) if (kinds.find(s)) out.n += spent[s];""",
-        ),
-        "joins two inputs",
     ),
-    "join_from_tally": (
-        stage(
-            inputs=TWO,
-            body=f"""Tally<int64_t, Sum<>> spent; Map<int64_t, int64_t> kinds; {FILL}
+    "join_from_tally": stage(
+        inputs=TWO,
+        body=f"""Tally<int64_t, Sum<>> spent; Map<int64_t, int64_t> kinds; {FILL}
                 for (const auto& [s, a] : spent) if (kinds.find(s)) out.n += a.narrow();""",
-        ),
-        "joins two inputs",
     ),
 }
 JOIN_INTO_TALLY = stage(
@@ -177,7 +175,9 @@ ONCE_WRONG = {
 
 def write_service(folder: Path, stages: dict[str, str], payments: int = 2) -> Path:
     routes = (f'struct r_{name} {{ {body} }};\nTH_ROUTE("POST /{name}", r_{name});\n' for name, body in stages.items())
-    (folder / "service.cc").write_text(HEAD + "".join(routes))
+    source = HEAD + "".join(routes)
+    (folder / AS_WRITTEN).write_text(source)
+    (folder / "service.cc").write_text(as_key(source))
     (folder / "tables").mkdir()
     pay = table(["card"], card="int64", shop="int64", amount="int64")
     pay["columns"].append({"name": "land", "type": "string", "nullable": True})
@@ -193,7 +193,9 @@ def write_service(folder: Path, stages: dict[str, str], payments: int = 2) -> Pa
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     cases = {**RIGHT, **REFUSED, **ONCE_WRONG}
-    return write_service(tmp_path_factory.mktemp("right"), {name: body for name, (body, _) in cases.items()})
+    return write_service(
+        tmp_path_factory.mktemp("right"), {name: body for name, (body, _) in cases.items()} | WRONG_JOINS
+    )
 
 
 def call(service: Path, name: str) -> subprocess.CompletedProcess[str]:
@@ -214,9 +216,13 @@ def test_a_slip_is_refused_by_the_sdk(service: Path, name: str) -> None:
     assert REFUSED[name][1] in done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("payments", [100, 2])
-def test_a_join_that_searches_a_tally_is_refused(tmp_path: Path, payments: int) -> None:
-    assert "joins two inputs" in call(write_service(tmp_path, {"join": JOIN_INTO_TALLY}, payments), "join").stderr
+@pytest.mark.parametrize("name", WRONG_JOINS)
+def test_a_join_after_the_loops_is_refused(service: Path, name: str) -> None:
+    check_wrong_join(service, name)
+
+
+def test_a_join_that_searches_a_tally_is_refused(tmp_path: Path) -> None:
+    assert refused_routes((write_service(tmp_path, {"join": JOIN_INTO_TALLY}) / AS_WRITTEN).read_text()) == {"join"}
 
 
 def test_a_copy_of_an_absent_argument_is_told_from_a_null_key(service: Path) -> None:
@@ -228,14 +234,17 @@ def test_a_null_in_the_place_of_an_absent_argument_is_refused(service: Path) -> 
     assert done.returncode != 0 or json.loads(done.stdout) == 0
 
 
-@pytest.mark.xfail(reason="its form is that of a join through a variable", raises=AssertionError, strict=True)
 def test_two_sums_over_unlike_tables_are_answered(tmp_path: Path) -> None:
     sums = stage(
         inputs="Rows<amount> pay, Rows<kind> shops",
         members="Sum<> n, m; TH_FIELDS(n, m)",
         body="for (auto [a] : pay) out.n += a; for (auto [k] : shops) out.m += k;",
     )
-    assert call(write_service(tmp_path, {"sums": sums}), "sums").stdout.strip() == "20"
+    rows = """using Inputs = std::tuple<Row<amount>, Row<kind>>;
+        static void row(Row<amount> row, Partial& out) { out.n += std::get<0>(row); }
+        static void row(Row<kind> row, Partial& out) { out.m += std::get<0>(row); }"""
+    service = write_service(tmp_path, {"by_key": sums, "by_row": re.sub("static void partition.*", rows, sums)})
+    assert [call(service, route).stdout.strip() for route in ("by_key", "by_row")] == ["20", "20"]
 
 
 def test_a_list_that_names_a_member_of_the_base_misses_no_other(tmp_path: Path) -> None:

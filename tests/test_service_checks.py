@@ -11,6 +11,7 @@ from conftest import StartCluster
 from format_fixtures import FIXTURES
 from harness import ROOT, Cluster, Response, eventually, tallyhost
 from test_slips import build, deploy, refusal, table
+from two_inputs import refused_routes
 
 HEAD = "#include <tallyhost/service.h>\nusing namespace tallyhost;\n"
 PAY = table(["account", "shop"], account="int64", shop="int64", amount="int64")
@@ -116,15 +117,6 @@ def test_of_two_routes_that_cross_the_first_serves(cluster: Cluster, tmp_path: P
     assert [cluster.call(f"crossing/{path}", {}).ok() for path in ("y/x", "z/x", "y/z")] == [1, 1, 2]
 
 
-@pytest.fixture(scope="module")
-def pay(cluster: Cluster) -> Cluster:
-    cluster.create_table("pay", PAY)
-    cluster.create_table("owners", table(["id"], id="int64"))
-    cluster.insert("pay", [{"account": 1000 + n, "shop": n % 3, "amount": 100} for n in range(30)])
-    cluster.insert("owners", [{"id": n} for n in range(3)])
-    return cluster
-
-
 def standard_join(columns: str) -> str:
     return f"""{HEAD}#include <map>
         constexpr PartitionColumn<"pay.account", std::int64_t> account;
@@ -145,15 +137,12 @@ def standard_join(columns: str) -> str:
     """
 
 
-def test_a_stage_whose_inputs_cannot_meet_is_refused(pay: Cluster, tmp_path: Path) -> None:
-    refused = put(pay, "join", tmp_path, standard_join("shop"))
-    assert (refused.status, refused.json().get("reason")) == (400, "wrong_join")
+def test_a_stage_whose_inputs_cannot_meet_is_refused() -> None:
+    assert refused_routes(standard_join("shop")) == {"join"}
 
 
-def test_a_wrong_join_that_reads_both_partition_columns_is_refused(pay: Cluster, tmp_path: Path) -> None:
-    if put(pay, "unseen", tmp_path, standard_join("shop, account")).status == 200:
-        answer = pay.call("unseen/join", {})
-        assert answer.status != 200 or answer.json() == 30
+def test_a_wrong_join_that_reads_both_partition_columns_is_refused() -> None:
+    assert refused_routes(standard_join("shop, account")) == {"join"}
 
 
 def test_keys_are_applied_only_to_the_columns_that_they_are_of(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from harness import BUILD, ROOT, Cluster, Response, tallyhost
+from two_inputs import as_key, refused_routes
 
 SLIPS = ROOT / "tests" / "slips"
 NULL = "through a null pointer"
@@ -87,23 +88,26 @@ def sales(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> list[di
 
 
 @pytest.mark.usefixtures("sales")
-@pytest.mark.parametrize(("route", "named"), [("lookup-join", "Lookup::find() got a key"), ("map-join", "a Map joins")])
-def test_s2_a_join_by_another_column_is_refused(cluster: Cluster, route: str, named: str) -> None:
-    assert named in refusal(cluster.call(f"rows/{route}", {"how": ""}))
+def test_s2_a_join_by_another_column_is_refused(cluster: Cluster) -> None:
+    assert "Lookup::find() got a key" in refusal(cluster.call("rows/lookup-join", {"how": ""}))
+    assert refused_routes("#define WITH_TWO_INPUTS\n" + (SLIPS / "rows.cc").read_text()) == {"map-join"}
 
 
-def test_s2_the_test_command_notices_a_join_that_the_sdk_cannot_see(tmp_path: Path) -> None:
+def test_s2_a_join_through_a_standard_container_sees_one_key(tmp_path: Path) -> None:
     shutil.copytree(ROOT / "examples" / "payments" / "tables", tmp_path / "tables")
-    (tmp_path / "service.cc").write_text((SLIPS / "standard_join.cc").read_text())
-    assert tallyhost("test", tmp_path, "pairs?offset=0").stdout.strip() != "0"
-    assert "a join by a key without the partition" in tallyhost("test", tmp_path, "pairs?offset=1", check=False).stderr
+    source = (SLIPS / "standard_join.cc").read_text()
+    assert refused_routes(source) == {"pairs"}
+    (tmp_path / "service.cc").write_text(as_key(source))
+    for partitions in ("--partitions=1", "--partitions=4"):
+        assert tallyhost("test", tmp_path, "pairs?offset=0", partitions).stdout == "6\n"
+        assert tallyhost("test", tmp_path, "pairs?offset=1", partitions).stdout == "0\n"
 
 
 def test_s3_a_local_top_takes_only_partition_keys(cluster: Cluster, sales: list[dict[str, Any]]) -> None:
     spent: Counter[str] = Counter()
     for row in sales:
         spent[str(row["card"])] += row["amount"]
-    for _ in range(10):  # Later calls reuse the partials of earlier ones.
+    for _ in range(10):
         assert cluster.call("rows/best", {"how": "cards"}).ok() == dict(spent.most_common(1))
         assert "a LocalTop got a key" in refusal(cluster.call("rows/best", {"how": "shops"}))
 

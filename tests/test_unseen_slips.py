@@ -7,8 +7,8 @@ import pytest
 from test_right_services import NULL_KEY, TWO, call, stage, write_service
 from test_service_checks import HEAD
 from test_slips import table
+from two_inputs import check_wrong_join
 
-JOINS = "joins two inputs"
 EMPTY = "empty optional"
 LIST = """struct Next : Counting {
     struct Args { std::vector<optional<std::string>> lands; TH_FIELDS(lands) };
@@ -36,28 +36,26 @@ def least(first: str, second: str) -> str:
 
 
 # No partition of the sample has rows of both tables.
-REFUSED = {
-    "map": (join("t[id] = k", "out.n += t[s] * a"), JOINS),
-    "anti": (join("t[id] = k", "if (!t.count(s)) out.n += a"), JOINS),
-    "pair": (join("t[{id, k}] = 1", "out.n += t[{s, a}]", "std::map<std::pair<int64_t, int64_t>, int> t;"), JOINS),
-    "list": (join("t.push_back(id)", "out.n += std::ranges::count(t, s)", "std::vector<int64_t> t;"), JOINS),
-    "array": (join("t[id % 999] = k == 7", "out.n += t[s % 999]", "std::array<bool, 999> t{};"), JOINS),
-    "two_codes": (join("t[id] = k == 19", "if (a == 19) out.n += t[s]"), JOINS),
-    "sample_only": (join('if (k != 7 || id > 2) fail("no such shop"); t[id] = k', "out.n += t[s]"), "in one partition"),
-    "scalar": (join("rate = k", "out.n += a * rate", "int64_t rate = 1;"), JOINS),
-    "subscript": (join("t[id] += k", "out.n += t[s].narrow()", "Tally<int64_t, Sum<>> t;"), JOINS),
-    "two_tallies": (
-        join("t[id] = k; ++out.m[k]", "++out.n[t[s]]", members="Tally<int64_t, Count> n, m; TH_FIELDS(n, m)"),
-        JOINS,
+WRONG_JOINS = {
+    "map": join("t[id] = k", "out.n += t[s] * a"),
+    "anti": join("t[id] = k", "if (!t.count(s)) out.n += a"),
+    "pair": join("t[{id, k}] = 1", "out.n += t[{s, a}]", "std::map<std::pair<int64_t, int64_t>, int> t;"),
+    "list": join("t.push_back(id)", "out.n += std::ranges::count(t, s)", "std::vector<int64_t> t;"),
+    "array": join("t[id % 999] = k == 7", "out.n += t[s % 999]", "std::array<bool, 999> t{};"),
+    "two_codes": join("t[id] = k == 19", "if (a == 19) out.n += t[s]"),
+    "sample_only": join('if (k != 7 || id > 2) fail("no such shop"); t[id] = k', "out.n += t[s]"),
+    "scalar": join("rate = k", "out.n += a * rate", "int64_t rate = 1;"),
+    "subscript": join("t[id] += k", "out.n += t[s].narrow()", "Tally<int64_t, Sum<>> t;"),
+    "two_tallies": join(
+        "t[id] = k; ++out.m[k]", "++out.n[t[s]]", members="Tally<int64_t, Count> n, m; TH_FIELDS(n, m)"
     ),
-    "literal": (
-        stage(
-            inputs="Rows<card, shop, land> pay, Rows<shop_id> shops",
-            body="""std::map<int64_t, int> t; for (auto [c, s, l] : pay) if (l && l->str() == "toys") ++t[s];
+    "literal": stage(
+        inputs="Rows<card, shop, land> pay, Rows<shop_id> shops",
+        body="""std::map<int64_t, int> t; for (auto [c, s, l] : pay) if (l && l->str() == "toys") ++t[s];
                 for (auto [id] : shops) out.n += t[id];""",
-        ),
-        JOINS,
     ),
+}
+REFUSED = {
     "null_or_absent": (
         stage("return scan(within(args.where ? args.where : all.n.keys()[0])).run<Counting>({});", **NULL_KEY),
         EMPTY,
@@ -174,7 +172,7 @@ OTHERS = {
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     cases = {name: body for name, (body, _) in {**RIGHT, **REFUSED}.items()}
-    return write_service(tmp_path_factory.mktemp("unseen"), {**cases, **OTHERS})
+    return write_service(tmp_path_factory.mktemp("unseen"), {**cases, **WRONG_JOINS, **OTHERS})
 
 
 @pytest.mark.parametrize("name", REFUSED)
@@ -182,6 +180,11 @@ def test_the_slip_is_refused(service: Path, name: str) -> None:
     done = call(service, name)
     assert done.returncode != 0
     assert REFUSED[name][1] in done.stderr
+
+
+@pytest.mark.parametrize("name", WRONG_JOINS)
+def test_the_wrong_join_is_refused(service: Path, name: str) -> None:
+    check_wrong_join(service, name)
 
 
 @pytest.mark.parametrize("name", RIGHT)
@@ -192,11 +195,11 @@ def test_the_right_service_is_answered(service: Path, name: str) -> None:
 
 
 def test_a_wrong_join_of_only_rare_values_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "missed").stderr
+    check_wrong_join(service, "missed")
 
 
 def test_a_wrong_join_of_the_rows_that_an_argument_names_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "by_argument?where=Utopia").stderr
+    check_wrong_join(service, "by_argument?where=Utopia")
 
 
 def test_a_join_of_unlike_tables_through_a_variable_is_refused(tmp_path: Path) -> None:
@@ -206,7 +209,7 @@ def test_a_join_of_unlike_tables_through_a_variable_is_refused(tmp_path: Path) -
         body="""int64_t rate = 0; for (auto [k] : shops) if (k == 5411) rate = k;
             for (auto [a] : pay) out.n += a * rate;""",
     )
-    assert "partitioned" in call(write_service(tmp_path, {"rate": rate}), "rate").stderr
+    check_wrong_join(write_service(tmp_path, {"rate": rate}), "rate")
 
 
 def test_a_header_before_the_sdk_may_use_value_or(tmp_path: Path) -> None:
@@ -217,7 +220,7 @@ def test_a_header_before_the_sdk_may_use_value_or(tmp_path: Path) -> None:
 
 
 def test_a_wrong_join_of_a_table_with_itself_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "with_itself").stderr
+    check_wrong_join(service, "with_itself")
 
 
 def test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off(service: Path) -> None:
@@ -236,10 +239,9 @@ IDS = """constexpr PartitionColumn<"users.id", std::int64_t> user;
       static Plan handle(const Request&, const Args& args) {
         return args.named ? scan().keys(std::vector{1}, user, shop) : scan().keys(std::vector{1});
       }
-      static void partition(Rows<user> users, Rows<shop> shops, Partial& out) {
-        for (auto [id] : users) out.n.add(id);
-        for (auto [id] : shops) out.n.add(id);
-      }
+      using Inputs = std::tuple<Row<user>, Row<shop>>;
+      static void row(Row<user>, Partial& out) { ++out.n; }
+      static void row(Row<shop>, Partial& out) { ++out.n; }
       static Response reduce(const Args&, const Partial& all) { return json(all.n); }
     };
     TH_ROUTE("POST /both", Both);"""

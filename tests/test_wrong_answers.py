@@ -208,12 +208,8 @@ def total(cluster: Cluster, metric: str) -> float:
     return sum(float(line.split()[1]) for page in pages for line in page.splitlines() if line.startswith(metric + " "))
 
 
-def demotions(cluster: Cluster) -> str:
-    return "\n".join(each["what"] for each in cluster.status()["problems"] if "shortcuts" in each["what"])
-
-
 @pytest.mark.parametrize("first_rows", [3, 500])
-def test_s1_a_stage_that_is_wrongly_marked_gives_the_plain_answer_and_is_named(
+def test_s1_a_stage_that_is_wrongly_marked_gives_the_plain_answer(
     start_cluster: StartCluster, source: Path, first_rows: int
 ) -> None:
     """Up to 500 rows no device has two, so no cut of those rows shows the slip."""
@@ -225,45 +221,41 @@ def test_s1_a_stage_that_is_wrongly_marked_gives_the_plain_answer_and_is_named(
         assert answers(cluster, "distinct") == [500]
         assert answers(cluster, "distinct", {"devices": list(range(100))}) == [100]
         assert answers(cluster, "reads-back") == [count]
-    assert "service readings" in demotions(cluster)
-    assert "DistinctDevices sets additive" in demotions(cluster)
-    assert "ReadsBack sets combine" in demotions(cluster)
-    assert any("DistinctDevices sets additive" in cluster.log(node) for node in cluster.ids)
-    assert total(cluster, "tallyhost_reuse_differences_total") >= 2
+    assert total(cluster, "tallyhost_slice_orders_total") == 0
 
 
-def test_s1_a_slip_is_caught_after_its_stage_has_earned_trust(start_cluster: StartCluster, source: Path) -> None:
+def test_s1_a_mark_that_is_wrong_only_for_some_arguments_changes_no_answer(
+    start_cluster: StartCluster, source: Path
+) -> None:
     cluster = serve(start_cluster(), source, [reading(n) for n in range(5000)])
     for _ in range(5):
         assert answers(cluster, "rows-or-devices", {"devices": False}) == [5000]
-    assert not demotions(cluster)
     for n in range(5000, 5040):
         cluster.insert("readings", [reading(n)])
         assert cluster.call("readings/rows-or-devices", {"devices": True}).ok() == 500
-    assert "RowsOrDevices sets additive" in demotions(cluster)
 
 
 def test_s1_sound_stages_keep_their_shortcuts(start_cluster: StartCluster, source: Path) -> None:
     rows = [reading(n, site=f"s{n % 700}", level=n % 89 or None) for n in range(9000)]
-    cluster = serve(start_cluster(limits={"audited_rows": 1000}), source, rows)
+    cluster = serve(start_cluster(limits={"compare_reuse_one_in": 1}), source, rows)
     for route in ("site/min", "site/max", "device/min", "device/max", "device/float-sum"):
         assert len(answers(cluster, route, {"k": 3})) == 1
     assert answers(cluster, "count") == [9000]
     assert total(cluster, "tallyhost_slice_orders_total") > 0
-    assert total(cluster, "tallyhost_reuse_audits_total") > 0
+    assert total(cluster, "tallyhost_reuse_comparisons_total") > 0
     assert total(cluster, "tallyhost_reuse_differences_total") == 0
 
 
 @pytest.mark.parametrize("order_by", ["ts", None])
-def test_s1_the_test_command_catches_both_slips(source: Path, order_by: str | None) -> None:
+def test_s1_the_test_command_gives_the_plain_answer_of_both_slips(source: Path, order_by: str | None) -> None:
     """The selected rows all lie in the first half of the table."""
     (source / "tables").mkdir(exist_ok=True)
     (source / "tables" / "readings.json").write_text(json.dumps(schema(order_by=order_by)))
     rows = (reading(n, device=n % 40, site=f"s{n % 9}", level=n % 7 or None) for n in range(1000))
     (source / "tables" / "readings.ndjson").write_text("\n".join(map(json.dumps, rows)))
     window = json.dumps({"to": at(200)})
-    assert "DistinctDevices sets additive" in tallyhost("test", source, "distinct", window, check=False).stderr
-    assert "ReadsBack sets combine" in tallyhost("test", source, "reads-back", window, check=False).stderr
+    assert tallyhost("test", source, "distinct", window).stdout == "40\n"
+    assert tallyhost("test", source, "reads-back", window).stdout == "200\n"
     assert tallyhost("test", source, "count", window).stdout == "200\n"
     for route in ("site/min", "device/min", "device/float-sum"):
         assert len(json.loads(tallyhost("test", source, route, '{"k": 2}').stdout)) == 2

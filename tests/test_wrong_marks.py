@@ -1,4 +1,4 @@
-"""A wrong `additive` mark that shows only on rare rows."""
+"""A wrong `additive` mark changes no answer, also if only rare rows would show it."""
 
 from __future__ import annotations
 
@@ -7,14 +7,13 @@ from pathlib import Path
 import payments
 import pytest
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import Cluster
 from payments import Payment
 
 ROWS = 120_000
 ACCOUNT = 7
-# No sample has these: it takes the rows at one end of the window.
 DISPUTED = {40_000, 60_000, 80_000}
-LIMITS = {"slice_rows": 4096, "audited_rows": 2000, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
 
 
 @pytest.fixture(scope="module")
@@ -32,23 +31,17 @@ def answers(cluster: Cluster, route: str, calls: int = 30) -> set[int]:
     return {cluster.call(f"payments/{route}", window).ok() for window in windows}
 
 
-def demotions(cluster: Cluster) -> str:
-    return "\n".join(each["what"] for each in cluster.status()["problems"] if "shortcuts" in each["what"])
-
-
 def slice_orders(cluster: Cluster) -> float:
     return sum(cluster.metric("slice_orders_total", node) for node in cluster.ids)
 
 
-def test_a_member_that_only_rare_rows_add_to_is_tried_before_any_answer(
-    start_cluster: StartCluster, wasm: Path
-) -> None:
+def test_a_member_that_only_rare_rows_add_to_is_right(start_cluster: StartCluster, wasm: Path) -> None:
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "disputed-once") == {1}
     assert answers(cluster, "disputed-thrice") == {1}
 
 
-def test_rare_rows_that_come_after_trust_are_tried_too_and_a_right_mark_keeps_its_slices(
+def test_rare_rows_that_come_later_count_once_and_a_row_function_keeps_its_slices(
     start_cluster: StartCluster, wasm: Path
 ) -> None:
     cluster = serve(start_cluster, wasm, set())
@@ -61,27 +54,19 @@ def test_rare_rows_that_come_after_trust_are_tried_too_and_a_right_mark_keeps_it
     before = slice_orders(cluster)
     assert answers(cluster, "disputes") == {len(DISPUTED)}
     assert slice_orders(cluster) > before
-    assert "Disputes" not in demotions(cluster)
 
 
-def test_proof_holds_on_every_host_and_outlives_restarts(start_cluster: StartCluster, wasm: Path) -> None:
+def test_no_host_slices_a_marked_stage_before_or_after_a_restart(start_cluster: StartCluster, wasm: Path) -> None:
     """Only one partition has the rows that show the slip."""
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "disputed-once") == {1}
-    eventually(lambda: "on nodes 1, 2, 3" in demotions(cluster), "every node to know")
+    assert slice_orders(cluster) == 0
     for node in cluster.ids:
         cluster.stop(node)
     for node in cluster.ids:
         cluster.start(node)
-    eventually(lambda: "sets additive" in demotions(cluster), "the proof to be named")
     assert answers(cluster, "disputed-once") == {1}
     assert slice_orders(cluster) == 0
-
-
-def test_rare_rows_that_add_to_a_common_member_are_caught_in_the_end(start_cluster: StartCluster, wasm: Path) -> None:
-    cluster = serve(start_cluster, wasm, DISPUTED)
-    eventually(lambda: answers(cluster, "disputed-mixed", 3) == {1} and demotions(cluster), "a check of a whole window")
-    assert answers(cluster, "disputed-mixed") == {1}
 
 
 def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
@@ -90,33 +75,26 @@ def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
     assert answers(serve(start_cluster, wasm, DISPUTED), "disputed-mixed") == {1}
 
 
-def answers_from_slices(cluster: Cluster, route: str, question: dict[str, int]) -> set[int]:
-    """Asks until every host has used its slices."""
-    before = {node: cluster.metric("slice_orders_total", node) for node in cluster.ids}
-    seen = set()
-
-    def sliced() -> bool:
-        seen.add(cluster.call(f"payments/{route}", question).ok())
-        return all(cluster.metric("slice_orders_total", node) > count for node, count in before.items())
-
-    eventually(sliced, "orders from slices")
+def repeated_answers(cluster: Cluster, route: str, question: dict[str, int]) -> set[int]:
+    seen = {cluster.call(f"payments/{route}", question).ok() for _ in range(30)}
+    assert slice_orders(cluster) == 0
     return seen
 
 
-def test_a_check_of_one_window_or_filter_does_not_vouch_for_the_next(start_cluster: StartCluster, wasm: Path) -> None:
+def test_one_window_or_filter_does_not_vouch_for_the_next(start_cluster: StartCluster, wasm: Path) -> None:
     rows = (
         Payment(ACCOUNT, n, disputed=1) if n in DISPUTED else Payment(n // 2 % 500, n, card=n % 2) for n in range(ROWS)
     )
     cluster = payments.serve(start_cluster(partitions=3, limits=LIMITS), wasm, rows)
-    assert answers_from_slices(cluster, "disputed-mixed", {"from": -ROWS, "to": 5000}) == {0}
+    assert repeated_answers(cluster, "disputed-mixed", {"from": -ROWS, "to": 5000}) == {0}
     assert answers(cluster, "disputed-mixed") == {1}
     everything = {"from": 0, "to": ROWS}
-    assert answers_from_slices(cluster, "disputed-card", everything | {"card": 1}) == {0}
+    assert repeated_answers(cluster, "disputed-card", everything | {"card": 1}) == {0}
     assert {cluster.call("payments/disputed-card", everything | {"card": 0}).ok() for _ in range(30)} == {1}
 
 
-def test_rows_that_are_too_many_for_one_check_are_checked_in_stretches(start_cluster: StartCluster, wasm: Path) -> None:
-    """No plain run fits the cap on memory. So the right mark gets its slices, and the wrong one no answer."""
+def test_a_partition_that_is_too_large_for_the_memory_is_not_cut(start_cluster: StartCluster, wasm: Path) -> None:
+    """A `row` gives its memory back after each row, and the marked `partition` gets no answer."""
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "hoarded") == {len(DISPUTED)}
     for _ in range(10):
@@ -124,24 +102,24 @@ def test_rows_that_are_too_many_for_one_check_are_checked_in_stretches(start_clu
         assert (reply.status, reply.json()["reason"] if reply.status == 422 else reply.json()) == (422, "memory")
 
 
-@pytest.mark.xfail(reason="only a later check of a whole window finds it", raises=AssertionError, strict=False)
 def test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer(
     start_cluster: StartCluster, wasm: Path
 ) -> None:
     cluster = serve(start_cluster, wasm, set())
-    assert answers_from_slices(cluster, "disputed-mixed", {"from": 0, "to": ROWS}) == {0}
+    assert repeated_answers(cluster, "disputed-mixed", {"from": 0, "to": ROWS}) == {0}
     for n in sorted(DISPUTED):
         payments.insert(cluster, [Payment(ACCOUNT, n, disputed=1)])
         payments.insert(cluster, (Payment(ACCOUNT, ts) for ts in range(n + 1, n + 2000)))
     assert answers(cluster, "disputed-mixed") == {1}
 
 
-def test_proof_outlives_a_restore(start_cluster: StartCluster, wasm: Path, tmp_path: Path) -> None:
+def test_a_marked_stage_is_right_after_a_restore(start_cluster: StartCluster, wasm: Path, tmp_path: Path) -> None:
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "disputed-once") == {1}
-    eventually(lambda: "on nodes 1, 2, 3" in demotions(cluster), "every node to know")
+    assert slice_orders(cluster) == 0
     cluster.cli("backup", tmp_path / "backup")
     cluster.down()
     restored = start_cluster(partitions=3, limits=LIMITS)
     restored.cli("restore", tmp_path / "backup")
-    eventually(lambda: "on nodes 1, 2, 3" in demotions(restored), "the proof to be named before any call")
+    assert answers(restored, "disputed-once") == {1}
+    assert slice_orders(restored) == 0

@@ -8,7 +8,7 @@ constexpr PartitionColumn<"pay.account", std::int64_t> account;
 constexpr Column<"pay.amount", std::int64_t> amount;
 constexpr PartitionColumn<"owners.id", std::int64_t> owner;
 
-struct Total {
+struct Selecting {
   struct Args {
     Keys<std::int64_t> keys;
     std::optional<std::string> how;
@@ -23,22 +23,24 @@ struct Total {
     if (args.how == "decimals") return scan().keys(std::vector{Decimal<2>{1}});
     return args.how == "named" ? scan().keys(args.keys, account, owner) : scan().keys(args.keys);
   }
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.sum); }
+};
+
+struct Total : Selecting {
   static void partition(Rows<amount> rows, Partial& out) {
     for (auto [amounts] : rows.chunks()) out.sum.add(amounts);
   }
-  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.sum); }
 };
 TH_ROUTE("POST /total", Total);
 
-struct Both : Total {
-  static void partition(Rows<account, amount> rows, Rows<owner> owners, Partial& out) {
-    for (auto [payer, paid] : rows) out.sum += paid;
-    for (auto [id] : owners) out.sum += id;
-  }
+struct Both : Selecting {
+  using Inputs = std::tuple<Row<account, amount>, Row<owner>>;
+  static void row(Row<account, amount> row, Partial& out) { out.sum += std::get<1>(row); }
+  static void row(Row<owner> row, Partial& out) { out.sum += std::get<0>(row); }
 };
 TH_ROUTE("POST /both", Both);
 
-// Keys that lie close together, for which a tally of the Partial would take pages that are never freed.
+// Many short-lived tallies, which must give their memory back.
 struct Scratch : Total {
   static constexpr Budget budget{.cpu_ms = 10'000, .memory_bytes = 16 << 20};
   static void partition(Rows<amount> rows, Partial& out) {

@@ -46,6 +46,7 @@ struct LookupJoin : Route {
 };
 TH_ROUTE("POST /lookup-join", LookupJoin);
 
+#ifdef WITH_TWO_INPUTS
 struct MapJoin : Route {
   static void partition(Rows<card, shop, amount> rows, Rows<shop_id, shop_kind> shops, Partial& out) {
     Map<std::int64_t, std::int64_t> kinds;
@@ -56,6 +57,7 @@ struct MapJoin : Route {
   }
 };
 TH_ROUTE("POST /map-join", MapJoin);
+#endif
 
 struct Best : Route {
   struct Partial {

@@ -29,6 +29,7 @@ struct InDispute {
     Count payments, accounts;
     TH_FIELDS(payments, accounts)
   };
+  static constexpr bool additive = true;  // It is wrong, and is not read.
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
   static void partition(Rows<account, disputed> rows, Partial& out) {
     std::map<std::int64_t, int> seen;
@@ -59,8 +60,7 @@ struct DisputesOfACard : InDispute<1, true> {
 };
 TH_ROUTE("POST /disputed-card", DisputesOfACard);
 
-// It has the memory for a slice, and not for a whole partition. With `Once` it does not add up.
-template <bool Once>
+// It has the memory for a slice, and not for a whole partition.
 struct Hoarder : InDispute<1> {
   static constexpr Budget budget{.memory_bytes = 12 << 20};
   static void partition(Rows<account, disputed> rows, Partial& out) {
@@ -69,12 +69,11 @@ struct Hoarder : InDispute<1> {
     std::map<std::int64_t, int> seen;
     for (const auto& row : hoard) {
       ++out.payments;
-      if (row[1] != 0 && (++seen[row[0]] == 1 || !Once)) ++out.accounts;
+      if (row[1] != 0 && ++seen[row[0]] == 1) ++out.accounts;
     }
   }
 };
-TH_ROUTE("POST /hoarded-once", Hoarder<true>);
-TH_ROUTE("POST /hoarded", Hoarder<false>);
+TH_ROUTE("POST /hoarded-once", Hoarder);
 
 // Few rows or none add to its second member.
 struct Disputes {
@@ -92,6 +91,18 @@ struct Disputes {
   static Response reduce(const Args&, const Partial& all) { return json(all.disputes); }
 };
 TH_ROUTE("POST /disputes", Disputes);
+
+struct RowHoarder : Disputes {
+  static constexpr Budget budget = Hoarder::budget;
+  static void row(Row<account, disputed> row, Partial& out) {
+    auto [who, is_disputed] = row;
+    std::deque<std::array<std::int64_t, 64>> hoard;
+    hoard.push_back({who, is_disputed ? 1 : 0});
+    ++out.payments;
+    if (hoard.front()[1] != 0) ++out.disputes;
+  }
+};
+TH_ROUTE("POST /hoarded", RowHoarder);
 
 struct Paid {
   struct Args {

@@ -41,6 +41,7 @@ TH_ROUTE("POST /count", RowCount);
 
 // If its rows were cut, a device with rows in two parts would count twice.
 struct DistinctDevices : Counting {
+  static constexpr bool additive = true;  // These marks are wrong, and are not read.
   static void partition(NoArgs /*args*/, Rows<readings::device> rows, Partial& out) {
     std::set<std::int64_t> seen;
     for (auto [device] : rows) seen.insert(device);
@@ -51,6 +52,7 @@ TH_ROUTE("POST /distinct", DistinctDevices);
 
 // It reads its Partial back, and so needs a new one for each partition.
 struct ReadsBack : Counting {
+  static constexpr bool combine = true;
   static void partition(NoArgs /*args*/, Rows<readings::device> rows, Partial& out) {
     auto count = static_cast<std::int64_t>(out.count.value());
     for (auto [devices] : rows.chunks()) count += static_cast<std::int64_t>(devices.size());
@@ -67,6 +69,7 @@ struct RowsOrDevices {
   };
   using Partial = Counting::Partial;
 
+  static constexpr bool additive = true;
   static Plan handle(const Request& /*request*/, const Args& /*args*/) { return scan(); }
   static void partition(const Args& args, Rows<readings::device> rows, Partial& out) {
     if (args.devices) return DistinctDevices::partition({}, rows, out);

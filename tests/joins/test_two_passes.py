@@ -1,8 +1,9 @@
-"""The join trial lets a right stage through in good time, whichever values it makes up."""
+"""Stages that read two tables, or one table twice, and perhaps go on to another round."""
 
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key, refused_routes
 
 SOURCE = """#include <tallyhost/service.h>
 #include <map>
@@ -158,7 +159,7 @@ TH_ROUTE("POST /joins-itself-by-a-code", ByACode);
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("right")
-    (folder / "service.cc").write_text(SOURCE)
+    (folder / "service.cc").write_text(as_key(SOURCE))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     shared = {"card": "int64", "amount": "int64", "until": "timestamp"}
     cluster.create_table("pay", table(["card"], **shared, flags="int64"))
@@ -199,10 +200,9 @@ def test_candidates_that_two_passes_choose_for_the_next_round_are_answered(serve
 
 
 @pytest.mark.parametrize("route", ["joins-itself", "joins-itself-for-keys"])
-def test_a_wrong_join_of_one_table_before_a_further_round_is_refused(served: Cluster, route: str) -> None:
-    assert b"wrong_join" in served.call(f"s/{route}", {}).body
+def test_a_wrong_join_of_one_table_before_a_further_round_is_refused(route: str) -> None:
+    assert route in refused_routes(SOURCE)
 
 
-@pytest.mark.xfail(reason="only small numbers are followed into later rounds", raises=AssertionError, strict=True)
-def test_a_wrong_join_of_one_table_by_a_code_before_a_further_round_is_refused(served: Cluster) -> None:
-    assert b"wrong_join" in served.call("s/joins-itself-by-a-code", {}).body
+def test_a_wrong_join_of_one_table_by_a_code_before_a_further_round_is_refused() -> None:
+    assert "joins-itself-by-a-code" in refused_routes(SOURCE)

@@ -1,4 +1,4 @@
-"""A right `additive` mark costs no call its deadline, even if no row adds to one member of the partial."""
+"""A deploy of a `row` costs no call its deadline, even if no row adds to one member of the partial."""
 
 from collections import Counter
 from pathlib import Path
@@ -21,16 +21,14 @@ struct Summary {
     Sum<double> fees; ApproxQuantiles<std::int64_t> amounts; ApproxDistinct cards; Count below;
     TH_FIELDS(fees, amounts, cards, below)
   };
-  static constexpr bool additive = true;
-  static std::int64_t partition_args(const Args& args) { return args.floor; }
+  static std::int64_t row_args(const Args& args) { return args.floor; }
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
-  static void partition(std::int64_t floor, Rows<card, amount> rows, Partial& out) {
-    for (auto [which, spent] : rows) {
-      out.fees += static_cast<double>(spent) * 0.013;
-      out.amounts += spent;
-      out.cards += which;
-      if (spent < floor) ++out.below;
-    }
+  static void row(std::int64_t floor, Row<card, amount> row, Partial& out) {
+    auto [which, spent] = row;
+    out.fees += static_cast<double>(spent) * 0.013;
+    out.amounts += spent;
+    out.cards += which;
+    if (spent < floor) ++out.below;
   }
   static Response reduce(const Args&, const Partial& all) { return json({{"version", VERSION}, {"below", all.below}}); }
 };
@@ -69,7 +67,7 @@ def test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline(
         return all(answer.status == 200 for answer in answers)
 
     second = build(tmp_path, 2)
-    eventually(all_come_from_slices, "the checks of the first version")
+    eventually(all_come_from_slices, "the slices of the first version")
     assert ask_each() == {200: 24}
     cluster.deploy("payments", second)  # It makes the slices of these habits ahead.
     assert ask_each() == {200: 24}

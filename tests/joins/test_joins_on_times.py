@@ -1,8 +1,7 @@
 """A wrong join is refused also if it has an everyday condition on its rows' times."""
 
 import pytest
-from harness import Cluster, tallyhost
-from test_slips import table
+from two_inputs import refused_routes
 
 HEAD = """#include <tallyhost/service.h>
 #include <map>
@@ -40,29 +39,13 @@ CONDITIONS = {
     "office_hours": "paid - floor<days>(paid) >= hours(9) && paid - floor<days>(paid) < hours(17)",
     "night": "paid - floor<days>(paid) >= hours(22)",
 }
-
-
-@pytest.fixture(scope="module")
-def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
-    folder = tmp_path_factory.mktemp("times")
-    routes = (
-        f"bool {name}([[maybe_unused]] Time paid, [[maybe_unused]] Time refunded) {{ return {test}; }}\n"
-        f'TH_ROUTE("POST /{name}", Pairs<{name}>);\n'
-        for name, test in CONDITIONS.items()
-    )
-    (folder / "service.cc").write_text(HEAD + "".join(routes))
-    tallyhost("build", folder, "--output", folder / "s.wasm")
-    # Each of 100 shops has at least one pair for every condition.
-    times = {"pay": ["2026-03-01T10:00:00Z", "2026-03-02T23:00:00Z"], "back": ["2026-03-01T10:30:00Z"]}
-    times["back"].append("2026-04-01T12:00:00Z")
-    for first, (name, listed) in zip((0, 1000), times.items(), strict=True):
-        cluster.create_table(name, table(["card"], card="int64", shop="int64", ts="timestamp"))
-        cluster.insert(name, ({"card": first + n, "shop": n // 2, "ts": listed[n % 2]} for n in range(200)))
-    cluster.deploy("s", folder / "s.wasm")
-    return cluster
+SOURCE = HEAD + "".join(
+    f"bool {name}([[maybe_unused]] Time paid, [[maybe_unused]] Time refunded) {{ return {test}; }}\n"
+    f'TH_ROUTE("POST /{name}", Pairs<{name}>);\n'
+    for name, test in CONDITIONS.items()
+)
 
 
 @pytest.mark.parametrize("route", CONDITIONS)
-def test_a_wrong_join_with_a_condition_on_times_is_refused(served: Cluster, route: str) -> None:
-    reply = served.call(f"s/{route}", {})
-    assert b"wrong_join" in reply.body, reply.body
+def test_a_wrong_join_with_a_condition_on_times_is_refused(route: str) -> None:
+    assert route in refused_routes(SOURCE)

@@ -3,6 +3,7 @@
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key
 
 SOURCE = """#include <tallyhost/service.h>
 #include <map>
@@ -44,7 +45,7 @@ TH_ROUTE("POST /heavy", Heavy);
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("candidates")
-    (folder / "service.cc").write_text(SOURCE)
+    (folder / "service.cc").write_text(as_key(SOURCE))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     cluster.create_table("pay", table(["card"], card="int64", shop="int64", amount="int64"))
     cluster.insert("pay", ({"card": n, "shop": n if n % 2 else 0, "amount": 1} for n in range(100)))
@@ -52,9 +53,6 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     return cluster
 
 
-REFUSED = pytest.mark.xfail(reason="the later rounds give another count", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("counted", [False, pytest.param(True, marks=REFUSED)])
+@pytest.mark.parametrize("counted", [False, True])
 def test_an_answer_that_counts_its_candidates_is_given(served: Cluster, counted: bool) -> None:
-    assert served.call("s/heavy", {"counted": counted}).ok()[0] == [0]
+    assert served.call("s/heavy", {"counted": counted}).ok() == [[0], 51 if counted else 0]

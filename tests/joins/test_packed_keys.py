@@ -3,6 +3,7 @@
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key
 
 SOURCE = """#include <tallyhost/service.h>
 #include <unordered_map>
@@ -19,12 +20,12 @@ template <bool Ored>
 struct Kept {
   using Args = NoArgs;
   struct Partial { Sum<> kept; TH_FIELDS(kept) };
-  static int64_t key(int64_t c, int64_t t) { return Ored ? c << 32 | t : (c << 32) + t; }
+  static int64_t both(int64_t c, int64_t t) { return Ored ? c << 32 | t : (c << 32) + t; }
   static Plan handle(const Request&, const Args&) { return scan(); }
   static void partition(Rows<card, txn, amount> pay, Rows<back_card, back_txn, back_amount> back, Partial& out) {
     std::unordered_map<int64_t, int64_t> refunded;
-    for (auto [c, t, a] : back) refunded[key(c, t)] += a;
-    for (auto [c, t, a] : pay) if (auto at = refunded.find(key(c, t)); at != refunded.end()) out.kept += a - at->second;
+    for (auto [c, t, a] : back) refunded[both(c, t)] += a;
+    for (auto [c, t, a] : pay) if (auto at = refunded.find(both(c, t)); at != refunded.end()) out.kept += a - at->second;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.kept); }
 };
@@ -36,7 +37,7 @@ TH_ROUTE("POST /ored", Kept<true>);
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("packed")
-    (folder / "service.cc").write_text(SOURCE)
+    (folder / "service.cc").write_text(as_key(SOURCE))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     for name, count, amount in (("pay", 100, 50), ("back", 10, 20)):
         cluster.create_table(name, table(["card", "txn"], card="int64", txn="int64", amount="int64"))

@@ -1,4 +1,4 @@
-"""The check of a whole window neither vouches for more than its rows did, nor fails for rows outside the window."""
+"""A long window neither fails for a row outside it, nor cuts a `partition` between two rare rows."""
 
 import time
 from collections.abc import Iterable
@@ -18,18 +18,16 @@ SERVICE = """
 using namespace tallyhost;
 constexpr Column<"pay.ts", std::int64_t> ts;
 constexpr Column<"pay.amount", std::int64_t> amount;
-struct Total {  // Rightly marked. It has the memory for a slice, and not for a whole partition.
+struct Total {
   struct Args { std::int64_t from, to; TH_FIELDS(from, to) };
   struct Partial { Sum<> total; TH_FIELDS(total) };
-  static constexpr bool additive = true;
   static constexpr Budget budget{.memory_bytes = 12 << 20};
   static Plan handle(const Request&, const Args& args) { return scan(ts.between(args.from, args.to)); }
-  static void partition(Rows<amount> rows, Partial& out) {
+  static void row(Row<amount> cells, Partial& out) {
     std::deque<std::array<std::int64_t, 64>> hoard;
-    for (auto [spent] : rows) {
-      if (spent < 0) fail("an amount in the old format");
-      hoard.push_back({spent});
-    }
+    auto [spent] = cells;
+    if (spent < 0) fail("an amount in the old format");
+    hoard.push_back({spent});
     for (const auto& row : hoard) out.total += row[0];
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.total); }
@@ -56,7 +54,7 @@ struct OpenDisputes {
 TH_ROUTE("POST /open", OpenDisputes);
 """
 ROWS = 120_000
-LIMITS = {"slice_rows": 4096, "audited_rows": 2000, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
 CLOSED_SOON = {35_000: Payment(7, 35_000, card=1), 39_500: Payment(7, 39_500, card=2)}
 
 
@@ -74,7 +72,7 @@ def serve(start_cluster: StartCluster, module: Path, rare: dict[int, Payment]) -
 
 
 def answers(cluster: Cluster, route: str, first: int = 0) -> set[int]:
-    """Of calls before, during and after the checks."""
+    """Of calls before, during and after slices are made."""
     seen = set()
     for _ in range(25):
         seen.add(cluster.call(f"payments/{route}", {"from": first, "to": ROWS}).ok())
@@ -91,7 +89,6 @@ def test_a_member_that_only_slices_add_to_is_never_used(start_cluster: StartClus
     assert answers(serve(start_cluster, module, CLOSED_SOON), "open") == {0}
 
 
-@pytest.mark.xfail(reason="the two rows share a piece of the check, and no slice", raises=AssertionError, strict=False)
 def test_two_rare_rows_close_together_never_give_a_wrong_answer(start_cluster: StartCluster, module: Path) -> None:
     cluster = serve(start_cluster, module, {**CLOSED_SOON, 100_000: Payment(8, 100_000, card=1)})
     assert answers(cluster, "open") == {1}

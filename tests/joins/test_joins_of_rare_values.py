@@ -4,9 +4,9 @@ import json
 from pathlib import Path
 
 import pytest
-from harness import tallyhost
 from test_right_services import TWO, call, stage, write_service
-from test_unseen_slips import JOINS, join
+from test_unseen_slips import join
+from two_inputs import check_wrong_join
 
 ARGUMENTS = """struct Args { double rate; int64_t code; std::string where; TH_FIELDS(rate, code, where) };"""
 GIVEN = {"rate": 7777.25, "code": 987654321987, "where": "0b0e8f9c-6f1e-4c57-9a53-2d1f6e0a7b44"}
@@ -30,6 +30,13 @@ def beside_doubles(code: int) -> str:
     body = f"""std::map<int64_t, int> t; double total = 0; for (auto [id, k] : shops) if (k == {code}) t[id] = 1;
         for (auto [c, s, a] : pay) total += a * (t.count(s) ? 0.97 : 0.99); out.n += total;"""
     return stage(inputs=TWO, body=body, members="Sum<double> n; TH_FIELDS(n)")
+
+
+def within_limits(condition: str) -> str:
+    body = f"""std::map<int64_t, int64_t> limits;
+        for (auto [id, limit] : shops) limits[id] = limit;
+        for (auto [c, s, a, l] : pay) if (auto at = limits.find(s); at != limits.end() && {condition}) out.n += 1;"""
+    return stage(inputs="Rows<card, shop, amount, land> pay, Rows<shop_id, kind> shops", body=body)
 
 
 WRONG = {
@@ -71,46 +78,65 @@ RIGHT = {
 }
 SLOW_ON_CODE = """if (k == 5411) { std::uint64_t hash = id;
     for (int n = 0; n < 1 << 30; ++n) hash = (hash ^ hash >> 7) * 31 + 1; t[id] = hash % 2 + 1; }"""
-MISSED = {
+RARE = {
     "two_codes": join("t[id] = k == 5411", "if (a == 99999) out.n += t[s]"),
     "large_code_beside_doubles": beside_doubles(54110000),
     "slow": join(SLOW_ON_CODE, "out.n += t[s]"),
 }
+ORDERED = {
+    "any": join("t[k] = id", "out.n += t.count(s)"),
+    "lower": join("t[k] = id", "if (t.count(s) && t[s] < c) out.n += 1"),
+    "higher": join("t[k] = id", "if (t.count(s) && t[s] > c) out.n += 1"),
+    "coded": join("if (k == 5411) t[id] = 1", "if (t.count(s) && s < c) out.n += 1"),
+    "coded_higher": join("if (k == 5411) t[id] = 1", "if (t.count(s) && s > c) out.n += 1"),
+    "next": join("t[id] = k", "out.n += t.count(c + 1)"),
+}
+CONDITIONS = {"all": "true", "not_null": "l", "null": "!l", "over_half": "a < at->second && 2 * a > at->second"}
 
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
     right = {name: body for name, (body, _) in RIGHT.items()}
-    return write_service(tmp_path_factory.mktemp("values"), {**WRONG, **BY_ARGUMENTS, **right, **MISSED})
+    shares = {name: within_limits(condition) for name, condition in CONDITIONS.items()}
+    return write_service(
+        tmp_path_factory.mktemp("values"), {**WRONG, **BY_ARGUMENTS, **right, **RARE, **ORDERED, **shares}
+    )
 
 
 @pytest.mark.parametrize("name", WRONG)
 def test_a_wrong_join_of_the_rows_that_its_code_names_is_refused(service: Path, name: str) -> None:
-    assert JOINS in call(service, name).stderr
+    check_wrong_join(service, name)
 
 
 @pytest.mark.parametrize("name", BY_ARGUMENTS)
 def test_a_wrong_join_of_the_rows_that_its_arguments_name_is_refused(service: Path, name: str) -> None:
-    assert JOINS in tallyhost("test", service, name, json.dumps(GIVEN), check=False).stderr
+    check_wrong_join(service, name, json.dumps(GIVEN))
 
 
 @pytest.mark.parametrize("name", RIGHT)
-def test_a_right_stage_passes_the_trial(service: Path, name: str) -> None:
+def test_a_right_stage_is_answered(service: Path, name: str) -> None:
     done = call(service, name)
     assert done.returncode == 0, done.stderr
     assert json.loads(done.stdout) == RIGHT[name][1]
 
 
-@pytest.mark.xfail(reason="both rows of a made-up pair hold one number", raises=AssertionError, strict=True)
 def test_a_wrong_join_that_needs_two_rare_numbers_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "two_codes").stderr
+    check_wrong_join(service, "two_codes")
 
 
-@pytest.mark.xfail(reason="on large values, a join looks like rounding", raises=AssertionError, strict=True)
 def test_a_wrong_join_by_a_large_code_beside_a_sum_of_doubles_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "large_code_beside_doubles").stderr
+    check_wrong_join(service, "large_code_beside_doubles")
 
 
-@pytest.mark.xfail(reason="a run on the code's numbers gets 10 ms", raises=AssertionError, strict=True)
 def test_a_wrong_join_that_is_slow_on_its_code_is_refused(service: Path) -> None:
-    assert JOINS in call(service, "slow").stderr
+    check_wrong_join(service, "slow")
+
+
+@pytest.mark.parametrize("route", ORDERED)
+def test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused(service: Path, route: str) -> None:
+    check_wrong_join(service, route)
+
+
+@pytest.mark.parametrize("route", CONDITIONS)
+def test_a_wrong_join_of_nulls_or_shares_is_refused(service: Path, route: str) -> None:
+    check_wrong_join(service, route)

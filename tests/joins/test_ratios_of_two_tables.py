@@ -3,6 +3,7 @@
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key
 
 SOURCE = """#include <tallyhost/service.h>
 #include <map>
@@ -62,7 +63,7 @@ TH_ROUTE("POST /commission", Commission);
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("ratios")
-    (folder / "service.cc").write_text(SOURCE)
+    (folder / "service.cc").write_text(as_key(SOURCE))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     for name, count in (("pay", 100), ("back", 10)):
         cluster.create_table(name, table(["card"], card="int64", amount="int64"))

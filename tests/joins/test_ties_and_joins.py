@@ -3,6 +3,7 @@
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key, refused_routes
 
 TABLES = ("pay", "back", "fee")
 HEAD = """#include <tallyhost/service.h>
@@ -95,7 +96,7 @@ WRONG = {
     "counted_beside_a_list": listing(2, f"{everything(2)} {unmatched(ORDERED)} out.n += 1;", "later"),
     "list_of_unmatched": listing(2, f"{unmatched(ORDERED)} items.push_back(a);", "smaller"),
 }
-MISSED = {
+DROPPING = {
     "keys_of_unmatched": stage(2, f"{unmatched(f'a.kind == 3 && {ORDERED}')} ++out.cards[a.card];", "all.cards.keys()"),
     "within_a_list": listing(2, f"{everything(2)} {unmatched('a.kind == b.card')} items.push_back(a);", "smaller"),
 }
@@ -111,14 +112,17 @@ TWICE = {
 }
 
 
+def source(stages: dict[str, str]) -> str:
+    routes = (
+        f'struct {name} : Base {{ {body} }};\nTH_ROUTE("POST /{name}", {name});\n' for name, body in stages.items()
+    )
+    return HEAD + "".join(routes)
+
+
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("ties")
-    routes = (
-        f'struct {name} : Base {{ {body} }};\nTH_ROUTE("POST /{name}", {name});\n'
-        for name, body in (LISTS | WRONG | MISSED | TWICE).items()
-    )
-    (folder / "service.cc").write_text(HEAD + "".join(routes))
+    (folder / "service.cc").write_text(as_key(source(LISTS | TWICE)))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     for start, name in enumerate(TABLES):
         cluster.create_table(name, table(["card"], card="int64", amount="int64", ts="timestamp", kind="int64"))
@@ -128,7 +132,6 @@ def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluste
     return cluster
 
 
-@pytest.mark.xfail(reason="no deal breaks the tie alike together and apart", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("route", LISTS)
 def test_the_first_rows_of_several_tables_are_answered(served: Cluster, route: str) -> None:
     cards = [n for n in range(150) if n % 3 < int(route[-1])]
@@ -136,22 +139,16 @@ def test_the_first_rows_of_several_tables_are_answered(served: Cluster, route: s
         assert [item["card"] for item in served.call(f"s/{route}", {"k": k}).ok()[0]] == cards[:k], k
 
 
-@pytest.mark.xfail(reason="a sort that is not stable breaks ties otherwise apart", raises=AssertionError, strict=True)
 def test_the_first_rows_of_a_table_that_is_read_twice_are_answered(served: Cluster) -> None:
     for k in range(1, 41):
         assert [item["card"] for item in served.call("s/twice", {"k": k}).ok()[0]] == list(range(0, 3 * k, 3)), k
 
 
-ONE_DEAL = pytest.mark.xfail(reason="the join shows in one deal only", raises=AssertionError, strict=True)
-IN_ONE_DEAL = ("of_a_kind", "three_in_a_row", "list_of_unmatched")
+@pytest.mark.parametrize("route", WRONG)
+def test_a_wrong_join_of_rows_that_tie_is_refused(route: str) -> None:
+    assert route in refused_routes(source(WRONG | DROPPING))
 
 
-@pytest.mark.parametrize("route", [pytest.param(name, marks=ONE_DEAL if name in IN_ONE_DEAL else ()) for name in WRONG])
-def test_a_wrong_join_of_rows_that_tie_is_refused(served: Cluster, route: str) -> None:
-    assert b"wrong_join" in served.call(f"s/{route}", {"k": 10}).body
-
-
-@pytest.mark.xfail(reason="a row that a join drops looks like the loser of a tie", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("route", MISSED)
-def test_a_wrong_join_that_only_drops_rows_is_refused(served: Cluster, route: str) -> None:
-    assert b"wrong_join" in served.call(f"s/{route}", {"k": 10}).body
+@pytest.mark.parametrize("route", DROPPING)
+def test_a_wrong_join_that_only_drops_rows_is_refused(route: str) -> None:
+    assert route in refused_routes(source(WRONG | DROPPING))

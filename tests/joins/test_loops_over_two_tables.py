@@ -1,4 +1,4 @@
-"""The trial on made-up rows lets a right stage through, and leaves it the time to run."""
+"""Stages over two tables that would loop for long on other rows, or that hand a sum of doubles on."""
 
 from pathlib import Path
 
@@ -6,6 +6,7 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from test_slips import table
+from two_inputs import as_key
 
 SERVICE = """#include <tallyhost/service.h>
 using namespace tallyhost;
@@ -14,6 +15,8 @@ constexpr Column<"pay.amount", int64_t> amount;
 constexpr Column<"shops.step", int64_t> step;
 constexpr Column<"shops.opened", Time> opened;
 constexpr Column<"shops.closed", Time> closed;
+constexpr PartitionColumn<"pay.card", int64_t> card;
+constexpr PartitionColumn<"shops.id", int64_t> shop;
 struct Days {
   using Args = NoArgs;
   struct Partial { Tally<Time, Count> open; Tally<int64_t, Count> paid; TH_FIELDS(open, paid) };
@@ -33,8 +36,6 @@ struct Steps : Days {  // It never ends on a step of 0.
   }
 };
 TH_ROUTE("POST /steps", Steps);
-constexpr PartitionColumn<"pay.card", int64_t> card;
-constexpr PartitionColumn<"shops.id", int64_t> shop;
 struct Later {
   struct Args { double total; TH_FIELDS(total) };
   struct Partial { Count n; TH_FIELDS(n) };
@@ -58,7 +59,7 @@ TH_ROUTE("POST /fees", Fees);
 
 
 def serve(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
-    (tmp_path / "service.cc").write_text(SERVICE)
+    (tmp_path / "service.cc").write_text(as_key(SERVICE))
     tallyhost("build", tmp_path, "--output", tmp_path / "s.wasm")
     cluster = start_cluster(nodes=1, replicas=1, partitions=2)
     cluster.create_table("pay", table(["card"], card="int64", amount="int64"))

@@ -1,8 +1,9 @@
-"""Stages that look like ties to the trial of joins and are none, and right ones that look like joins."""
+"""Wrong joins beside a list that is cut, and right stages that look like them."""
 
 import pytest
 from harness import Cluster, tallyhost
 from test_slips import table
+from two_inputs import as_key, refused_routes
 
 HEAD = """#include <tallyhost/service.h>
 #include <algorithm>
@@ -39,7 +40,7 @@ def deploy(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory):
     def deploy(name: str, source: str) -> Cluster:
         if name not in done:
             folder = tmp_path_factory.mktemp(name)
-            (folder / "service.cc").write_text(HEAD + source)
+            (folder / "service.cc").write_text(as_key(HEAD + source))
             tallyhost("build", folder, "--output", folder / "s.wasm")
             cluster.deploy(name, folder / "s.wasm")
             done.add(name)
@@ -82,18 +83,12 @@ struct Stage : Base {
     for j in range(3)
     for lists in ("true", "false")
 )
-JOINS = [
-    lambda x, y: x["shop"] == y["shop"] and y["ts"] > x["ts"] and y["amount"] < x["amount"],
-    lambda x, y: x["shop"] == y["shop"] and x["kind"] != y["kind"] and y["amount"] < x["amount"],
-    lambda x, y: x["shop"] + 1 == y["shop"],
-]
 
 
 @pytest.mark.parametrize("join", range(3))
 @pytest.mark.parametrize("lists", ["true", "false"], ids=["beside_a_list", "control"])
-def test_a_wrong_count_of_pairs_is_refused(deploy, join: int, lists: str) -> None:
-    reply = deploy("beside", BESIDE).call(f"beside/j{join}-{lists}", {"k": 10})
-    assert b"wrong_join" in reply.body or reply.ok()[0] == sum(JOINS[join](x, y) for x in PAY for y in BACK)
+def test_a_wrong_count_of_pairs_is_refused(join: int, lists: str) -> None:
+    assert f"j{join}-{lists}" in refused_routes(HEAD + BESIDE)
 
 
 # Right: the k cards with the most money moved. All rows of a card meet, so a partition sends only its best k.
@@ -101,6 +96,7 @@ TOP = """
 template <int64_t Below, bool Cuts>
 struct Stage : Base {
   struct Partial { Top<int64_t, Sum<>> cards; TH_FIELDS(cards) };
+  static void rank(const Args& args, Partial& out) { out.cards.keep(args.k); }
   static void partition(const Args& args, Rows<pay_card, pay_amount> pay, Rows<back_card, back_amount> back,
       Partial& out) {
     std::vector<std::pair<int64_t, int64_t>> sums;
@@ -115,7 +111,6 @@ struct Stage : Base {
     for (auto [c, a] : back) see(c, a);
     std::ranges::stable_sort(sums, std::greater{}, [](auto& each) { return each.second; });
     if (Cuts) sums.resize(std::min(sums.size(), static_cast<size_t>(args.k)));
-    out.cards.keep(args.k);
     for (auto [c, sum] : sums) out.cards[c] += sum;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.cards); }
@@ -139,13 +134,13 @@ PACKED = """
 template <bool Packed>
 struct Stage : Base {
   struct Partial { Sum<> n; TH_FIELDS(n) };
-  static auto key(int64_t card, int64_t hour) { if constexpr (Packed) return card * 24 + hour;
+  static auto pack(int64_t card, int64_t hour) { if constexpr (Packed) return card * 24 + hour;
       else return std::pair(card, hour); }
   static void partition(const Args& args, Rows<pay_card, pay_kind> pay, Rows<back_card, back_kind, back_amount> back,
       Partial& out) {
-    std::set<decltype(key(0, 0))> seen;
-    for (auto [c, hour] : pay) seen.insert(key(c, hour));
-    for (auto [c, hour, a] : back) if (a > args.k && seen.contains(key(c, hour))) out.n += a;
+    std::set<decltype(pack(0, 0))> seen;
+    for (auto [c, hour] : pay) seen.insert(pack(c, hour));
+    for (auto [c, hour, a] : back) if (a > args.k && seen.contains(pack(c, hour))) out.n += a;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.n); }
 };

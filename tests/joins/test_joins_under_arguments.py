@@ -1,8 +1,7 @@
-"""A wrong join is refused also if it counts only recent rows, or sums the rows that an argument names."""
+"""A wrong join is refused also if it counts only recent rows, or sums or marks the rows that an argument names."""
 
 import pytest
-from harness import Cluster, tallyhost
-from test_slips import table
+from two_inputs import refused_routes
 
 SERVICE = """#include <tallyhost/service.h>
 #include <set>
@@ -40,29 +39,29 @@ struct InLand {
 };
 TH_ROUTE("POST /sum", InLand<true>);
 TH_ROUTE("POST /count", InLand<false>);
+struct AtMarkedShops {
+  struct Args { int64_t mark; TH_FIELDS(mark) };
+  struct Partial { Sum<> n; TH_FIELDS(n) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(const Args& args, Rows<shop, amount> first, Rows<shop, amount> again, Partial& out) {
+    std::set<int64_t> marked;
+    for (auto [s, a] : first) if (a == args.mark) marked.insert(s);
+    for (auto [s, a] : again) if (marked.contains(s)) out.n += 1;
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.n); }
+};
+TH_ROUTE("POST /marked", AtMarkedShops);
 """
 
 
-@pytest.fixture(scope="module")
-def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
-    folder = tmp_path_factory.mktemp("missed")
-    (folder / "service.cc").write_text(SERVICE)
-    tallyhost("build", folder, "--output", folder / "s.wasm")
-    cluster.create_table("pay", table(["card"], card="int64", shop="int64", amount="int64", land="string"))
-    cluster.create_table("shops", table(["id"], id="int64", opened="timestamp"))
-    cluster.insert("pay", [{"card": 1000 + n, "shop": n % 20, "amount": 10, "land": "Utopia"} for n in range(100)])
-    cluster.insert("shops", [{"id": n, "opened": "2026-03-01T00:00:00Z"} for n in range(20)])
-    cluster.deploy("s", folder / "s.wasm")
-    return cluster
+def test_a_wrong_join_of_recent_rows_is_refused() -> None:
+    assert "new" in refused_routes(SERVICE)
 
 
-@pytest.mark.parametrize("year", [2024, 2026])
-def test_a_wrong_join_of_recent_rows_is_refused(served: Cluster, year: int) -> None:
-    reply = served.call("s/new", {"since": f"{year}-01-01T00:00:00Z"})
-    assert b"wrong_join" in reply.body or reply.ok() == 1000
+@pytest.mark.parametrize("route", ["count", "sum"])
+def test_a_wrong_join_under_a_text_argument_is_refused(route: str) -> None:
+    assert route in refused_routes(SERVICE)
 
 
-@pytest.mark.parametrize(("route", "limit", "right"), [("count", 10, 100), ("sum", 10, 1000), ("count", 100, 100)])
-def test_a_wrong_join_under_a_text_argument_is_refused(served: Cluster, route: str, limit: int, right: int) -> None:
-    reply = served.call(f"s/{route}", {"limit": limit, "where": "Utopia"})
-    assert b"wrong_join" in reply.body or reply.ok() == right
+def test_a_wrong_join_of_one_table_by_a_rare_mark_is_refused() -> None:
+    assert "marked" in refused_routes(SERVICE)

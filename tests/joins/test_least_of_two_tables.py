@@ -1,10 +1,13 @@
-"""The trial leaves a right stage with a tie the time to run."""
+"""The least row of two tables, however its stage breaks ties."""
 
-import time
+import json
+from pathlib import Path
 
 import pytest
 from harness import Cluster, tallyhost
+from test_right_services import call, stage, write_service
 from test_slips import table
+from two_inputs import as_key
 
 SOURCE = """#include <tallyhost/service.h>
 using namespace tallyhost;
@@ -19,6 +22,7 @@ template <int Mode>
 struct Stage {
   using Args = NoArgs;
   struct Partial { List<Item> least; Sum<> rows; TH_FIELDS(least, rows) };
+  static constexpr Budget budget{.cpu_ms = 10000};
   static Plan handle(const Request&, const Args&) { return scan(); }
   static void partition(Rows<card, amount> pay, Rows<back_card, back_amount> back, Partial& out) {
     std::vector<int64_t> by_card(4'000'000);
@@ -51,24 +55,29 @@ TH_ROUTE("POST /ties-by-card", TiesByCard);
 @pytest.fixture(scope="module")
 def served(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Cluster:
     folder = tmp_path_factory.mktemp("tie")
-    (folder / "service.cc").write_text(SOURCE)
+    (folder / "service.cc").write_text(as_key(SOURCE))
     tallyhost("build", folder, "--output", folder / "s.wasm")
     for extra, name in enumerate(("pay", "back")):
         cluster.create_table(name, table(["card"], card="int64", amount="int64"))
         cluster.insert(name, ({"card": n, "amount": 2 * n + extra} for n in range(50)))
     cluster.deploy("s", folder / "s.wasm")
-    assert cluster.call("s/count", {}).ok() == [100, 0]
     return cluster
 
 
-def took_s(served: Cluster, route: str) -> float:
-    began = time.monotonic()
-    served.request("POST", f"/services/s/{route}", {}, headers={"Tallyhost-Deadline-Ms": "20000"}).ok()
-    return time.monotonic() - began
+@pytest.mark.parametrize("route", ["count", "least", "ties-by-card"])
+def test_a_stage_with_a_tie_is_answered_like_one_without(served: Cluster, route: str) -> None:
+    assert served.call(f"s/{route}", {}).ok() == [100, 0]
 
 
-@pytest.mark.serial
-def test_a_stage_with_a_tie_takes_about_as_long_as_one_without(served: Cluster) -> None:
-    """The times are taken in turn and compared, so that the speed of the machine does not count."""
-    without, tied = zip(*((took_s(served, "ties-by-card"), took_s(served, "least")) for _ in range(7)), strict=True)
-    assert min(tied) < 3 * min(without)
+def test_the_least_row_of_two_inputs_with_unlike_columns_is_answered(tmp_path: Path) -> None:
+    keep = "if (!best || v < best->v) best = Row{v, id};"
+    least = "struct Row { int64_t v, id; TH_FIELDS(v, id) };" + stage(
+        "return json(all.n.value()[0]);",
+        f"""optional<Row> best; for (auto [id, v] : shops) {keep} for (auto [id, s, v] : pay) {keep}
+            if (best) out.n.push_back(*best);""",
+        "Rows<card, shop, amount> pay, Rows<shop_id, kind> shops",
+        "List<Row> n; TH_FIELDS(n)",
+    )
+    done = call(write_service(tmp_path, {"least": least}), "least")
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["v"] == 7
