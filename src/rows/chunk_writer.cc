@@ -160,7 +160,7 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
 
 void ChunkWriter::gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column) {
   const Output& output = outputs_[column];
-  const auto copy = [&]<class T>(T* out, Packed ColumnView::*part) {
+  const auto copy = [&]<class T>(T* out, Packed ColumnView::* part) {
     for (const RowList::Entry entry : entries) *out++ = static_cast<T>((list.view(entry, column).*part)[entry.row]);
   };
   if (output.width == 8) copy(array_at<std::int64_t>(buffer_, output.values), &ColumnView::values);
