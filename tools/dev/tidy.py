@@ -41,7 +41,7 @@ def digest(path: str) -> bytes:
 
 def fingerprint(file: Path, flags: list[str]) -> str:
     rule = subprocess.run(["clang++-19", *flags, "-M", str(file)], capture_output=True, text=True, check=False).stdout
-    inputs = [".clang-tidy", str(file), *shlex.split(rule.replace("\\\n", " "))[1:]]
+    inputs = [".clang-tidy", "/usr/bin/clang-tidy-19", str(file), *shlex.split(rule.replace("\\\n", " "))[1:]]
     return hashlib.sha256(b"".join(map(digest, inputs)) + shlex.join([str(file), *flags]).encode()).hexdigest()
 
 

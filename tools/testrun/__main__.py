@@ -17,7 +17,7 @@ from .step import Verdict
 LOGS = Path("build/logs")
 
 
-def run(names: list[str], plan: Plan) -> int:
+def run(names: list[str], plan: Plan, machine: Machine) -> int:
     steps = list(plan.all_steps())
     known = [*dict.fromkeys([*map(stage_of, steps), *(step.name for step in steps)])]
     if unknown := [name for name in names if name not in known]:
@@ -30,7 +30,7 @@ def run(names: list[str], plan: Plan) -> int:
     for reports in filter(None, (step.reports for step in steps)):
         shutil.rmtree(reports, ignore_errors=True)
     report = Report(LOGS)
-    outcomes = Graph(steps, Machine(plan.jobs, os.sched_getaffinity(0)), report).run()
+    outcomes = Graph(steps, machine, report).run()
     report.summary(steps, outcomes, plan.jobs)
     if few and "asan-smoke" in outcomes:
         print(f"With fewer than {MANY_JOBS} jobs, only tests of real processes ran under the address sanitizer")
@@ -43,13 +43,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="./dev test", description=__doc__)
     parser.add_argument("names", nargs="*", metavar="STAGE", help=f"quick, {', '.join(STAGES)}, or one step of a stage")
     parser.add_argument("--workers", type=int, help="system tests at once; by default five for every eight jobs")
+    parser.add_argument("--nice", type=int, help="of compilers and sweeps, which otherwise use only idle cores")
     options = parser.parse_args()
     jobs = int(os.environ["JOBS"])
+    machine = Machine(jobs, os.sched_getaffinity(0), options.nice)
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
     scratch = Path(tempfile.mkdtemp(prefix="tallyhost-"))
     try:
-        return run(options.names, Plan(jobs, options.workers or jobs * 5 // 8, scratch, LOGS))
+        return run(options.names, Plan(jobs, options.workers or jobs * 5 // 8, scratch, LOGS), machine)
     except KeyboardInterrupt:
         return 130
     finally:

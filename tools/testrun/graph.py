@@ -22,12 +22,21 @@ INTERRUPT_GRACE_S = 20
 class Machine:
     jobs: int
     cores: set[int]
+    # Lets compilers and sweeps go on while other work fills the machine. It is off because they then take time from the
+    # clusters under test, which the idle class does not. journal/quick-tests.md has a run that needed it.
+    niceness: int | None = None
 
     @property
     def timed_cores(self) -> set[int]:
         """None if too few would be left: then a timed step runs alone."""
         enough = min(self.jobs, len(self.cores)) >= 2 * TIMED_CORES
         return set(sorted(self.cores)[-TIMED_CORES:]) if enough else set()
+
+    def priority(self, step: Step) -> list[str]:
+        """The words before its command. The kernel takes a core from the idle class when another process wakes."""
+        if step.lane in (Lane.LIVE, Lane.TIMED):
+            return []
+        return ["chrt", "--idle", "0"] if self.niceness is None else ["nice", f"-n{self.niceness}"]
 
     def has_room(self, step: Step, running: Sequence[Step]) -> bool:
         alone = not self.timed_cores and any(each.lane == Lane.TIMED for each in (step, *running))
@@ -74,7 +83,8 @@ class Graph:
             elif len(verdicts) == len(step.after) and self._machine.has_room(step, running):
                 self._waiting.remove(step)
                 own_cores = self._machine.timed_cores if step.lane == Lane.TIMED else None
-                started = Running(step, own_cores or self._shared_cores, self._report.log(step))
+                cores = own_cores or self._shared_cores
+                started = Running(step, cores, self._machine.priority(step), self._report.log(step))
                 self._running[followers.submit(started.follow, partial(self._report.failure, step))] = started
                 self._share_cores()
                 self._report.started(step)

@@ -61,12 +61,10 @@ class Outcome:
 class Running:
     """A step's process. One thread calls `follow`, and any may call the rest."""
 
-    def __init__(self, step: Step, cores: set[int], log: Path) -> None:
+    def __init__(self, step: Step, cores: set[int], priority: Sequence[str], log: Path) -> None:
         self.step, self.log, self.began = step, log, time.monotonic()
         for folder in filter(None, (step.scratch, step.reports)):
             folder.mkdir(parents=True)
-        # The kernel takes a core from the idle class at once when another process wakes.
-        priority = ["chrt", "--idle", "0"] if step.lane in (Lane.COMPILE, Lane.COMPUTE) else []
         self.process = subprocess.Popen(
             ["taskset", "--cpu-list", ",".join(map(str, cores)), *priority, *step.command],
             env={**os.environ, "PYTHONUNBUFFERED": "1", **step.environment},
