@@ -9,6 +9,7 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace th::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
 
 Extremes find_extremes(std::span<const std::int64_t> values) {
   std::int64_t lowest = INT64_MAX;
@@ -24,6 +25,31 @@ std::int64_t find_sum(std::span<const std::int64_t> values) {
   std::uint64_t sum = 0;
   for (const std::int64_t value : values) sum += static_cast<std::uint64_t>(value);
   return static_cast<std::int64_t>(sum);
+}
+
+using GroupSums = std::array<std::int64_t, kMostComparedGroups>;
+
+template <std::size_t... Group>
+GroupSums sum_each(std::span<const std::int64_t> groups, std::int64_t base, const std::int64_t* values,
+                   std::index_sequence<Group...> /*all*/) {
+  const hn::ScalableTag<std::int64_t> lanes;
+  std::array sums{((void)Group, hn::Zero(lanes))...};
+  std::size_t at = 0;
+  for (; at + hn::Lanes(lanes) <= groups.size(); at += hn::Lanes(lanes)) {
+    const auto group = hn::Sub(hn::LoadU(lanes, &groups[at]), hn::Set(lanes, base));
+    const auto value = hn::LoadU(lanes, values + at);
+    ((sums[Group] = hn::Add(sums[Group], hn::IfThenElseZero(hn::Eq(group, hn::Set(lanes, Group)), value))), ...);
+  }
+  GroupSums all{hn::GetLane(hn::SumOfLanes(lanes, sums[Group]))...};
+  for (; at < groups.size(); ++at) all[groups[at] - base] += values[at];
+  return all;
+}
+
+GroupSums find_group_sums(std::span<const std::int64_t> groups, std::int64_t base, std::size_t count,
+                          const std::int64_t* values) {
+  if (count <= 2) return sum_each(groups, base, values, std::make_index_sequence<2>());
+  if (count <= 5) return sum_each(groups, base, values, std::make_index_sequence<5>());
+  return sum_each(groups, base, values, std::make_index_sequence<kMostComparedGroups>());
 }
 
 std::uint64_t find_bits(std::span<const std::int64_t> values, std::int64_t base) {
@@ -48,6 +74,7 @@ namespace {
 
 HWY_EXPORT(find_extremes);
 HWY_EXPORT(find_sum);
+HWY_EXPORT(find_group_sums);
 HWY_EXPORT(find_bits);
 HWY_EXPORT(test_counting);
 
@@ -56,6 +83,11 @@ HWY_EXPORT(test_counting);
 Extremes extremes_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_DISPATCH(find_extremes)(values); }
 
 std::int64_t sum_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_DISPATCH(find_sum)(values); }
+
+std::array<std::int64_t, kMostComparedGroups> sums_by_group(std::span<const std::int64_t> groups, std::int64_t base,
+                                                            std::size_t count, std::span<const std::int64_t> values) {
+  return HWY_DYNAMIC_DISPATCH(find_group_sums)(groups, base, count, values.data());
+}
 
 std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base) {
   return HWY_DYNAMIC_DISPATCH(find_bits)(values, base);

@@ -2,6 +2,7 @@
 
 // Loops over a whole column, picked at run time for the CPU's vectors.
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -18,6 +19,11 @@ struct Extremes {
 Extremes extremes_of(std::span<const std::int64_t> values);
 // It wraps around.
 std::int64_t sum_of(std::span<const std::int64_t> values);
+// Beyond this many groups, comparing each value's with all of them takes longer than adding to a sum in memory.
+inline constexpr std::size_t kMostComparedGroups = 8;
+// Element g is the sum of the values whose group is base + g. There are `count` groups, and no sum may overflow.
+std::array<std::int64_t, kMostComparedGroups> sums_by_group(std::span<const std::int64_t> groups, std::int64_t base,
+                                                            std::size_t count, std::span<const std::int64_t> values);
 // Bit i is set if some value is base + i. All are less than 64 above the base.
 std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base);
 // Whether they are 0, 1, 2 and so on.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 #include "base/check.h"
 #include "partial/column_loops.h"
@@ -15,6 +14,22 @@ namespace {
 constexpr std::size_t kLanes = 4;
 
 bool cannot_overflow(std::span<const std::int64_t> values) { return magnitude_of(values) <= INT64_MAX; }
+
+// Neighbouring values go to different copies of their group's sum, so that a run of one group does not wait for itself.
+std::array<std::int64_t, FlatColumn::kMostGroups> sums_in_lanes(FlatColumn::Groups groups,
+                                                                std::span<const std::int64_t> values) {
+  std::array<std::array<std::int64_t, FlatColumn::kMostGroups>, kLanes> lanes{};
+  std::size_t i = 0;
+  for (; i + kLanes <= values.size(); i += kLanes) {
+#pragma GCC unroll kLanes
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      lanes[lane][groups.of[i + lane] - groups.base] += values[i + lane];
+  }
+  for (; i < values.size(); ++i) lanes[0][groups.of[i] - groups.base] += values[i];
+  for (const auto& lane : std::span(lanes).subspan(1))
+    std::ranges::transform(lanes[0], lane, lanes[0].begin(), std::plus());
+  return lanes[0];
+}
 
 }  // namespace
 
@@ -64,26 +79,19 @@ void FlatColumn::add(std::uint32_t cell, std::span<const std::int64_t> values) {
   add_each([cell](std::size_t /*i*/) { return cell; }, values);
 }
 
-// Neighbouring values go to different copies of their group's sum, so that a run of one group does not wait for itself.
 void FlatColumn::add(const Groups& groups, std::span<const std::int64_t> values) {
   const auto [of, base, cells] = groups;
   TH_CHECK(of.size() == values.size() && cells.size() <= kMostGroups);
   if (merge_ != abi::Merge::sum || !cannot_overflow(values)) {
     return add_each([groups](std::size_t i) { return groups.cells[groups.of[i] - groups.base]; }, values);
   }
-  using Lanes = std::array<std::int64_t, kLanes>;
-  std::array<Lanes, kMostGroups> sums;
-  std::fill_n(sums.begin(), cells.size(), Lanes{});
-  std::size_t i = 0;
-  for (; i + kLanes <= values.size(); i += kLanes) {
-#pragma GCC unroll kLanes
-    for (std::size_t lane = 0; lane < kLanes; ++lane) sums[of[i + lane] - base][lane] += values[i + lane];
-  }
-  for (; i < values.size(); ++i) sums[of[i] - base][0] += values[i];
-  for (std::size_t group = 0; group < cells.size(); ++group) {
-    const std::int64_t sum = std::reduce(sums[group].begin(), sums[group].end());
-    if (sum != 0) add(cells[group], {&sum, 1});
-  }
+  const auto add_sums = [&](const auto& sums) {
+    for (std::size_t group = 0; group < cells.size(); ++group) {
+      if (sums[group] != 0) add(cells[group], {&sums[group], 1});
+    }
+  };
+  cells.size() <= kMostComparedGroups ? add_sums(sums_by_group(of, base, cells.size(), values))
+                                      : add_sums(sums_in_lanes(groups, values));
 }
 
 FlatColumn FlatColumn::subset(std::span<const std::uint32_t> cells) const {
