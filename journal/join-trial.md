@@ -1,5 +1,7 @@
 # Trying joins on made-up rows
 
+The trial [is deleted](adding-up.md). b837c4a is the last release that had it.
+
 The SDK cannot see the keys of a standard container, and a wrong join has the same form as a right one. So `call/join_trial.cc` tests what makes it wrong: its answer depends on which rows share a partition.
 
 - **The rows are made up,** because real ones show a wrong join only where some partition has both sides, and the coordinator has none. No two tables share a partition key, so a cluster could place them together or apart.

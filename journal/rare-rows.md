@@ -1,5 +1,7 @@
 # Marks that are wrong only on rare rows
 
+These checks [are deleted](adding-up.md). b837c4a is the last release that had them.
+
 `additive` is the developer's word that what a row adds depends on no other row. Slices are exact only if that is true. The first audits tried it on
 samples, which [missed rare rows](bugs/wrong-mark-on-rare-rows.md).
 
@@ -9,7 +11,7 @@ The check of a whole window gives a partition's rows to one instance, to eight i
 function cannot hold them, it goes through them in stretches.
 
 **An order takes a shortcut only if such a check vouches for it. Otherwise it runs plainly, and leaves a check behind.** No call waits for a check, unless its plain
-run has passed a cap that the shortcut keeps. [The manual](../docs/architecture.md#checks-of-whole-windows) says what a check vouches for: at first only itself, and
+run has passed a cap that the shortcut keeps. The manual of 0.6.0 said what a check vouches for: at first only itself, and
 after an allowance of 64 checks or 33 million rows anything of a like size. A *member* is one column of one tally of the partial, and a result that adds to a member
 which no checked row has added to is never used. Habits are checked where their slices are made ahead, so a deploy or a hand-over finds them proved.
 

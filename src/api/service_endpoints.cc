@@ -2,6 +2,7 @@
 
 #include "api/endpoints.h"
 #include "api/json.h"
+#include "shard/stage_run.h"
 
 namespace th {
 namespace {
@@ -18,7 +19,7 @@ Json describe(const ServiceVersion& version) {
 Json reuses_partials(const abi::Manifest& manifest, const abi::Route& route) {
   std::set<bool> answers;
   for (const abi::Stage& stage : manifest.stages) {
-    if (route.stage.empty() || route.stage == stage.name) answers.insert(stage.additive && stage.combine);
+    if (route.stage.empty() || route.stage == stage.name) answers.insert(can_reuse(stage));
   }
   if (!answers.contains(true)) return false;
   return answers.size() == 1 ? Json(true) : Json();

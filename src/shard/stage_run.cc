@@ -33,10 +33,13 @@ Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows,
   return adder.finish();
 }
 
+bool can_reuse(const abi::Stage& stage) {
+  return stage.shape == abi::Shape::row && stage.inputs.size() == 1 && !stage.inputs[0].grouped;
+}
+
 bool can_reuse(const Program& program, const Job& job) {
   const std::vector<abi::Stage>& stages = program.manifest().stages;
-  return job.stage < stages.size() && stages[job.stage].shape == abi::Shape::row && job.inputs.size() == 1 &&
-         !job.inputs[0].grouped;
+  return job.stage < stages.size() && can_reuse(stages[job.stage]) && job.inputs.size() == 1;
 }
 
 }  // namespace th

@@ -11,7 +11,8 @@ namespace th {
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
                         TopForm form = {});
 
-// Whether the partials of any parts of a job's rows add up to that of all, so that a host may keep them.
+// Whether the partials of any parts of a stage's rows add up to that of all, so that a host may keep them.
+bool can_reuse(const abi::Stage& stage);
 bool can_reuse(const Program& program, const Job& job);
 
 }  // namespace th

@@ -100,11 +100,6 @@ class Ints {
   std::uint8_t width_ = 1;
 };
 
-// Eight-byte integers that lie in several places. A view.
-struct IntPieces {
-  std::span<const std::span<const std::int64_t>> pieces;
-};
-
 struct TallyHeader {
   std::string_view name;
   KeyKind key_kind = KeyKind::integer;
@@ -144,7 +139,7 @@ struct Magnitudes {
 };
 
 // Streams a partial to `Sink`, a function of a string_view. Call tally() for each tally, then column() for each of its
-// columns. Values come from functions of an index, which return an int64 or a Wide, or from Ints or IntPieces. Knowing
+// columns. Values come from functions of an index, which return an int64 or a Wide, or from Ints. Knowing
 // their Magnitudes saves a pass.
 template <class Sink>
 class PartialWriter {
@@ -199,12 +194,6 @@ class PartialWriter {
   void ints(std::size_t count, const Ints& values, std::optional<Magnitudes> /*known*/) {
     small(values.width(), count);
     sink_(values.bytes());
-  }
-
-  void ints(std::size_t count, IntPieces values, std::optional<Magnitudes> /*known*/) {
-    small(sizeof(std::int64_t), count);
-    for (const auto piece : values.pieces)
-      sink_(std::string_view(reinterpret_cast<const char*>(piece.data()), piece.size_bytes()));
   }
 
   template <class Get>
