@@ -15,7 +15,7 @@ set(TH_TIERS
     "catalog partition results"
     "cluster"
     "ingest deploy"
-    "shard"
+    "shard archive"
     "call"
     "api"
     "node"

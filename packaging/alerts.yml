@@ -59,6 +59,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of writes must be sent again. Run `tallyhost status`."
+      - alert: TallyhostArchiveBehind
+        expr: max by (job) (tallyhost_archive_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }} of writes. Run `tallyhost status`."
       - alert: TallyhostDiskFilling
         expr: tallyhost_disk_free_bytes < 2 * 2^30 or predict_linear(tallyhost_disk_free_bytes[1h], 6 * 3600) < 0
         for: 15m

@@ -329,7 +329,7 @@ def test_an_unfinished_damaged_or_newer_backup_is_refused_before_anything_change
     checksum = xxh3(b"", ctypes.c_size_t(0), ctypes.c_uint64(99))
     varint = bytes(checksum >> shift & 127 | 128 for shift in range(0, 63, 7)) + bytes([checksum >> 63])
     (copy / "index").write_bytes(bytes([3, 99]) + varint + b"\0")
-    assert "has format 99, and this release reads up to 7" in refusal(cluster, "restore", copy)
+    assert "has format 99, and this release reads up to 8" in refusal(cluster, "restore", copy)
     assert cluster.request("GET", "/v1/tables").ok() == {"tables": []}
 
 

@@ -87,7 +87,8 @@ def test_a_checkpoint_that_was_written_and_not_stored_leaves_no_file(noise, tmp_
     folder = cluster.data_dir(1) / "groups" / str(int(next(iter(results))[:2], 16))
     # The file is opened to be written, and then again to be sent.
     with calls.failing("open-to-read", errno.EMFILE, folder / "*.results", once=True):
-        cluster.cli("backup", tmp_path / "backup")
+        cluster.cli("archive", "start", tmp_path / "archive")
+    cluster.cli("archive", "stop")
     assert "failed on purpose" in cluster.log(1)
     erase(cluster, results)
     cluster.retrying("POST", PURGE).ok()

@@ -1,4 +1,4 @@
-"""What a backup caught in its first moment can be sent again, even if a table was replaced in that moment."""
+"""A backup holds exactly what was done before the time that `restore` prints, whatever happens as it starts."""
 
 import datetime
 import re
@@ -18,7 +18,6 @@ WORK = [
     ("PUT", "/v1/tables/prices", PRICES),
     ("POST", "/v1/tables/prices/rows", [{"shop": 1, "item": "kept"}]),
 ]
-REVIVES = pytest.mark.xfail(reason="the insert runs again and the drop replays", raises=AssertionError, strict=True)
 
 
 def work(cluster):
@@ -35,7 +34,7 @@ def items(cluster):
     return [row["item"] for row in cluster.retrying("GET", "/v1/tables/prices/rows?key=1").ok()["rows"]]
 
 
-@pytest.mark.parametrize("before", [pytest.param("holds", marks=REVIVES), "groups"])
+@pytest.mark.parametrize("before", ["holds", "groups"])
 def test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone(start_cluster, tmp_path, before):
     def admit(_verb, path, _body):
         while f"/{before}/" in path and due:
@@ -51,7 +50,9 @@ def test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_g
 
     new = start_cluster(nodes=1, partitions=2)
     new.cli("restore", tmp_path / "backup")
-    work(new)
+    if before == "groups":
+        assert items(new) == []
+        work(new)
     assert items(new) == ["kept"]
 
 
@@ -92,7 +93,7 @@ def test_the_start_that_restore_prints_follows_the_search_for_a_node(start_clust
     """Each of the command's clients waits two seconds for the first URL, whose node is frozen."""
 
     def admit(_verb, path, _body):
-        if "/holds/" in path:
+        if "/logs/" in path:
             held.append(datetime.datetime.now(datetime.UTC))
         elif not held:
             asked.append(datetime.datetime.now(datetime.UTC))
@@ -106,7 +107,6 @@ def test_the_start_that_restore_prints_follows_the_search_for_a_node(start_clust
     assert asked[0] + datetime.timedelta(seconds=1.5) < printed_start(tmp_path / "backup") < held[0]
 
 
-@pytest.mark.xfail(reason="only the write without a key applies again", raises=AssertionError, strict=True)
 def test_a_keyed_write_that_follows_one_without_a_key_stays_in_force(start_cluster, tmp_path):
     def delete_and_insert(cluster):
         cluster.retrying("DELETE", "/v1/tables/prices/rows?key=1").ok()
@@ -125,5 +125,4 @@ def test_a_keyed_write_that_follows_one_without_a_key_stays_in_force(start_clust
 
     new = start_cluster(nodes=1, partitions=2)
     new.cli("restore", tmp_path / "backup")
-    delete_and_insert(new)
     assert items(new) == ["kept"]

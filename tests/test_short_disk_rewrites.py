@@ -78,7 +78,6 @@ def test_a_backup_needs_next_to_no_room_on_a_node(disk, start_cluster, tmp_path)
     tallyhost("restore", "--check", tmp_path / "backup")
 
 
-@pytest.mark.xfail(reason="results are first copied to files on the node", raises=AssertionError, strict=True)
 def test_a_backup_needs_no_room_for_a_copy_of_results(disk, start_cluster, tmp_path):
     (tmp_path / "service").mkdir()
     shutil.copy(ROOT / "tests/services/neighbour.cc", tmp_path / "service")

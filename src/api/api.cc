@@ -90,9 +90,9 @@ std::optional<Duration> wait_for_fresh_catalog(const Endpoint& endpoint) {
                endpoint.handler))
     return kRefreshTimeoutForLists;
   // What these do would outlast a revocation that this node has missed. They need the catalog's leader anyway.
-  if (endpoint.method != "GET" &&
-      (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
-       endpoint.pattern == "/v1/tables/{name}" || endpoint.handler == drain_node || endpoint.handler == purge_table))
+  if (endpoint.method != "GET" && (endpoint.need == Need::deploy || endpoint.pattern.starts_with("/v1/principals") ||
+                                   endpoint.pattern == "/v1/tables/{name}" || endpoint.pattern == "/v1/archive" ||
+                                   endpoint.handler == drain_node || endpoint.handler == purge_table))
     return kRefreshTimeoutForChanges;
   return std::nullopt;
 }
@@ -135,12 +135,13 @@ struct Api::Parts {
   Access access;
 };
 
-Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options)
+Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
+         archive::Archiver& archiver, ApiOptions options)
     : parts_(new Parts{
           {env, bus, replicas, cluster, calls, deployer, Ingest(env, bus, replicas, cluster, options.find_zone),
-           KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token},
+           KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token, archiver},
           Access(options.formation_token)}) {
-  serve_fences(parts_->shared);
+  serve_backups(parts_->shared);
   serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
     done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
@@ -271,7 +272,8 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   exchange.parameters = std::move(found->parameters);
   exchange.query = std::move(found->query);
   exchange.caller = *std::move(caller);
-  if (endpoint.need == Need::write) pass_epochs(parts.bus.epochs(), exchange);
+  if (contains(std::array{Need::write, Need::deploy, Need::admin}, endpoint.need))
+    pass_epochs(parts.bus.epochs(), exchange);
   const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
   Result<> handled = check_size(request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = check_nothing_ignored(exchange, endpoint);

@@ -9,6 +9,9 @@
 
 namespace th {
 
+namespace archive {
+class Archiver;
+}
 struct Endpoint;
 struct Exchange;
 
@@ -21,7 +24,8 @@ struct ApiOptions {
 // The HTTP interface: finds a request's endpoint, authorises it and hands it over. Loop thread only.
 class Api final : public HttpHandler {
  public:
-  Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer, ApiOptions options);
+  Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
+      archive::Archiver& archiver, ApiOptions options);
   ~Api() override;
 
   void screen(HttpRequest head, Fn<void(Screened)> done) override;

@@ -4,15 +4,37 @@
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
+#include "archive/log_reading.h"
+#include "catalog/machine.h"
 #include "partition/commands.h"
 #include "partition/partition.h"
 #include "replica/protocol.h"
+#include "results/result_store.h"
 
 namespace th {
 namespace {
 
 constexpr Duration kAskTimeout = 5s;
 constexpr Duration kFencePatience = 1s;
+
+struct ReadCatalog {
+  static constexpr MessageKind kKind{830, Lane::bulk};
+  using Reply = std::pair<LogIndex, Catalog>;
+};
+
+struct ReadResults {
+  static constexpr MessageKind kKind{831, Lane::bulk};
+  using Reply = results::DumpPage;
+  GroupId group;
+  Bytes from;
+  Epoch through;
+};
+
+archive::Context context_of(ApiParts& parts) { return {parts.env, parts.bus, parts.replicas, parts.cluster}; }
+
+std::unexpected<Error> leaderless(GroupId group) {
+  return fail(Code::unavailable, "no_leader", "no leader answered for group {}", group);
+}
 
 // A partition that has gone on from an older replica may have yet to hear of a drop. See TableKeeper.
 bool has_dropped_table(const ApiParts& parts, GroupId group) {
@@ -54,7 +76,7 @@ void fence(ApiParts& parts, GroupId group, Done<Fenced> done) {
                   }
                   if (fenced) parts.cluster.router().learn(group, fenced->hint);
                   parts.cluster.router().doubt(group);
-                  done(fail(Code::unavailable, "no_leader", "no leader answered for group {}", group));
+                  done(leaderless(group));
                 });
 }
 
@@ -101,9 +123,74 @@ Result<HoldState> parse_hold(const Exchange& exchange, HoldState::Action action)
   return command;
 }
 
+Result<Epoch> parse_cut(const ApiParts& parts, const Exchange& exchange) {
+  if (ClusterId(TH_TRY(exchange.number("cluster"))) != parts.cluster.catalog()->cluster)
+    return fail(Code::conflict, "other_cluster", "one of the URLs names a node of another cluster");
+  return Epoch(TH_TRY(exchange.number("through")));
+}
+
+// The cut follows the catalog's state and every hold.
+void find_cut(ApiParts& parts, const Outcomes& holds, Done<HeldCluster> done) {
+  HeldCluster held{.held_at = std::vector<LogIndex>(kFirstPartitionGroup)};
+  for (const Result<Bytes>& outcome : holds) {
+    const LogIndex index = outcome ? decode<LogIndex>(*outcome).value_or(LogIndex()) : LogIndex();
+    if (!index) return done(leaderless(GroupId(held.held_at.size())));
+    held.held_at.push_back(index);
+  }
+  auto conclude = [&parts, held = std::move(held), done = std::move(done)](Result<ReadCatalog::Reply> state) mutable {
+    if (!state) {
+      parts.cluster.router().doubt(kCatalogGroup);
+      return done(try_again(state.error()));
+    }
+    std::tie(held.held_at[kCatalogGroup.value], held.catalog) = *std::move(state);
+    archive::find_present(context_of(parts),
+                          [held = std::move(held), done = std::move(done)](const Result<archive::Point>& cut) mutable {
+                            if (!cut) return done(try_again(cut.error()));
+                            held.cut = *cut;
+                            done(std::move(held));
+                          });
+  };
+  parts.cluster.router().ask_leader(kCatalogGroup, ReadCatalog{}, kAskTimeout, std::move(conclude));
+}
+
+// Commits an empty entry of a later epoch. None up to `cut` can follow it, even if all nodes restart with clocks that
+// are behind.
+void seal_log(ApiParts& parts, GroupId group, Epoch cut, Done<> done) {
+  parts.bus.epochs().witness(cut.next());
+  parts.cluster.proposer().submit({{group, {}, /*from_reserve=*/true}}, kAskTimeout,
+                                  [done = std::move(done)](const Outcomes& outcomes) mutable {
+                                    done(outcomes[0] ? Result<>() : try_again(outcomes[0].error()));
+                                  });
+}
+
+void read_results(ApiParts& parts, ReadResults request, Done<results::DumpPage> done) {
+  auto read = [&parts, request, done = std::move(done)](const std::vector<Fenced>& fences) mutable {
+    const auto store = std::dynamic_pointer_cast<ResultStore>(parts.replicas.machine(request.group));
+    if (!fences[0].passed || !store) return done(leaderless(request.group));
+    offload(
+        parts.env, Pool::spare, [store, request] { return store->read_page(request.from, request.through); },
+        std::move(done));
+  };
+  parts.replicas.fence({request.group}, kFencePatience, std::move(read));
+}
+
+template <class Body>
+Done<Body> answer_sealed(Exchange& exchange, std::string_view subject) {
+  return exchange.answer<Body>([subject](const Body& body) { return binary(seal_body(subject, encode(body))); });
+}
+
 }  // namespace
 
-void serve_fences(ApiParts& parts) {
+void serve_backups(ApiParts& parts) {
+  detour::serve<ReadCatalog>(parts.bus, [&parts](NodeId /*hop*/, ReadCatalog, Done<ReadCatalog::Reply> done) {
+    const auto machine = std::static_pointer_cast<CatalogMachine>(parts.replicas.machine(kCatalogGroup));
+    if (!machine || !parts.replicas.leads(kCatalogGroup)) return done(leaderless(kCatalogGroup));
+    const auto [index, catalog] = machine->applied();
+    done(ReadCatalog::Reply(index, *catalog));
+  });
+  detour::serve<ReadResults>(parts.bus, [&parts](NodeId /*hop*/, ReadResults request, Done<results::DumpPage> done) {
+    read_results(parts, std::move(request), std::move(done));
+  });
   parts.bus.serve<FenceGroup>([&parts](NodeId /*from*/, FenceGroup request, Done<Fenced> done) {
     parts.replicas.fence(
         {request.group}, kFencePatience,
@@ -115,32 +202,56 @@ void serve_fences(ApiParts& parts) {
 }
 
 Result<> back_up_catalog(ApiParts& parts, Exchange& exchange) {
-  with_latest_catalog(parts, exchange.answer<Catalog>(
-                                 [](const Catalog& catalog) { return binary(seal_body("catalog", encode(catalog))); }));
+  with_latest_catalog(parts, answer_sealed<Catalog>(exchange, "catalog"));
   return {};
 }
 
-// One request does all three steps, so that tables have little time to change between the two catalogs.
+// A repeat keeps the holds that were taken. A group without a leader is no failure of this node, so the body tells of
+// it.
 Result<> take_holds(ApiParts& parts, Exchange& exchange) {
   const HoldState command = TH_TRY(parse_hold(exchange, HoldState::Action::take));
-  auto done = exchange.answer<HeldCluster>(
-      [](const HeldCluster& cluster) { return binary(seal_body("holds", encode(cluster))); });
-  const std::int64_t asked_us = parts.cluster.checked_wall_us();
-  with_latest_catalog(parts, [&parts, command, asked_us, done = std::move(done)](Result<Catalog> before) mutable {
-    if (!before) return done(std::unexpected(before.error()));
-    auto conclude = [&parts, held = HeldCluster{.before = *std::move(before), .asked_us = asked_us},
-                     done = std::move(done)](const Outcomes& outcomes) mutable {
-      held.held_at.resize(kFirstPartitionGroup);
-      for (const Result<Bytes>& outcome : outcomes)
-        held.held_at.push_back(outcome ? decode<LogIndex>(*outcome).value_or(LogIndex()) : LogIndex());
-      with_latest_catalog(parts, [held = std::move(held), done = std::move(done)](Result<Catalog> after) mutable {
-        if (!after) return done(std::unexpected(after.error()));
-        held.after = *std::move(after);
-        done(std::move(held));
-      });
-    };
-    tell_partitions(parts, command, std::move(conclude));
+  tell_partitions(parts, command, [&parts, respond = std::move(exchange.respond)](const Outcomes& holds) mutable {
+    find_cut(parts, holds, [respond = std::move(respond)](const Result<HeldCluster>& held) mutable {
+      respond(binary(seal_body("holds", encode(held))));
+    });
   });
+  return {};
+}
+
+Result<> back_up_log(ApiParts& parts, Exchange& exchange) {
+  const std::string& id = exchange.parameters[0];
+  const GroupId group = id == "0" ? kCatalogGroup : TH_TRY(parse_data_group(*parts.cluster.catalog(), id));
+  const LogCursor cursor{group, LogIndex(TH_TRY(exchange.number("after")))};
+  const Epoch cut = TH_TRY(parse_cut(parts, exchange));
+  seal_log(parts, group, cut,
+           [&parts, cursor, cut, done = answer_sealed<LogPage>(exchange, "log")](Result<> sealed) mutable {
+             if (!sealed) return done(std::unexpected(sealed.error()));
+             archive::read_logs(
+                 context_of(parts), {cursor}, cut, [done = std::move(done)](archive::Reading reading) mutable {
+                   Result<LogPage>& page = reading.pages[0];
+                   done(page || page.error().code == Code::expired ? std::move(page) : try_again(page.error()));
+                 });
+           });
+  return {};
+}
+
+Result<> back_up_results(ApiParts& parts, Exchange& exchange) {
+  const std::string from = TH_TRY(exchange.options())["from"];
+  ReadResults request{TH_TRY(parse_data_group(*parts.cluster.catalog(), exchange.parameters[0])),
+                      Bytes(from.size() / 2, '\0'), TH_TRY(parse_cut(parts, exchange))};
+  if (kind_of(request.group) != GroupKind::results ||
+      !from_hex(from, {reinterpret_cast<std::uint8_t*>(request.from.data()), request.from.size()}))
+    return fail(Code::bad_request, "bad_query", "give a result group, and the key to start from in hex digits");
+  auto read = [&parts, request, done = answer_sealed<results::DumpPage>(exchange, "results")](Result<> sealed) mutable {
+    if (!sealed) return done(std::unexpected(sealed.error()));
+    Router& router = parts.cluster.router();
+    router.ask_leader(request.group, request, kAskTimeout,
+                      [&router, group = request.group, done = std::move(done)](Result<results::DumpPage> page) mutable {
+                        if (!page) router.doubt(group);
+                        done(page ? std::move(page) : try_again(page.error()));
+                      });
+  };
+  from.empty() ? seal_log(parts, request.group, request.through, std::move(read)) : read({});
   return {};
 }
 
@@ -183,8 +294,7 @@ Result<> open_snapshot(ApiParts& parts, Exchange& exchange) {
   const GroupId group = TH_TRY(parse_data_group(*parts.cluster.catalog(), exchange.parameters[0]));
   const Duration wait = std::chrono::seconds(std::min<std::uint64_t>(TH_TRY(exchange.number("wait_s")), 3600));
   const std::uint64_t backup = TH_TRY(exchange.number("backup"));
-  auto done = exchange.answer<OpenedSnapshot>(
-      [](const OpenedSnapshot& opened) { return binary(seal_body("snapshot", encode(opened))); });
+  auto done = answer_sealed<OpenedSnapshot>(exchange, "snapshot");
   fence(parts, group, [&parts, group, backup, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
     if (!fenced) return done(std::unexpected(fenced.error()));
     open_at(parts, fenced->hint.leader, {group, fenced->index, backup}, wait, std::move(done));

@@ -1,10 +1,11 @@
 #pragma once
 
+#include "archive/format.h"
 #include "catalog/catalog.h"
 #include "replica/replicas.h"
 
-// The encoded bodies of /v1/backup and /v1/restores, and the one message between nodes that they add. Those that are
-// not a file with a checksum of its own are sealed.
+// The encoded bodies of /v1/backup and /v1/restores, and a message between nodes that they share with purges. Those
+// that are not a file with a checksum of its own are sealed.
 namespace th {
 
 // A backup is in the formats of the release that reads it from the nodes, so the command must be of theirs.
@@ -23,13 +24,11 @@ struct FenceGroup {
   GroupId group;
 };
 
-// The answer to a backup that has asked every partition to hold its state.
+// The answer to a backup that has asked every partition to hold its state. The logs lead on from there to `cut`.
 struct HeldCluster {
-  Catalog before;
-  std::vector<LogIndex> held_at;  // By GroupId. Zero for a partition that did not answer, and for other groups.
-  Catalog after;
-  // When the request came, and so before any of its holds. See Cluster::checked_wall_us().
-  std::int64_t asked_us = 0;
+  Catalog catalog;
+  std::vector<LogIndex> held_at;  // By GroupId. Zero for the result groups.
+  archive::Point cut;
 };
 
 struct OpenedSnapshot {

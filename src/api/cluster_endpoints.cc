@@ -1,8 +1,10 @@
 #include "api/endpoints.h"
 #include "api/first_token.h"
 #include "api/json.h"
+#include "archive/archiver.h"
 #include "cluster/diagnosis.h"
 #include "deploy/service_problems.h"
+#include "ingest/formats/timestamps.h"
 
 namespace th {
 namespace {
@@ -54,6 +56,26 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"free_bytes", node.free_bytes}};
 }
 
+std::optional<ArchiveReport> archive_of(const ClusterReport& report) {
+  const auto keeper =
+      std::ranges::find(report.nodes, report.groups.at(kCatalogGroup.value).hint.leader, &NodeReport::id);
+  return keeper == report.nodes.end() ? std::nullopt : keeper->archive;
+}
+
+Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
+  if (catalog.archive.empty()) return nullptr;
+  const ArchiveReport known = report.value_or(ArchiveReport{.trouble = "no node keeps it just now"});
+  const auto time = [](std::optional<std::int64_t> time_us) {
+    return time_us ? Json(format_timestamp(*time_us)) : Json();
+  };
+  return {{"destination", catalog.archive},
+          {"following", known.following},
+          {"lag_us", report ? Json(known.lag_us) : Json()},
+          {"from", time(known.from_us)},
+          {"until", time(known.until_us)},
+          {"trouble", known.trouble}};
+}
+
 Json describe(const Env& env, const Catalog& catalog, const ClusterReport& report,
               const std::vector<Problem>& of_services) {
   Json nodes = Json::array();
@@ -70,6 +92,8 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
   std::vector<Problem> found = diagnose(catalog, report, env.limits);
   found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), of_services.begin(),
                of_services.end());
+  for (Problem& one : archive::diagnose(catalog, archive_of(report)))
+    found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
   for (const Problem& one : found) {
     problems.push_back({{"severity", one.severity}, {"what", one.what}, {"advice", one.advice}});
   }
@@ -78,6 +102,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"version", catalog.version},
           {"replicas", catalog.replicas},
           {"time_us", catalog.time_us},
+          {"archive", describe_archive(catalog, archive_of(report))},
           {"problems", std::move(problems)},
           {"nodes", std::move(nodes)},
           {"catalog", describe(0, report.groups.at(kCatalogGroup.value))},

@@ -12,6 +12,10 @@
 
 namespace th {
 
+namespace archive {
+class Archiver;
+}
+
 // What the endpoints work on.
 struct ApiParts {
   Env& env;
@@ -24,6 +28,7 @@ struct ApiParts {
   KeyReader key_reader;
   CallMetrics call_metrics;
   Digest formation_token;  // See ApiOptions.
+  archive::Archiver& archiver;
 };
 
 // A handler returns an error only if it has not taken Exchange::respond. After Code::not_found it runs once more
@@ -60,8 +65,8 @@ std::unexpected<Error> unknown_call();
 
 // Purges this node's files when another asks.
 void serve_purges(ApiParts& parts);
-// Answers the other nodes' FenceGroup.
-void serve_fences(ApiParts& parts);
+// Answers what other nodes ask for a backup.
+void serve_backups(ApiParts& parts);
 // The number of a partition's group or of a result group.
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 
@@ -75,7 +80,8 @@ Handler get_health, get_ready, get_metrics, get_activity;                       
 Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
 Handler get_cluster, form_cluster, drain_node, lose_node, accept_time;                    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
-Handler take_holds, renew_holds, release_holds;                                           // backup_endpoints.cc
+Handler take_holds, renew_holds, release_holds, back_up_log, back_up_results;             // backup_endpoints.cc
+Handler start_archive, stop_archive;                                                      // archive_endpoints.cc
 Handler purge_table, erase_call;                                                          // erasure_endpoints.cc
 Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc
 

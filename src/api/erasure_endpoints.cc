@@ -2,6 +2,7 @@
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
+#include "archive/archiver.h"
 #include "base/contains.h"
 #include "cluster/ask_all.h"
 #include "cluster/proposer.h"
@@ -184,7 +185,19 @@ void serve_purges(ApiParts& parts) {
 // The tables share each node's log, so all are purged together. The name may so be that of a dropped table.
 Result<> purge_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
-  const auto purge = std::make_shared<Purge>(parts, exchange.answer<Unheard>(render_unheard));
+  const std::string& archive = parts.cluster.catalog()->archive;
+  if (!archive.empty() && exchange.request.header("tallyhost-keep-archive")) {
+    return fail(Code::conflict, "ends_archive",
+                "a purge drops all that the archive in {} holds so far, so no earlier time can be restored", archive);
+  }
+  // The archive's new base is copied from files that have been purged.
+  auto purge_archive = [&parts, done = exchange.answer<Unheard>(render_unheard)](Result<Unheard> purged) mutable {
+    if (!purged) return done(std::move(purged));
+    parts.archiver.start_over([purged = std::move(purged), done = std::move(done)](const Result<>& dropped) mutable {
+      done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
+    });
+  };
+  const auto purge = std::make_shared<Purge>(parts, std::move(purge_archive));
   parts.cluster.report([purge](const ClusterReport& report) { purge->start(report); });
   return {};
 }

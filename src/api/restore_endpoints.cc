@@ -58,15 +58,6 @@ Result<> check_no_rescue(const ApiParts& parts) {
   return {};
 }
 
-// The command may run on this node's machine, so their two clocks are no check on each other.
-Result<> hold_to_clocks(const ApiParts& parts, FinishRestore& finish) {
-  if (!parts.cluster.catalog()->restoring) return {};
-  const std::int64_t clocks_us = TH_TRY(parts.cluster.clocks_us());
-  finish.hold_until_us += std::max<std::int64_t>(clocks_us - finish.now_us, 0);
-  finish.now_us = std::min(finish.now_us, clocks_us);
-  return {};
-}
-
 }  // namespace
 
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) {
@@ -127,7 +118,6 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   parts.cluster.refresh(kStepTimeout,
                         [&parts, exchange = std::move(exchange), finish = std::move(finish)](Result<> ready) mutable {
                           if (ready) ready = check_no_rescue(parts);
-                          if (ready) ready = hold_to_clocks(parts, finish);
                           if (ready) ready = change_catalog(parts, exchange, std::move(finish));
                           if (!ready) exchange.respond(problem(ready.error()));
                         });

@@ -33,12 +33,6 @@ HttpResponse render_rows(const KeyRows& rows) {
                       rows.partition, rows.leader.leader, rows.leader.term, rows.index, rows.more, rows.json)};
 }
 
-bool may_have_overdue_rows(const Catalog& catalog, const std::string& name) {
-  if (!catalog.holds_expiry()) return false;
-  const auto table = catalog.tables.find(name);
-  return table != catalog.tables.end() && table->second.schema.retention_s > 0;
-}
-
 Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
   if (exchange.request.header("content-encoding").value_or("identity") != "identity") {
     return fail(Code::unsupported_media_type, "content_encoding",
@@ -51,10 +45,6 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
                        .kind = kind,
                        .arrived = exchange.request.arrived};
   request.principal_ordinal = exchange.caller.principal->ordinal();
-  const Result<std::int64_t> clocks_us = parts.cluster.clocks_us();
-  if (!clocks_us && kind == WriteKind::insert && may_have_overdue_rows(*parts.cluster.catalog(), request.table))
-    return std::unexpected(clocks_us.error());
-  request.clocks_us = clocks_us.value_or(0);
   request.options = TH_TRY(exchange.options());
   request.table_id = TH_TRY(table_id_of(exchange));
   request.idempotency_key = TH_TRY(exchange.idempotency_key());

@@ -48,6 +48,8 @@ struct Limits {
   Duration fence_spacing = 4ms;                // Between two fence rounds of a busy node.
   OrZero<Duration> spare_follower_wait{15ms};  // Then spare followers get an entry too. Zero: at once.
   Duration follower_apply_interval = 400ms;
+  // The archive takes a new base once its logs since the last outweigh both that base and this.
+  std::uint64_t archive_log_bytes = 1_GiB;
   std::uint64_t log_keep_bytes = 512_MiB;  // A group is checkpointed once it holds back half to all of this.
   std::uint64_t cached_entry_bytes = 128_MiB;
   std::uint64_t unapplied_bytes = 256_MiB;    // Of a node's proposals. One group may hold a quarter.

@@ -165,8 +165,7 @@ struct Restoring {
   std::vector<std::uint32_t> runs;
 };
 
-// After a restore no row expires, so that writes can be sent again. It ends with AcceptTime, or when the catalog's time
-// reaches `until_us`. `at_us` is the backup's time, by which `status` tells how far expiry is behind.
+// No longer used. Formats 5 to 7 held the expiry of rows back after a restore.
 struct ExpiryHold {
   std::int64_t at_us = 0;
   std::int64_t until_us = 0;
@@ -232,12 +231,11 @@ struct Catalog {
   // On these, two copies differed that a release before 0.3.0 had split. They wait for the operator. See reconcile().
   std::vector<std::string> disputed_tables;
   std::vector<std::string> disputed_services;
+  std::string archive;  // Where the cluster keeps one, if it does.
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
-  bool holds_expiry() const { return time_us < expiry_hold.until_us; }
-  std::int64_t expiry_time_us() const { return holds_expiry() ? std::min(time_us, expiry_hold.at_us) : time_us; }
   // Whether this catalog is known to be that version, or to come from it.
   bool includes(Stamp stamp) const;
   // Whether an intent names the table, or the service.

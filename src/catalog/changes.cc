@@ -253,7 +253,14 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
 
 Result<> run(Catalog& catalog, const AcceptTime& accept) {
   catalog.time_us = accept.time_us;
-  catalog.expiry_hold = {};
+  return {};
+}
+
+Result<> run(Catalog& catalog, const SetArchive& set) {
+  if (!catalog.archive.empty() && !set.place.empty() && set.place != catalog.archive)
+    return fail(Code::conflict, "archiving", "the cluster keeps its archive in {}; stop that one first",
+                catalog.archive);
+  catalog.archive = set.place;
   return {};
 }
 

@@ -83,8 +83,8 @@ struct FinishRestore {
   std::string backup;
   Catalog saved;
   Term newest_term;                // Of all the restored call ids.
-  std::int64_t hold_until_us = 0;  // See ExpiryHold. Zero in the entries of earlier releases.
-  std::int64_t now_us = 0;         // The earlier of the command's clock and most nodes'. Zero likewise.
+  std::int64_t hold_until_us = 0;  // No longer used,
+  std::int64_t now_us = 0;         // nor is this.
   std::uint32_t run = 0;           // As in BeginRestore.
 };
 
@@ -93,9 +93,14 @@ struct AcceptTime {
   std::int64_t time_us = 0;
 };
 
-using CatalogChange =
-    std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
-                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime>;
+// An empty place stops the archive.
+struct SetArchive {
+  std::string place;
+};
+
+using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
+                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,
+                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

@@ -12,6 +12,10 @@ struct CatalogFile {
 
 }  // namespace
 
+Result<Catalog> decode_catalog_file(std::string_view bytes) {
+  return TH_TRY(decode_versioned<CatalogFile>(bytes, "the catalog")).catalog;
+}
+
 CatalogMachine::CatalogMachine(Env& env, std::string folder)
     : disk_(env.disk), folder_(std::move(folder)), file_serial_(env.loop.random()) {}
 
@@ -20,7 +24,7 @@ Result<> CatalogMachine::restore(const Checkpoint& checkpoint) {
   for (const CheckpointFile& file : checkpoint.files) {
     const Bytes bytes = TH_TRY(read_file(disk_, folder_ + "/" + file.name));
     if (checksum(bytes) != file.sum) return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder_, file.name);
-    stored = TH_TRY(decode_versioned<CatalogFile>(bytes, "the catalog"));
+    stored.catalog = TH_TRY(decode_catalog_file(bytes));
   }
   const std::lock_guard lock(mutex_);
   history_.reset(std::move(stored.catalog));
@@ -57,6 +61,11 @@ Fn<Result<Checkpoint>()> CatalogMachine::freeze(Purpose /*purpose*/) {
 std::shared_ptr<const Catalog> CatalogMachine::catalog() const {
   const std::lock_guard lock(mutex_);
   return history_.catalog();
+}
+
+std::pair<LogIndex, std::shared_ptr<const Catalog>> CatalogMachine::applied() const {
+  const std::lock_guard lock(mutex_);
+  return {applied_, history_.catalog()};
 }
 
 CatalogUpdate CatalogMachine::since(std::uint64_t version) const {

@@ -10,6 +10,9 @@ namespace th {
 
 inline constexpr std::uint32_t kCatalogFormat = 8;  // Of its checkpoints, and of each node's copy.
 
+// The one file of a checkpoint, which has passed its checksum.
+Result<Catalog> decode_catalog_file(std::string_view bytes);
+
 // The state machine of kCatalogGroup. A checkpoint is one file that holds the whole catalog.
 class CatalogMachine final : public StateMachine {
  public:
@@ -20,7 +23,8 @@ class CatalogMachine final : public StateMachine {
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
 
-  // Both are safe from any thread.
+  // All are safe from any thread.
+  std::pair<LogIndex, std::shared_ptr<const Catalog>> applied() const;
   std::shared_ptr<const Catalog> catalog() const;
   CatalogUpdate since(std::uint64_t version) const;
 

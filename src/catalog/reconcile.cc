@@ -256,10 +256,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.restoring = copy.restoring;
   merged.restored_from = copy.restored_from;
   merged.restored_term = copy.restored_term;
-  if (copy.restored_from != group.restored_from) {
-    merged.expiry_hold = copy.expiry_hold;
-    merged.time_us = std::max(group.time_us, copy.time_us);
-  }
+  merged.archive = copy.archive;
   return merged;
 }
 

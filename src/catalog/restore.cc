@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/ids.h"
 
 namespace th {
 namespace {
@@ -17,7 +18,7 @@ bool has_token(const Catalog& catalog, const Digest& hash) {
 }
 
 // So that whoever restores is not locked out. They join the backup's "admin", and with it its idempotency keys.
-void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool stands_in) {
+void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool stands_in, std::uint64_t id_seed) {
   std::erase_if(tokens, [&](const TokenInfo& token) { return has_token(catalog, token.hash); });
   if (tokens.empty()) return;
   std::string name = "admin";
@@ -25,7 +26,8 @@ void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool sta
     name = fmt::format("admin-{}", number);
   }
   PrincipalInfo& admin = catalog.principals[name];
-  if (!admin.id) {
+  if (!admin.id && id_seed != 0) admin = new_principal(catalog, name, id_seed);
+  if (!admin.id) {  // As earlier releases did it.
     admin = {catalog.last_principal = catalog.last_principal.next(), {.admin = true}};
     if (stands_in) {
       admin.other_ordinal = admin.stand_in_ordinal();
@@ -33,6 +35,7 @@ void keep_admin_tokens(Catalog& catalog, std::vector<TokenInfo> tokens, bool sta
       ++catalog.spent_ids;
     }
   }
+  admin.rights.admin = true;
   admin.tokens.insert(admin.tokens.end(), tokens.begin(), tokens.end());
 }
 
@@ -64,23 +67,6 @@ Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored
   return fail(Code::unavailable, "overtaken", "the nodes that keep the services' files changed while this deploy ran");
 }
 
-void note_later_principals(Catalog& saved, const Catalog& later) {
-  for (const auto& [name, one] : later.principals) {
-    if (contains(later.drawn_principals, one.id))
-      saved.principals.try_emplace(name, PrincipalInfo{.id = one.id, .other_ordinal = one.other_ordinal});
-  }
-  saved.drawn_principals = later.drawn_principals;
-  std::uint32_t last_ordinal = saved.last_ordinal();
-  for (;; ++last_ordinal) {
-    const auto next =
-        std::ranges::find(later.principals, last_ordinal + 1, [](const auto& named) { return named.second.ordinal(); });
-    if (next == later.principals.end() || saved.principals.contains(next->first)) break;
-    saved.principals[next->first] = {.id = next->second.id, .other_ordinal = next->second.other_ordinal};
-  }
-  saved.last_principal = std::max(saved.last_principal, later.last_principal);
-  saved.spent_ids = saved.last_principal.value - last_ordinal;
-}
-
 Result<> run(Catalog& catalog, const BeginRestore& begin) {
   const auto refuse = [](std::string_view why) {
     return fail(Code::conflict, "not_empty", "the cluster {}; a restore needs a new one", why);
@@ -97,6 +83,8 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
       !catalog.restored_from.empty()) {
     return refuse("has or has had tables, services or further principals");
   }
+  if (!catalog.archive.empty())
+    return fail(Code::conflict, "archiving", "the cluster keeps an archive; stop that until the restore is done");
   if (begin.partitions != catalog.partitions) {
     return fail(Code::conflict, "partitions_differ", "the backup has {} partitions and the cluster has {}",
                 begin.partitions, catalog.partitions);
@@ -113,7 +101,7 @@ Result<> run(Catalog& catalog, const RestoreVersion& restore) {
   return {};
 }
 
-Result<> run(Catalog& catalog, const FinishRestore& finish) {
+Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_seed) {
   if (catalog.restored_from == finish.backup) return {};
   TH_TRY(check_restoring(catalog, finish.backup));
   // An entry of an earlier release must keep its outcome.
@@ -125,10 +113,6 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   const Catalog& saved = finish.saved;
   catalog.tables = saved.tables;
   catalog.table_jobs = saved.table_jobs;
-  // Also if no table has a retention yet, since changes of tables are sent again too.
-  if (saved.time_us != 0) catalog.expiry_hold = {saved.expiry_time_us(), finish.hold_until_us};
-  // The time of a spare cluster stands still while it is stopped, and would show no row as overdue.
-  if (catalog.holds_expiry()) catalog.time_us = std::max(catalog.time_us, finish.now_us);
   catalog.last_table = saved.last_table;
   catalog.drawn_tables = saved.drawn_tables;
   catalog.drawn_principals = saved.drawn_principals;
@@ -140,7 +124,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish) {
   // The old cluster's versions mean nothing here.
   for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
   for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
-  keep_admin_tokens(catalog, tokens, /*stands_in=*/!is_earlier);
+  keep_admin_tokens(catalog, tokens, /*stands_in=*/!is_earlier, id_seed);
   disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
   catalog.former_keys = saved.former_keys;

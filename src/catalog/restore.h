@@ -13,13 +13,8 @@ Result<> check_whole(const Catalog& catalog);
 // A retryable refusal unless the nodes that stored a version's files still keep them. An empty list passes.
 Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored_on);
 
-// Prepares a backup's catalog for the principals that were made until `later`, whose results the backup may hold. No
-// other principal gets one of their ids after a restore. They are saved without rights, up to the first that has gone
-// again or has the name of an earlier one. From that one on, they get new ids when they are made again.
-void note_later_principals(Catalog& saved, const Catalog& later);
-
 Result<> run(Catalog& catalog, const BeginRestore& begin);
 Result<> run(Catalog& catalog, const RestoreVersion& restore);
-Result<> run(Catalog& catalog, const FinishRestore& finish);
+Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_seed = 0);
 
 }  // namespace th

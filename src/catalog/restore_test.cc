@@ -1,6 +1,5 @@
 #include "catalog/restore.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -23,6 +22,11 @@ TEST(RestoredVersions, OneWhoseFilesAreOnFormerKeepersIsRefused) {
   EXPECT_TRUE(run(catalog, restore));
 }
 
+std::uint64_t draw_seed() {
+  static std::uint64_t seed = 1;
+  return seed = checksum("seed", seed);
+}
+
 Catalog new_cluster() {
   Catalog catalog;
   catalog.last_principal = PrincipalId(1);
@@ -34,7 +38,7 @@ Catalog restore_of(Catalog saved) {
   for (auto& [name, principal] : saved.principals) principal.tokens.clear();
   Catalog catalog = new_cluster();
   EXPECT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 1}));
-  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .saved = std::move(saved), .hold_until_us = 500, .run = 1}));
+  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .saved = std::move(saved), .run = 1}, draw_seed()));
   return catalog;
 }
 
@@ -45,8 +49,8 @@ TEST(RestoreRuns, OneThatBeganBeforeADeclarationCannotFinishThoughAnotherHasBegu
   ASSERT_TRUE(apply_change(catalog, DeclareLost{.node = NodeId(1), .command = {NodeId(1)}}));
   ASSERT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 2}));
   ASSERT_TRUE(run(catalog, BeginRestore{.backup = "b", .run = 3}));
-  EXPECT_FALSE(run(catalog, FinishRestore{.backup = "b", .hold_until_us = 1, .run = 1}));
-  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .hold_until_us = 1, .run = 2}));
+  EXPECT_FALSE(run(catalog, FinishRestore{.backup = "b", .run = 1}));
+  EXPECT_TRUE(run(catalog, FinishRestore{.backup = "b", .run = 2}));
 }
 
 // A step makes the principal of its name, or removes it if it is there. Returns the ordinals that were given.
@@ -59,7 +63,7 @@ std::vector<std::uint32_t> make_or_remove(Catalog& catalog, std::set<std::string
       continue;
     }
     there.insert(name);
-    EXPECT_TRUE(apply_change(catalog, PutPrincipal{name, {.admin = true}}));
+    EXPECT_TRUE(apply_change(catalog, PutPrincipal{name, {.admin = true}}, draw_seed()));
     ordinals.push_back(catalog.principals.at(name).ordinal());
   }
   return ordinals;
@@ -79,23 +83,11 @@ TEST(RestoredPrincipals, GetTheirFirstOrdinalsAndNoIdOfAnother) {
     for (unsigned rest = history / 2; steps.size() < kSteps; rest /= 3) steps.push_back(names[rest % 3]);
     Catalog old = start;
     const std::vector<std::uint32_t> first = make_or_remove(old, {"a"}, steps);
-    for (auto end = steps.begin(); end != steps.end(); ++end) {
-      Catalog later = start;
-      make_or_remove(later, {"a"}, {steps.begin(), end});
-      Catalog saved = start;
-      note_later_principals(saved, later);
-      Catalog restored = restore_of(saved);
-      ASSERT_TRUE(apply_change(restored, AddToken{history % 2 == 1 ? "boss" : "admin", {sha256("other")}}));
-      const PrincipalInfo stand_in = restored.principals.at("admin");
-      std::vector<std::uint32_t> expected = first;
-      if (const auto made = std::ranges::find(steps, "admin"); stand_in.stands_in && made != steps.end()) {
-        Catalog before = start;
-        expected[make_or_remove(before, {"a"}, {steps.begin(), made}).size()] = stand_in.ordinal();
-      }
-      ASSERT_EQ(make_or_remove(restored, {"a"}, steps), expected) << history;
-      for (const auto& [name, principal] : restored.principals)
-        ASSERT_TRUE(principal.id > later.last_principal || principal.id == later.principals.at(name).id) << history;
-    }
+    Catalog restored = restore_of(start);
+    ASSERT_TRUE(apply_change(restored, AddToken{history % 2 == 1 ? "boss" : "admin", {sha256("other")}}));
+    ASSERT_EQ(make_or_remove(restored, {"a"}, steps), first) << history;
+    for (const auto& [name, principal] : restored.principals)
+      ASSERT_EQ(std::ranges::count(old.drawn_principals, principal.id), 0) << history;
   }
 }
 
@@ -108,27 +100,26 @@ TEST(RestoredPrincipals, AnAdminGetsItsFirstOrdinalIfTheRestoresOwnWasRemovedBef
   EXPECT_EQ(make_or_remove(restored, {"admin"}, {"admin", "a", "admin", "b"}), first);
 }
 
-// Expected to fail: see journal/bugs/principal-of-a-backup-gets-another-id.md.
 TEST(RestoredPrincipals, AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal) {
   Catalog old = new_cluster();
   old.principals["boss"] = old.principals.extract("admin").mapped();
   Catalog restored = restore_of(old);
   const std::vector<std::uint32_t> first = make_or_remove(old, {}, {"admin"});
   const std::vector<std::uint32_t> again = make_or_remove(restored, {}, {"admin"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(again, first), "again");
+  EXPECT_EQ(again, first);
 }
 
-TEST(ExpiryHold, OutlastsARescueFromAReplicaThatMissedTheEndOfTheRestore) {
+TEST(RestoredTime, IsTheNewClustersAlsoAfterARescueFromAReplicaThatMissedTheEndOfTheRestore) {
   Catalog saved = new_cluster();
   saved.time_us = 100;
   Catalog group = new_cluster();
   group.time_us = 200;
   Catalog copy = restore_of(saved);
   copy.version = 1;
-  EXPECT_EQ(reconcile(group, copy, 1).expiry_time_us(), 100);
+  EXPECT_EQ(reconcile(group, copy, 1).time_us, 200);
 }
 
-TEST(ExpiryHold, PassesThroughAnotherBackupAndEndsByItself) {
+TEST(RestoredTime, OwesNothingToEarlierBackups) {
   const auto restored = [](const Catalog& saved, std::int64_t time_us) {
     Catalog catalog;
     catalog.principals["admin"];
@@ -140,11 +131,7 @@ TEST(ExpiryHold, PassesThroughAnotherBackupAndEndsByItself) {
   Catalog first;
   first.principals["admin"];
   first.time_us = 100;
-  Catalog third = restored(restored(first, 200), 300);
-  third.time_us = 349;
-  EXPECT_EQ(third.expiry_time_us(), 100);
-  third.time_us = 350;
-  EXPECT_EQ(third.expiry_time_us(), 350);
+  EXPECT_EQ(restored(restored(first, 200), 300).time_us, 300);
 }
 
 }  // namespace

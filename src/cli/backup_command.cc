@@ -1,14 +1,16 @@
+#include <absl/strings/escaping.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 
-#include "catalog/restore.h"
+#include "archive/image.h"
 #include "cli/backup_folder.h"
 #include "cli/backup_holds.h"
 #include "cli/commands.h"
 #include "cli/group_copy.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
+#include "results/dump.h"
 
 namespace th {
 namespace {
@@ -17,6 +19,9 @@ namespace fs = std::filesystem;
 using backup::ask_catalog;
 using backup::kRequestTimeout;
 using backup::persist;
+
+// A purge, or a disk that is short of room, may cut a log between a hold and the reading of what followed it.
+constexpr unsigned kMostStarts = 10;
 
 struct Arguments {
   ClientOptions client;
@@ -34,7 +39,7 @@ Result<> copy_artifacts(Client& client, FileSystem& disk, const Catalog& catalog
         if (sha256(wasm) == version.artifact) return {};
         return fail(Code::unavailable, "checksum", "{} arrived damaged", name);
       }));
-      TH_TRY(write_file(disk, backup::artifact_path(version.artifact), wasm));
+      TH_TRY(write_file(disk, archive::artifact_name(version.artifact), wasm));
     }
   }
   return {};
@@ -73,40 +78,110 @@ Result<> check_same_life(const Catalog& earlier, const Catalog& later) {
   return fail(Code::conflict, "restored", "the cluster was restored meanwhile; delete the folder and start again");
 }
 
+std::string query_for(const HeldCluster& held) {
+  return fmt::format("cluster={}&through={}", held.catalog.cluster, held.cut.epoch);
+}
+
+// Gives `take` the group's entries from its held state up to the cut.
+Result<> read_to_cut(Client& client, const HeldCluster& held, GroupId group,
+                     absl::FunctionRef<Result<>(LogPage)> take) {
+  LogIndex after = held.held_at[group.value];
+  for (bool complete = false; !complete;) {
+    const std::string target = fmt::format("/v1/backup/logs/{}?{}&after={}", group, query_for(held), after);
+    LogPage page = TH_TRY(backup::fetch_sealed<LogPage>(client, {"POST", target}, "log"));
+    after = page.through;
+    complete = page.complete;
+    TH_TRY(take(std::move(page)));
+  }
+  return {};
+}
+
+// Partitions do not take their holds at one instant. The entries that follow bring all to the same epoch.
+Result<backup::Index> copy_logs(const ClientOptions& options, Client& client, ObjectStore& folder,
+                                const HeldCluster& held) {
+  CatalogHistory history;
+  history.reset(held.catalog);
+  TH_TRY(read_to_cut(client, held, kCatalogGroup,
+                     [&](const LogPage& page) { return archive::replay(history, page.commands); }));
+
+  TH_TRY(folder.remove(archive::kLogs));
+  std::vector<std::vector<std::string>> names(held.held_at.size());
+  TH_TRY(backup::for_each_group(
+      options, group_of(PartitionId(0)), GroupId(names.size()), [&](Client& own_client, GroupId group) {
+        return read_to_cut(own_client, held, group, [&](LogPage page) -> Result<> {
+          if (page.complete && page.commands.empty()) return {};
+          const std::string& name =
+              names[group.value].emplace_back(fmt::format("{}/{}-{}", archive::kLogs, group, page.after));
+          return archive::write(folder, name, archive::Segment{{std::move(page)}});
+        });
+      }));
+  backup::Index index{.id = make_secret().substr(0, 16),
+                      .time_us = held.cut.time_us,
+                      .catalog = *history.catalog(),
+                      .groups = std::vector<Checkpoint>(names.size()),
+                      .cut = held.cut.epoch};
+  for (const auto& of_group : names) index.segments.insert(index.segments.end(), of_group.begin(), of_group.end());
+  return index;
+}
+
+Result<Checkpoint> copy_results(Client& client, ObjectStore& folder, const HeldCluster& held, GroupId group) {
+  Checkpoint checkpoint{.meta = encode(results::CheckpointMeta())};
+  for (std::optional<Bytes> from = Bytes(); from;) {
+    const std::string target =
+        fmt::format("/v1/backup/groups/{}?{}&from={}", group, query_for(held), absl::BytesToHexString(*from));
+    results::DumpPage page = TH_TRY(backup::fetch_sealed<results::DumpPage>(client, {"GET", target}, "results"));
+    from = page.next.empty() ? std::nullopt : std::optional(std::move(page.next));
+    if (page.bytes.empty()) continue;
+    const std::string name = fmt::format("{}.results", checkpoint.files.size());
+    checkpoint.files.push_back({name, page.bytes.size(), checksum(page.bytes)});
+    TH_TRY(folder.put(fmt::format("{}/{}", backup::group_folder(group), name), page.bytes));
+  }
+  return checkpoint;
+}
+
+Result<backup::Index> copy_cut(const ClientOptions& options, Client& client, FileSystem& disk, const Catalog& first) {
+  FolderStore folder(disk);
+  backup::Holds holds(TH_TRY(Client::open(options)));
+  const HeldCluster held = TH_TRY(holds.take());
+  TH_TRY(check_same_life(first, held.catalog));
+  backup::Index index = TH_TRY(copy_logs(options, client, folder, held));
+  TH_TRY(copy_artifacts(client, disk, index.catalog));
+
+  // Partitions come first, since their holds take room.
+  const GroupId first_partition = group_of(PartitionId(0));
+  TH_TRY(backup::for_each_group(options, first_partition, GroupId(index.groups.size()),
+                                [&](Client& own_client, GroupId group) -> Result<> {
+                                  backup::GroupCopy from_leader(own_client, disk, first.cluster, holds.id(), group);
+                                  index.groups[group.value] = TH_TRY(from_leader.copy_held(held.held_at[group.value]));
+                                  holds.release(own_client, partition_of(group));
+                                  return {};
+                                }));
+  TH_TRY(backup::for_each_group(options, result_group(0), first_partition,
+                                [&](Client& own_client, GroupId group) -> Result<> {
+                                  index.groups[group.value] = TH_TRY(copy_results(own_client, folder, held, group));
+                                  return {};
+                                }));
+  return index;
+}
+
 Result<> back_up(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   const Catalog first = TH_TRY(fetch_catalog(client, /*at_start=*/true));
   TH_TRY(claim_private_folder(arguments.folder));
   PosixFiles disk(arguments.folder);
 
-  backup::Holds holds(TH_TRY(Client::open(arguments.client)));
-  const backup::Holds::Start start = TH_TRY(holds.take());
-  TH_TRY(check_same_life(first, start.catalog));
-  backup::Index index{make_secret().substr(0, 16), start.began_us, start.catalog};
-  index.groups.resize(index.catalog.placement.size());
-  TH_TRY(copy_artifacts(client, disk, index.catalog));
-
-  const auto copy = [&](Client& own_client, GroupId group) -> Result<> {
-    backup::GroupCopy from_leader(own_client, disk, first.cluster, start.backup, group);
-    if (kind_of(group) == GroupKind::results) {
-      index.groups[group.value] = TH_TRY(from_leader.copy_latest());
-      return {};
-    }
-    index.groups[group.value] = TH_TRY(from_leader.copy_held(start.held_at[group.value]));
-    holds.release(own_client, partition_of(group));
-    return {};
-  };
-  // Partitions come first, since their holds take room.
-  const GroupId first_partition = group_of(PartitionId(0));
-  TH_TRY(backup::for_each_group(arguments.client, first_partition, GroupId(index.groups.size()), copy));
-  TH_TRY(backup::for_each_group(arguments.client, result_group(0), first_partition, copy));
+  Result<backup::Index> copied;
+  for (unsigned starts = 0; starts < kMostStarts; ++starts) {
+    copied = copy_cut(arguments.client, client, disk, first);
+    if (copied || copied.error().code != Code::expired) break;
+  }
+  const backup::Index index = TH_TRY(std::move(copied));
 
   const Catalog last = TH_TRY(fetch_catalog(client, /*at_start=*/false));
   TH_TRY(check_same_life(first, last));
-  note_later_principals(index.catalog, last);
   TH_TRY(backup::write_index(disk, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,
-             static_cast<double>(index.size_bytes()) / 1_MiB);
+             static_cast<double>(index.image().size_bytes()) / 1_MiB);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "archive/image.h"
 #include "base/codec.h"
 
 namespace th::backup {
@@ -11,22 +12,17 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::uint32_t kFormat = 7;
+constexpr std::uint32_t kFormat = 8;
 constexpr const char* kIndexPath = "index";
-// As many snapshots as a node lends to backups at a time.
-constexpr std::size_t kThreads = 4;
 constexpr Duration kPatience = 60s;
 // A group that never gets to its end must not hold the command for ever.
 constexpr unsigned kMostFreshStarts = 100;
 
 }  // namespace
 
-std::uint64_t Index::size_bytes() const {
-  std::uint64_t total = 0;
-  for (const Checkpoint& group : groups) {
-    for (const CheckpointFile& file : group.files) total += file.size_bytes;
-  }
-  return total;
+archive::Image Index::image() const {
+  // An earlier release cut its backups into other steps, so a restore that it began must not be taken up.
+  return {cut ? id : id + "-8", time_us, catalog, "groups", groups, segments, cut, began};
 }
 
 Result<Index> read_index(FileSystem& folder) {
@@ -47,13 +43,21 @@ Result<> write_index(FileSystem& folder, const Index& index) {
 
 std::string group_folder(GroupId group) { return fmt::format("groups/{}", group); }
 
-std::string artifact_path(const Digest& artifact) { return fmt::format("artifacts/{}.wasm", to_hex(artifact)); }
+Result<> on_threads(const ClientOptions& options, const std::function<Result<>(Client&, unsigned)>& work) {
+  const auto run = [&](unsigned thread) -> Result<> {
+    Client client = TH_TRY(Client::open(options, thread));
+    return work(client, thread);
+  };
+  std::vector<std::future<Result<>>> threads;
+  for (unsigned thread = 0; thread < kThreads; ++thread) threads.push_back(std::async(std::launch::async, run, thread));
+  for (auto& thread : threads) TH_TRY(thread.get());
+  return {};
+}
 
 Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end,
                         const std::function<Result<>(Client&, GroupId)>& work) {
   std::atomic<std::uint32_t> next = first.value;
-  const auto take_groups = [&](std::size_t thread) -> Result<> {
-    Client client = TH_TRY(Client::open(options, thread));
+  return on_threads(options, [&](Client& client, unsigned /*thread*/) -> Result<> {
     for (GroupId group(next++); group < end; group = GroupId(next++)) {
       if (Result<> done = work(client, group); !done) {
         next = end.value;
@@ -61,13 +65,7 @@ Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end
       }
     }
     return {};
-  };
-  std::vector<std::future<Result<>>> threads;
-  for (std::size_t thread = 0; thread < kThreads; ++thread) {
-    threads.push_back(std::async(std::launch::async, take_groups, thread));
-  }
-  for (auto& thread : threads) TH_TRY(thread.get());
-  return {};
+  });
 }
 
 Result<> persist(const std::function<Result<>()>& attempt, bool* advanced) {

@@ -9,6 +9,10 @@
 #include "env/files.h"
 #include "replica/state_machine.h"
 
+namespace th::archive {
+struct Image;
+}
+
 // What `backup` and `restore` share. docs/formats/backup.md describes the folder.
 namespace th::backup {
 
@@ -17,12 +21,14 @@ inline constexpr Duration kRequestTimeout = 8s;
 // Written last, so a folder without it is unfinished.
 struct Index {
   std::string id;
-  std::int64_t began_us = 0;
+  std::int64_t time_us = 0;  // Of the cut. Up to format 7, which has none, of the start.
   Catalog catalog;
   std::vector<Checkpoint> groups;  // By GroupId. The catalog's is empty.
   std::vector<LogIndex> began;     // By GroupId: how far each log was committed at the start. Only in format 4.
+  Epoch cut;
+  std::vector<std::string> segments;  // The entries between the partitions' checkpoints and the cut.
 
-  std::uint64_t size_bytes() const;
+  archive::Image image() const;
 };
 
 Result<Index> read_index(FileSystem& folder);
@@ -31,9 +37,13 @@ bool is_before_format_4(FileSystem& folder);
 Result<> write_index(FileSystem& folder, const Index& index);
 
 std::string group_folder(GroupId group);
-std::string artifact_path(const Digest& artifact);
 
-// Runs `work` for the groups from `first` up to `end`, on a few threads that each have a client. Stops at an error.
+// As many snapshots as a node lends to backups at a time.
+inline constexpr unsigned kThreads = 4;
+// Runs `work` on each of those, with a client of its own and its number.
+Result<> on_threads(const ClientOptions& options, const std::function<Result<>(Client&, unsigned)>& work);
+
+// Runs `work` for the groups from `first` up to `end`, on those threads. Stops at an error.
 Result<> for_each_group(const ClientOptions& options, GroupId first, GroupId end,
                         const std::function<Result<>(Client&, GroupId)>& work);
 
@@ -46,5 +56,16 @@ Result<Body> decode_sealed(std::string_view subject, const Result<HttpResponse>&
 // Tries again after retryable errors, until they have gone on for a minute. An attempt that sets `advanced` before it
 // fails starts that minute again.
 Result<> persist(const std::function<Result<>()>& attempt, bool* advanced = nullptr);
+
+// Sends the request until it gets a sealed answer.
+template <class Body>
+Result<Body> fetch_sealed(Client& client, const HttpRequest& request, std::string_view subject) {
+  Body body;
+  TH_TRY(persist([&]() -> Result<> {
+    body = TH_TRY(decode_sealed<Body>(subject, client.send(request, kRequestTimeout)));
+    return {};
+  }));
+  return body;
+}
 
 }  // namespace th::backup

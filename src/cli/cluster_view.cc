@@ -41,6 +41,13 @@ ClusterView parse(const Json& json) {
                           node.at("reachable"), node.at("ready"), node.value("in_touch", true), node.at("free_bytes"),
                           tally.replicas, tally.leads, tally.size_bytes, tally.coordinates});
   }
+  if (const Json archive = json.value("archive", Json()); !archive.is_null()) {
+    const auto field = [&](const char* name, auto otherwise) {
+      return archive.at(name).is_null() ? otherwise : archive.at(name).get<decltype(otherwise)>();
+    };
+    view.archive = {archive.at("destination"), archive.at("following"), Duration(field("lag_us", std::int64_t{0})),
+                    field("until", std::string()), archive.at("trouble")};
+  }
   for (const Json& problem : json.at("problems")) {
     view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});
   }

@@ -26,6 +26,14 @@ struct ClusterView {
     std::size_t coordinates = 0;  // Result groups that it leads.
   };
 
+  struct Archive {
+    std::string destination;
+    bool following = false;
+    Duration lag{};
+    std::string until;  // Empty while it has no base.
+    std::string trouble;
+  };
+
   std::uint64_t version = 0;  // Of the catalog of the node that answered.
   std::vector<Node> nodes;
   std::size_t partitions = 0;
@@ -37,6 +45,7 @@ struct ClusterView {
   bool shows_counts = true;        // Rows and sizes need the right to read every table.
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
+  std::optional<Archive> archive;
   std::vector<Problem> problems;
   std::string json;
 };

@@ -19,24 +19,11 @@ constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its s
 GroupCopy::GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group)
     : client_(client), disk_(disk), cluster_(cluster), backup_(backup), group_(group), folder_(group_folder(group)) {}
 
-Result<Checkpoint> GroupCopy::copy_latest() {
-  return run([this]() -> Result<Checkpoint> {
-    TH_TRY(keep_only(snapshot_.checkpoint.files));
-    for (const CheckpointFile& file : snapshot_.checkpoint.files) TH_TRY(copy(file));
-    TH_TRY(finish_folder());
-    return snapshot_.checkpoint;
-  });
-}
-
 Result<Checkpoint> GroupCopy::copy_held(LogIndex held_at) {
-  return run([&] { return copy_hold(held_at); });
-}
-
-Result<Checkpoint> GroupCopy::run(absl::FunctionRef<Result<Checkpoint>()> copy_snapshot) {
   Result<Checkpoint> stored;
   const auto attempt = [&]() -> Result<> {
     TH_TRY(open());
-    stored = copy_snapshot();
+    stored = copy_hold(held_at);
     const std::string query = stored || stored.error().code != Code::corrupt ? "" : fmt::format("?bad_file={}", file_);
     std::ignore = client_.send({.method = "DELETE", .target = target() + query}, kRequestTimeout);  // Or it times out.
     if (!query.empty()) {
@@ -88,6 +75,7 @@ Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
     for (BlockRecord& block : table.old_claims) TH_TRY(copy_live_rows(block, OldClaims::shape(shapes)));
     for (BlockRecord& block : table.sources) TH_TRY(copy_live_rows(block, SourceTable::shape(shapes)));
   }
+  for (const BlockRecord& block : held.unkeyed_writes) TH_TRY(copy(file_of(block)));
   for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
   for (const BlockRecord& block : held.deleted_versions) TH_TRY(copy(file_of(block)));
   TH_TRY(finish_folder());

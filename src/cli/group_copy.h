@@ -8,14 +8,12 @@
 
 namespace th::backup {
 
-// Copies one group from its leader into a backup's folder. After a failure of the cluster it takes another snapshot,
-// and keeps the files that this has too.
+// Copies one partition from its leader into a backup's folder. After a failure of the cluster it takes another
+// snapshot, and keeps the files that this has too.
 class GroupCopy {
  public:
   GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group);
 
-  // A result group, as it is now.
-  Result<Checkpoint> copy_latest();
   // The state that a partition holds for the backup, without its dead rows.
   Result<Checkpoint> copy_held(LogIndex held_at);
 
@@ -25,7 +23,6 @@ class GroupCopy {
     std::optional<rows::BlockSummary> rewritten;
   };
 
-  Result<Checkpoint> run(absl::FunctionRef<Result<Checkpoint>()> copy_snapshot);
   std::string target() const { return "/v1/backup/snapshots/" + snapshot_.id; }
   Result<> open();
   Result<Checkpoint> copy_hold(LogIndex held_at);

@@ -32,6 +32,7 @@ int run(int argc, char** argv) {
   th::add_declare_lost_command(app);
   th::add_accept_time_command(app);
   th::add_backup_command(app);
+  th::add_archive_command(app);
   th::add_restore_command(app);
   th::add_certs_command(app);
   th::add_node_command(app);

@@ -1,4 +1,6 @@
 #include "api/backup_protocol.h"
+#include "archive/image.h"
+#include "base/contains.h"
 #include "catalog/changes.h"
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
@@ -6,9 +8,6 @@
 #include "ingest/formats/timestamps.h"
 #include "os/posix_files.h"
 #include "os/secret.h"
-#include "partition/restore.h"
-#include "replica/snapshot_files.h"
-#include "results/restore.h"
 
 namespace th {
 namespace {
@@ -17,86 +16,51 @@ constexpr Duration kRequestTimeout = 25s;
 constexpr Duration kCompileTimeout = 5min;
 // A request gets more time for its body, as if it moved at this rate.
 constexpr std::size_t kSlowBytesPerS = 128_KiB;
-// Time to send writes again, also over a holiday. If nobody then runs accept-time, rows are still not kept for good.
-constexpr std::chrono::days kExpiryHold(7);
 constexpr std::size_t kSealBytes = 256;  // At most.
 
 struct Arguments {
   ClientOptions client;
   std::string folder;
+  std::optional<std::string> time;
   bool check_only = false;
   bool keep_tokens = false;
 };
 
-// A backup that has been read through and found whole. Then safe from any thread.
-class Source {
- public:
-  explicit Source(const std::string& folder) : disk_(folder) {}
-
-  Result<> check() {
-    index_ = TH_TRY(backup::read_index(disk_));
-    list_tables();
-    missing_claims_ = TH_TRY(backup::find_missing_claims(disk_, index_));
-    StepSink measure = [this](const Bytes& body) {
-      largest_body_bytes_ = std::max(largest_body_bytes_, body.size());
-      return Result<>();
-    };
-    for (GroupId group = result_group(0); group < end(); group = group.next()) {
-      for (const CheckpointFile& file : index_.groups[group.value].files) {
-        const std::string path = backup::group_folder(group) + "/" + file.name;
-        TH_TRY(replica::verify(*TH_TRY(disk_.open(path, FileSystem::Mode::read)), {path, file.size_bytes, file.sum}));
-      }
-      newest_term_ = std::max(newest_term_, TH_TRY(cut(group, measure)));
-    }
-    for (const auto& [name, service] : index_.catalog.services) {
-      for (const ServiceVersion& version : service.versions)
-        TH_TRY(measure(encode(SavedVersion{version, TH_TRY(wasm(version))})));
-    }
-    return measure(encode(index_.catalog));
-  }
-
-  const backup::Index& index() const { return index_; }
-  GroupId end() const { return GroupId(index_.groups.size()); }
-  Term newest_term() const { return newest_term_; }
-  std::size_t largest_request_bytes() const { return largest_body_bytes_ + kSealBytes; }
-
-  // Returns the term of the group's newest call, if it has calls.
-  Result<Term> cut(GroupId group, StepSink& sink) {
-    const std::string folder = backup::group_folder(group);
-    const Checkpoint& checkpoint = index_.groups[group.value];
-    if (kind_of(group) == GroupKind::results) return results::cut_results(disk_, folder, group, checkpoint, sink);
-    const auto began = group.value < index_.began.size() ? std::optional(index_.began[group.value]) : std::nullopt;
-    TH_TRY(cut_partition(disk_, folder, checkpoint, tables_, began, sink));
-    if (const auto claims = missing_claims_.find(group); claims != missing_claims_.end())
-      TH_TRY(cut_missing_ids(claims->second, sink));
-    return Term();
-  }
-
-  Result<Bytes> wasm(const ServiceVersion& version) {
-    const std::string path = backup::artifact_path(version.artifact);
-    Bytes bytes = TH_TRY(read_file(disk_, path));
-    if (sha256(bytes) != version.artifact) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
-    return bytes;
-  }
-
- private:
-  // The catalog is later than the partitions' states, so with its unfinished jobs it has every table at a version that
-  // none of them is past.
-  void list_tables() {
-    const auto add = [&](const TableInfo& table) { tables_.push_back({table.id, table.version, table.schema}); };
-    for (const auto& [name, table] : index_.catalog.tables) add(table);
-    for (const auto& [name, job] : index_.catalog.table_jobs) {
-      if (!job.drop) add(job.table);
-    }
-  }
-
-  PosixFiles disk_;
-  backup::Index index_;
-  std::vector<PutTable> tables_;
-  backup::MissingClaims missing_claims_;
-  Term newest_term_;
-  std::size_t largest_body_bytes_ = 0;
+// An image that has been read through and found whole.
+struct Source {
+  ObjectStore& store;
+  archive::Image image;
+  bool is_archive = false;
+  Term newest_term;
+  std::size_t largest_request_bytes = 0;
 };
+
+Result<archive::Image> read_backup(FileSystem& disk) {
+  const backup::Index index = TH_TRY(backup::read_index(disk));
+  archive::Image image = index.image();
+  image.missing_ids = TH_TRY(backup::find_missing_claims(disk, index));
+  return image;
+}
+
+Result<Source> read_through(FileSystem& disk, ObjectStore& store, std::optional<std::int64_t> time_us) {
+  const bool is_archive = contains(TH_TRY(store.list("")), std::string(archive::kLabelName));
+  Source source{store, TH_TRY(is_archive ? archive::find_image(store, time_us) : read_backup(disk)), is_archive};
+  if (time_us.value_or(source.image.time_us) != source.image.time_us) {
+    return fail(Code::bad_request, "no_such_time", "it is a backup of {}, and --to needs an archive",
+                format_timestamp(source.image.time_us));
+  }
+  const auto measure = [&](GroupId /*group*/, const Bytes& body) {
+    source.largest_request_bytes = std::max(source.largest_request_bytes, body.size() + kSealBytes);
+    return Result<>();
+  };
+  source.newest_term = TH_TRY(archive::cut_steps(store, source.image, measure));
+  for (const auto& [name, service] : source.image.catalog.services) {
+    for (const ServiceVersion& version : service.versions)
+      TH_TRY(measure(kCatalogGroup, encode(SavedVersion{version, TH_TRY(archive::read_module(store, version))})));
+  }
+  TH_TRY(measure(kCatalogGroup, encode(source.image.catalog)));
+  return source;
+}
 
 HttpRequest sealed_put(const std::string& target, std::string_view body) {
   return {.method = "PUT", .target = target, .body = seal_body(target, body)};
@@ -113,25 +77,51 @@ Result<Json> put(Client& client, const std::string& target, std::string_view bod
   return answer;
 }
 
-// The answer to the first step tells how far an earlier run came.
-Result<> send_group(Client& client, const std::string& path, Source& source, GroupId group) {
-  std::uint64_t cut = 0;
-  std::uint64_t applied = 0;
-  bool skipped = false;
-  const auto put_step = [&](std::uint64_t number, std::string_view body) -> Result<> {
-    applied = TH_TRY(put(client, fmt::format("{}/groups/{}?step={}", path, group, number), body)).at("steps");
+// Sends one group's steps. The answer to the first tells how far an earlier run came.
+class StepSender {
+ public:
+  StepSender(Client& client, const std::string& path, GroupId group) : client_(client), path_(path), group_(group) {}
+
+  Result<> send(std::string_view body) {
+    const std::uint64_t number = cut_++;
+    skipped_ = number < applied_;
+    return skipped_ ? Result<>() : put_step(number, body);
+  }
+
+  Result<> finish() {
+    // A repeat changes nothing, and confirms the one answer on whose word the last steps were left out.
+    if (skipped_) TH_TRY(put_step(0, {}));
+    if (applied_ == cut_) return {};
+    return fail(Code::conflict, "steps_differ", "group {} has taken {} of {} steps", group_, applied_, cut_);
+  }
+
+ private:
+  Result<> put_step(std::uint64_t number, std::string_view body) {
+    applied_ = TH_TRY(put(client_, fmt::format("{}/groups/{}?step={}", path_, group_, number), body)).at("steps");
     return {};
-  };
-  StepSink send = [&](const Bytes& body) -> Result<> {
-    const std::uint64_t number = cut++;
-    skipped = number < applied;
-    return skipped ? Result<>() : put_step(number, body);
-  };
-  std::ignore = TH_TRY(source.cut(group, send));
-  // A repeat changes nothing, and confirms the one answer on whose word the last steps were left out.
-  if (skipped) TH_TRY(put_step(0, {}));
-  if (applied == cut) return {};
-  return fail(Code::conflict, "steps_differ", "group {} has taken {} of {} steps", group, applied, cut);
+  }
+
+  Client& client_;
+  const std::string& path_;
+  GroupId group_;
+  std::uint64_t cut_ = 0;
+  std::uint64_t applied_ = 0;
+  bool skipped_ = false;
+};
+
+Result<> send_groups(const ClientOptions& options, const std::string& path, const Source& source) {
+  std::atomic<bool> failed = false;
+  return backup::on_threads(options, [&](Client& client, unsigned thread) -> Result<> {
+    std::map<GroupId, StepSender> senders;
+    const auto send = [&](GroupId group, const Bytes& body) -> Result<> {
+      if (failed) return fail(Code::failed, "stopped", "another thread has failed");
+      return senders.try_emplace(group, client, path, group).first->second.send(body);
+    };
+    if (const auto sent = archive::cut_steps(source.store, source.image, send, thread, backup::kThreads); !sent)
+      return failed.exchange(true) ? Result<>() : std::unexpected(sent.error());
+    for (auto& [group, sender] : senders) TH_TRY(sender.finish());
+    return {};
+  });
 }
 
 // A backup cannot know which of its tokens have been revoked since.
@@ -146,45 +136,49 @@ Catalog without_tokens(Catalog catalog) {
   return catalog;
 }
 
-Result<> send_all(Client& client, const Arguments& arguments, const std::string& path, Source& source,
+Result<> send_all(Client& client, const Arguments& arguments, const std::string& path, const Source& source,
                   std::uint32_t run) {
-  const Catalog& catalog = source.index().catalog;
-  TH_TRY(backup::for_each_group(
-      arguments.client, result_group(0), source.end(),
-      [&](Client& own_client, GroupId group) { return send_group(own_client, path, source, group); }));
+  const Catalog& catalog = source.image.catalog;
+  TH_TRY(send_groups(arguments.client, path, source));
   for (const auto& [name, service] : catalog.services) {
     for (const ServiceVersion& version : service.versions) {
-      const SavedVersion saved{version, TH_TRY(source.wasm(version))};
+      const SavedVersion saved{version, TH_TRY(archive::read_module(source.store, version))};
       std::ignore = TH_TRY(put(client, fmt::format("{}/services/{}", path, name), encode(saved), kCompileTimeout));
     }
   }
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
   const FinishRestore finish{.saved = arguments.keep_tokens ? catalog : without_tokens(catalog),
-                             .newest_term = source.newest_term(),
-                             .hold_until_us = (now + kExpiryHold) / 1us,
-                             .now_us = now / 1us,
+                             .newest_term = source.newest_term,
                              .run = run};
   std::ignore = TH_TRY(put(client, path + "/catalog", encode(finish)));
   return {};
 }
 
 Result<> restore(const Arguments& arguments) {
-  Source source(arguments.folder);
-  if (const Result<> whole = source.check(); !whole) {
-    return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
+  std::optional<std::int64_t> time_us;
+  if (arguments.time) {
+    const Result<std::int64_t> parsed = parse_timestamp(*arguments.time, {});
+    if (!parsed)
+      return fail(Code::bad_request, "bad_time", "--to takes a time like 2027-01-08T09:30:00Z: {}",
+                  parsed.error().detail);
+    time_us = *parsed;
   }
-  const backup::Index& index = source.index();
-  fmt::print("Backup {} of {} is whole: {} partitions, {:.1f} MiB.\n", index.id, format_timestamp(index.began_us),
-             index.catalog.partitions, static_cast<double>(index.size_bytes()) / 1_MiB);
+  PosixFiles disk(arguments.folder);
+  FolderStore store(disk);
+  const Result<Source> whole = read_through(disk, store, time_us);
+  if (!whole) return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
+  const Source& source = *whole;
+  const archive::Image& image = source.image;
+  fmt::print("{} {} of {} is whole: {} partitions, {:.1f} MiB.\n", source.is_archive ? "Archived state" : "Backup",
+             image.id, format_timestamp(image.time_us), image.catalog.partitions,
+             static_cast<double>(image.size_bytes()) / 1_MiB);
   std::fflush(stdout);
   if (arguments.check_only) return {};
 
   Client client = TH_TRY(Client::open(arguments.client));
-  const std::string path = "/v1/restores/" + index.id;
+  const std::string path = "/v1/restores/" + image.id;
   const std::uint32_t run = static_cast<std::uint32_t>(checksum(make_secret())) | 1U;
-  const Json begin{{"partitions", index.catalog.partitions},
-                   {"largest_request_bytes", source.largest_request_bytes()},
-                   {"run", run}};
+  const Json begin{
+      {"partitions", image.catalog.partitions}, {"largest_request_bytes", source.largest_request_bytes}, {"run", run}};
   const auto begun = client.send_retrying(sealed_put(path, begin.dump()));
   if (!begun && begun.error().reason == "bad_json") return check_release("");  // Earlier releases know no seal.
   if (!begun) return std::unexpected(begun.error());
@@ -192,28 +186,26 @@ Result<> restore(const Arguments& arguments) {
     if (sent.error().code == Code::too_large) {
       return fail(sent.error().code, sent.error().reason,
                   "{}; raise that limit, or a proxy's, above {} bytes and run the restore again", sent.error().detail,
-                  source.largest_request_bytes());
+                  source.largest_request_bytes);
     }
-    return fail(sent.error().code, sent.error().reason, "{}; run the restore again to finish it", sent.error().detail);
+    return fail(sent.error().code, sent.error().reason, "{}; run the restore again{} to finish it", sent.error().detail,
+                source.is_archive ? " with --to " + format_timestamp(image.time_us) : "");
   }
-  fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", index.catalog.tables.size(),
-             index.catalog.services.size(), index.catalog.principals.size());
+  fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", image.catalog.tables.size(),
+             image.catalog.services.size(), image.catalog.principals.size());
   if (!arguments.keep_tokens)
     fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");
-  fmt::print(
-      "No row expires for up to {} days. Send again what was written since, and then run: "
-      "tallyhost accept-time\n",
-      kExpiryHold.count());
   return {};
 }
 
 }  // namespace
 
 void add_restore_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("restore", "Fill a new cluster from a backup");
+  CLI::App& command = *app.add_subcommand("restore", "Fill a new cluster from a backup or an archive");
   const auto arguments = std::make_shared<Arguments>();
   add_client_options(command, arguments->client);
-  command.add_option("src", arguments->folder, "The folder of a backup")->required();
+  command.add_option("src", arguments->folder, "The folder of a backup or an archive")->required();
+  command.add_option("--to", arguments->time, "An RFC 3339 time in the archive; without it, the latest");
   command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
   command.add_flag("--keep-tokens", arguments->keep_tokens,
                    "Make the backup's tokens work again, even those revoked since");

@@ -43,6 +43,12 @@ void print(const ClusterView& view) {
                view.shows_counts ? readable_size(node.size_bytes) : "-",
                node.reachable ? readable_size(node.free_bytes) : "-", printable(node.url));
   }
+  if (const auto& archive = view.archive) {
+    fmt::print("\nThe archive in {} {}.\n", printable(archive->destination),
+               archive->until.empty()
+                   ? "is not known to have a whole base yet"
+                   : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));
+  }
   if (view.problems.empty()) fmt::print("\nAll is well.\n");
   for (const Problem& problem : view.problems) {
     fmt::print("\n{}: {}.\n  {}\n", printable(problem.severity), printable(problem.what), printable(problem.advice));

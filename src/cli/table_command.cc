@@ -69,8 +69,14 @@ Result<> purge(const TableOptions& options) {
   Client client = TH_TRY(Client::open(options.client));
   Json answer;
   std::string told;
+  HttpRequest request{"POST", options.path() + "/purge", {{"tallyhost-keep-archive", "1"}}};
   const auto ask = [&] {
-    auto response = client.send({"POST", options.path() + "/purge"}, kLongestPurge);
+    auto response = client.send(request, kLongestPurge);
+    if (!response && response.error().reason == "ends_archive") {
+      fmt::print(stderr, "Note that {}.\n", response.error().detail);
+      request.headers.clear();
+      response = client.send(request, kLongestPurge);
+    }
     if (!response && response.error().retryable() && std::exchange(told, response.error().detail) != told)
       fmt::print(stderr, "Retrying, as {}.\n", told);
     return response;

@@ -85,12 +85,6 @@ void Cluster::catch_up(std::uint64_t version, Duration timeout, Done<> done) {
 void Cluster::change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin) {
   parts_->changer.change(std::move(change), std::move(origin), std::move(done));
 }
-Result<std::int64_t> Cluster::clocks_us() const {
-  if (const std::optional<std::int64_t> heard_us = parts_->steward.clocks_us()) return *heard_us;
-  return fail(Code::unavailable, "time_unknown", "more than half of the nodes have yet to tell their time");
-}
-
-std::int64_t Cluster::checked_wall_us() const { return parts_->steward.checked_wall_us(); }
 
 bool Cluster::holds_lease() const { return parts_->lease.held(); }
 void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }

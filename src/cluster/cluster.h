@@ -42,11 +42,6 @@ class Cluster {
   void change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin = {});
   // Whether the copy is recent enough to honour its tokens.
   bool holds_lease() const;
-  // The time that more than half of the nodes' clocks had reached at the last sweep that so many answered. A retryable
-  // error if this process has heard of none.
-  Result<std::int64_t> clocks_us() const;
-  // This node's time of day, or that of most nodes, which lags by a sweep, if this one is behind it or far ahead.
-  std::int64_t checked_wall_us() const;
   // For when the catalog has no leader: takes the newest copy that any node has, and says whether at least half
   // answered.
   void consult(Fn<void(bool)> done);

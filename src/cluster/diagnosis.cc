@@ -368,15 +368,12 @@ class Examiner {
       add("warning", "The time up to which rows may expire is ahead of most clocks",
           "Clocks that jump ahead would expire rows. Set the clocks right, and run: tallyhost accept-time");
     }
-    const Duration lag(right.wall_us - catalog_.expiry_time_us());
+    const Duration lag(right.wall_us - catalog_.time_us);
     const bool expiring =
         std::ranges::any_of(catalog_.tables, [](const auto& table) { return table.second.schema.retention_s > 0; });
     if (expiring && catalog_.time_us != 0 && lag > kMostExpiryLag + limits_.expire_rows_interval) {
       add("warning", fmt::format("The clocks are {} ahead of the time by which rows expire", roughly(lag)),
-          catalog_.holds_expiry()
-              ? "The cluster was restored. Once the later writes have been sent again, run: tallyhost accept-time"
-              : "The clocks have jumped, or most nodes were stopped. If the clocks are right, run: tallyhost "
-                "accept-time");
+          "The clocks have jumped, or most nodes were stopped. If the clocks are right, run: tallyhost accept-time");
     }
   }
 

@@ -45,6 +45,15 @@ struct RecentCalls {
   std::map<std::string, std::uint32_t> failures;  // By reason: those that ended with a status of 500 or more.
 };
 
+// From the node that keeps the archive.
+struct ArchiveReport {
+  std::int64_t lag_us = 0;              // At least this, unless it is following.
+  bool following = false;               // It has a whole base, and this node has added to its logs.
+  std::optional<std::int64_t> from_us;  // The first and the last time that it can be restored to.
+  std::optional<std::int64_t> until_us;
+  std::string trouble;  // What holds it up. May be empty.
+};
+
 struct NodeReport {
   NodeId id;
   bool reachable = false;
@@ -63,6 +72,7 @@ struct NodeReport {
   std::uint64_t reserve_bytes = 0;                 // Its disk_reserve_bytes.
   std::vector<NodeId> of_other_wire_version;       // As it found when it last dialled them.
   bool looping = false;                            // See Restarts.
+  std::optional<ArchiveReport> archive;
 };
 
 struct ClusterReport {

@@ -41,8 +41,6 @@ void Retention::expire() {
   if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0)
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
-  // Even a row that was due long before the backup may belong to a longer retention that has yet to be sent again.
-  if (context_.catalog->holds_expiry()) return;
   const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
     const Rule rule = rule_of(*context_.catalog, name);

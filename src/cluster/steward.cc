@@ -101,10 +101,6 @@ Beat Steward::hear(const News& news) {
 
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
-  if (news.bulletin->wall_us) {
-    clocks_us_ = news.bulletin->wall_us;
-    clocks_at_ = loop.now();
-  }
   mover_.report(beat);
   beat.stock = stock();
   check_strays();
@@ -252,13 +248,6 @@ void Steward::await_handover(std::size_t fewest, Instant deadline, Task done) {
     if (left == 0 || now >= deadline) return done();
     await_handover(std::min(left, fewest), deadline, std::move(done));
   });
-}
-
-std::int64_t Steward::checked_wall_us() const {
-  const std::int64_t own_us = context_.env.loop.wall_us();
-  if (!clocks_us_) return own_us;
-  const std::int64_t most_us = *clocks_us_ + (context_.env.loop.now() - clocks_at_) / 1us;
-  return own_us < most_us || Duration(own_us - most_us) > kMostSkew ? most_us : own_us;
 }
 
 }  // namespace th::cluster

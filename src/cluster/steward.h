@@ -18,10 +18,6 @@ class Steward {
   Beat hear(const News& news);
   // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
   const Bulletin* bulletin() const;
-  // The last Bulletin::wall_us that it has heard.
-  std::optional<std::int64_t> clocks_us() const { return clocks_us_; }
-  // See Cluster::checked_wall_us().
-  std::int64_t checked_wall_us() const;
 
   bool slow() const;
   // Whether the rows that calls read before a restart are loaded.
@@ -60,8 +56,6 @@ class Steward {
   std::function<Stock()> stock_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
-  std::optional<std::int64_t> clocks_us_;
-  Instant clocks_at_;                        // When that was heard.
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
   // What each open request declares lost, and when it last said so.
   std::map<std::vector<Member>, Instant> declarations_;

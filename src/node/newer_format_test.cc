@@ -93,8 +93,8 @@ TEST_F(NewerFormat, AnUnknownKindOfRecord) {
 }
 
 TEST_F(NewerFormat, OfTheCatalogsCheckpoint) {
-  store(kCatalogGroup, "", encode(Newer{8}));
-  expect_refusal("the catalog has format 8, and this release reads up to 7");
+  store(kCatalogGroup, "", encode(Newer{9}));
+  expect_refusal("the catalog has format 9, and this release reads up to 8");
 }
 
 TEST_F(NewerFormat, OfAManifest) {
@@ -103,15 +103,15 @@ TEST_F(NewerFormat, OfAManifest) {
 }
 
 TEST_F(NewerFormat, OfACheckpointOfResults) {
-  store(result_group(0), encode(Newer{5}));
-  expect_refusal("has format 5");
+  store(result_group(0), encode(Newer{6}));
+  expect_refusal("has format 6");
 }
 
 TEST_F(NewerFormat, OfTheResultStore) {
   store_empty(result_group(0));
-  ASSERT_TRUE(env_.key_values.write({{results::Keys(result_group(0)).origin(), encode(5U)}}));
+  ASSERT_TRUE(env_.key_values.write({{results::Keys(result_group(0)).origin(), encode(6U)}}));
   ASSERT_TRUE(env_.key_values.flush());
-  expect_refusal("has format 5");
+  expect_refusal("has format 6");
 }
 
 class NewerEntry : public NewerFormat, public testing::WithParamInterface<std::uint32_t> {};

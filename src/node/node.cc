@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "api/backup_protocol.h"
+#include "archive/archiver.h"
 #include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
@@ -58,6 +60,7 @@ struct Node::Parts {
   std::unique_ptr<Store> store;
   ApiOptions api_options;
   std::function<void(NodeReport&)> inspect_machine;
+  StoreOpener open_archive;
 
   Bus& bus = store->bus;
   Replicas& replicas = *store->replicas;
@@ -74,7 +77,9 @@ struct Node::Parts {
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
   Calls calls{env, bus, cluster, artifacts};
-  Api api{env, bus, replicas, cluster, calls, deployer, api_options};
+  archive::Archiver archiver{
+      {env, bus, replicas, cluster}, deployer.blobs(), open_archive, std::string(this_release())};
+  Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
   Door door{api};
 
   void await_answers(Instant deadline, Task done) {
@@ -94,8 +99,8 @@ struct Node::Parts {
 
 Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
   auto store = TH_TRY(open_store(env, std::move(options.cluster)));
-  return std::unique_ptr<Node>(
-      new Node(std::unique_ptr<Parts>(new Parts{env, std::move(store), options.api, options.inspect_machine})));
+  return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(
+      new Parts{env, std::move(store), options.api, options.inspect_machine, options.open_store})));
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
@@ -103,6 +108,7 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_coming_partitions(
       std::bind_front(&slices::Standby::prepare_to_lead, &parts_->shard_host.standby()));
   parts_->cluster.on_inspection([this](NodeReport& report) {
+    report.archive = parts_->archiver.report();
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();
     report.doubts_results = parts_->caretaker.doubts_results();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/api.h"
+#include "env/object_store.h"
 
 namespace th {
 
@@ -10,6 +11,7 @@ struct NodeOptions {
   ClusterOptions cluster;
   ApiOptions api;
   std::function<void(NodeReport&)> inspect_machine;  // Adds what only the real Env knows. May be empty.
+  StoreOpener open_store;                            // For the archive.
 };
 
 // One whole node on an Env. Made and used on the loop thread, and destroyed once the loop and pools have stopped.

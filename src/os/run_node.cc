@@ -13,6 +13,7 @@
 #include "os/http_server.h"
 #include "os/logging.h"
 #include "os/memory_watch.h"
+#include "os/object_stores.h"
 #include "os/peer_network.h"
 #include "os/process.h"
 #include "os/process_compiler.h"
@@ -68,6 +69,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
   options.cluster.seeds = config.seeds;
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
+  options.open_store = open_object_store;
   return options;
 }
 

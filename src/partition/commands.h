@@ -37,7 +37,7 @@ struct WriteRows {
   std::uint32_t known_columns = 0;
   std::uint64_t catalog_version = 0;  // In which that node saw the table open. See RaiseTableFloor.
   std::optional<SourceSwap> source;   // Only in entries of earlier releases. If it fails, no row is stored.
-  std::int64_t today_us = 0;          // The catalog's time if it holds expiry back, or else zero. See rows::Overdue.
+  std::int64_t today_us = 0;          // Likewise. See rows::Overdue.
   std::optional<SourceSpan> span;     // See TakenRows.
 };
 

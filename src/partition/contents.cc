@@ -281,6 +281,13 @@ Outcome Contents::put_table(const PutTable& put) {
   return {};
 }
 
+Result<> Contents::age(const AgeWrites& step) {
+  TH_TRY(writes.age(step));
+  TH_TRY(deleted.expire(writes.clock_us()));
+  holds.expire(writes.clock_us());
+  return {};
+}
+
 Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
   using Applied = Result<Bytes>;
   return std::visit(Overloaded{
@@ -294,15 +301,13 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
                         [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
-                        [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step); },
+                        [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step, index); },
                         [&](const DropTable& drop) -> Applied {
                           drop_table(*this, drop.table);
                           return encode(Outcome());
                         },
                         [&](const AgeWrites& step) -> Applied {
-                          TH_TRY(writes.age(step));
-                          TH_TRY(deleted.expire(writes.clock_us()));
-                          holds.expire(writes.clock_us());
+                          if (!restored.replaying) TH_TRY(age(step));
                           return encode(Outcome());
                         },
                         [&](const HoldState& hold) -> Applied {

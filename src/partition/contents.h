@@ -17,6 +17,7 @@ struct Restored {
   std::uint64_t steps = 0;
   Bytes partial_block;
   std::int64_t place_offset = 0;  // A write's place is this plus its entry's index, and so above all restored ones.
+  bool replaying = false;  // Until the last step, only the old cluster's entries move the clock of the write ids.
 
   std::int64_t place_of(LogIndex index) const { return place_offset + static_cast<std::int64_t>(index.value); }
 };
@@ -40,6 +41,7 @@ struct Contents {
   // Returns the encoded outcome. An error is a local fault.
   Result<Bytes> apply(const PartitionCommand& command, LogIndex index);
   Result<WriteOutcome> put_table(const PutTable& put);
+  Result<> age(const AgeWrites& step);
 
   OldClaims& old_claims_of(UserTable& table) const;
   SourceTable& sources_of(UserTable& table) const;

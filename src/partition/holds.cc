@@ -18,7 +18,6 @@ LogIndex Holds::apply(const HoldState& command, std::int64_t clock_us, Fn<Frozen
   if (command.action == HoldState::Action::take && !holds_.contains(command.backup)) {
     FrozenContents frozen = freeze();
     frozen.holds = {};
-    frozen.unkeyed_writes = nullptr;  // They guard only the resends of this cluster.
     holds_[command.backup].state = std::make_shared<const FrozenContents>(std::move(frozen));
   }
   const auto hold = holds_.find(command.backup);

@@ -18,8 +18,7 @@ struct HoldRecord {
 };
 
 // The earlier states that a partition keeps for running backups. A backup may take hours, yet must save each partition
-// as it was at the start: the writes since then are sent again after a restore, and must meet the rows that they first
-// met. Holds are replicated state, so one outlasts restarts, changes of leader and moves.
+// as it was at the start. Holds are replicated state, so one outlasts restarts, changes of leader and moves.
 //
 // A hold shares its blocks with the present state, and keeps those that have since been merged or dropped. It ends when
 // it is released, or when the clock of the write memory has passed its lease.

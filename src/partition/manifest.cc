@@ -94,7 +94,7 @@ class Saver {
       if (sources) manifest.tables.back().sources = TH_TRY(save_blocks(*sources));
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
-    if (frozen.unkeyed_writes) manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
+    manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
     manifest.deleted_versions = TH_TRY(save_blocks(*frozen.deleted_versions));
     return manifest;
   }

@@ -57,7 +57,7 @@ struct FrozenContents {
   std::int64_t write_clock_us;
   Restored restored;
   std::shared_ptr<const rows::Layout> keyed_writes;
-  std::shared_ptr<const rows::Layout> unkeyed_writes;  // May be null.
+  std::shared_ptr<const rows::Layout> unkeyed_writes;
   std::shared_ptr<const rows::Layout> deleted_versions;
   Holds holds;
 };

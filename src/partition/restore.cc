@@ -1,12 +1,13 @@
 #include "partition/restore.h"
 
 #include "base/hash.h"
+#include "base/stored.h"
 
 namespace th {
 namespace {
 
 // Whose block it is. Earlier releases wrote the first two as a bool.
-enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources };
+enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources, unkeyed_writes };
 
 // The next bytes of a block.
 struct BlockPiece {
@@ -17,6 +18,12 @@ struct BlockPiece {
   Owner owner = Owner::table;
 };
 
+// What else the outcomes of the old partition's entries rested on.
+struct ReplayStart {
+  std::vector<RaiseTableFloor> floors;
+  std::vector<TableId> dropped;
+};
+
 struct Step {
   std::optional<std::int64_t> write_clock_us;
   std::vector<PutTable> tables;
@@ -24,6 +31,9 @@ struct Step {
   std::optional<std::int64_t> place_offset;
   std::vector<WriteId> empty_writes;
   std::vector<WriteId> reserved_writes;
+  std::optional<ReplayStart> start;
+  std::vector<Bytes> commands;
+  std::optional<std::vector<PutTable>> final_tables;
 };
 
 bool is_described(std::string_view block, const rows::BlockSummary& summary) {
@@ -32,14 +42,14 @@ bool is_described(std::string_view block, const rows::BlockSummary& summary) {
 
 class Cutter {
  public:
-  Cutter(FileSystem& disk, const std::string& folder, Step first, StepSink& sink)
-      : disk_(disk), folder_(folder), step_(std::move(first)), sink_(sink) {}
+  Cutter(ObjectStore& store, const std::string& folder, Step first, StepSink& sink)
+      : store_(store), folder_(folder), step_(std::move(first)), sink_(sink) {}
 
   Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {},
                Owner owner = Owner::table) {
     // Checked whole before any of it is sent, since a group cannot give back the start of a block.
     const std::string path = folder_ + "/" + record.file_name;
-    const Bytes block = TH_TRY(read_file(disk_, path));
+    const Bytes block = TH_TRY(store_.get(path));
     if (!is_described(block, record.summary)) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
     std::ignore = TH_TRY(rows::parse_head(block.substr(0, record.summary.head_bytes), record.summary));
     for (std::uint64_t offset = 0; offset < block.size();) {
@@ -61,7 +71,7 @@ class Cutter {
   }
 
  private:
-  FileSystem& disk_;
+  ObjectStore& store_;
   const std::string& folder_;
   Step step_;
   std::uint64_t step_bytes_ = 0;
@@ -86,6 +96,7 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     const auto found = contents.tables.find(piece.table);
     if (piece.table && found == contents.tables.end()) return refusal();
     rows::Table& table = piece.owner == Owner::deleted_versions ? contents.deleted.table()
+                         : piece.owner == Owner::unkeyed_writes ? contents.writes.unkeyed()
                          : !piece.table                         ? contents.writes.keyed()
                                                                 : table_of(contents, found->second, piece.owner);
     auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
@@ -116,25 +127,90 @@ Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::* fiel
   return {};
 }
 
+void start_replay(Contents& contents, const ReplayStart& start) {
+  contents.restored.replaying = true;
+  contents.dropped.insert(start.dropped.begin(), start.dropped.end());
+  for (const auto& [id, floor] : start.floors) {
+    if (const auto table = contents.tables.find(id); table != contents.tables.end()) table->second.floor = floor;
+  }
+}
+
+// The old cluster's restore and backups are none of this one's.
+Result<std::vector<PartitionCommand>> decode_commands(const std::vector<Bytes>& encoded) {
+  std::vector<PartitionCommand> commands;
+  for (const Bytes& bytes : encoded) {
+    PartitionCommand command = TH_TRY(decode_entry<PartitionCommand>(bytes));
+    if (!std::holds_alternative<RestoreStep>(command) && !std::holds_alternative<HoldState>(command))
+      commands.push_back(std::move(command));
+  }
+  return commands;
+}
+
+// A change of tables may have been on its way to the partitions.
+std::vector<PartitionCommand> changes_to(const Contents& contents, const std::vector<PutTable>& tables) {
+  std::vector<PartitionCommand> commands(tables.begin(), tables.end());
+  for (const auto& [id, table] : contents.tables) {
+    if (std::ranges::count(tables, id, &PutTable::table) == 0) commands.emplace_back(DropTable{id});
+  }
+  return commands;
+}
+
+// An error is a local fault.
+Result<> replay(Contents& contents, const std::vector<PartitionCommand>& commands, LogIndex index) {
+  for (const PartitionCommand& command : commands) {
+    if (const auto* ageing = std::get_if<AgeWrites>(&command)) {
+      TH_TRY(contents.age(*ageing));
+    } else {
+      std::ignore = TH_TRY(contents.apply(command, index));
+    }
+  }
+  return {};
+}
+
+// Floors are versions of the old cluster's catalog.
+void end_replay(Contents& contents) {
+  for (auto& [id, table] : contents.tables) table.floor = 0;
+  contents.restored.replaying = false;
+}
+
 }  // namespace
 
-Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
-                       const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink) {
-  const Manifest manifest = TH_TRY(read_manifest(disk, folder, checkpoint));
-  Cutter cutter(disk, folder, {manifest.write_clock_us, tables, {}, manifest.restored.place_of(checkpoint.index)},
-                sink);
+Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
+                       std::optional<LogIndex> began, StepSink& sink) {
+  const Manifest manifest = TH_TRY(read_manifest(checkpoint, folder, [&](const CheckpointFile& file) -> Result<Bytes> {
+    Bytes bytes = TH_TRY(store.get(folder + "/" + file.name));
+    if (checksum(bytes) == file.sum) return bytes;
+    return fail(Code::corrupt, "checksum", "{}/{} has the wrong checksum", folder, file.name);
+  }));
+  Step first{.write_clock_us = manifest.write_clock_us,
+             .place_offset = manifest.restored.place_of(checkpoint.index),
+             .start = ReplayStart{.dropped = manifest.dropped}};
   for (const TableRecord& table : manifest.tables) {
-    if (std::ranges::find(tables, table.id, &PutTable::table) == tables.end()) continue;
+    first.tables.push_back({table.id, table.version, table.schema});
+    first.start->floors.push_back({table.id, table.floor});
+  }
+  Cutter cutter(store, folder, std::move(first), sink);
+  for (const TableRecord& table : manifest.tables) {
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
     for (const BlockRecord& block : table.old_claims) TH_TRY(cutter.add(table.id, block, {}, Owner::old_claims));
     for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, Owner::sources));
   }
-  // The unkeyed writes guarded only the resends of the old cluster.
+  for (const BlockRecord& block : manifest.unkeyed_writes)
+    TH_TRY(cutter.add(TableId(), block, {}, Owner::unkeyed_writes));
   const auto last_place = began.transform([&](LogIndex index) { return manifest.restored.place_of(index); });
   for (const BlockRecord& block : manifest.keyed_writes) TH_TRY(cutter.add(TableId(), block, last_place));
   for (const BlockRecord& block : manifest.deleted_versions)
     TH_TRY(cutter.add(TableId(), block, {}, Owner::deleted_versions));
   return cutter.flush();
+}
+
+Result<> cut_commands(std::vector<Bytes> commands, StepSink& sink) {
+  std::ignore = TH_TRY(decode_commands(commands));
+  return sink(encode(Step{.commands = std::move(commands)}));
+}
+
+Result<> cut_ending(const std::vector<PutTable>& tables, StepSink& sink) {
+  return sink(encode(Step{.final_tables = tables}));
 }
 
 Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
@@ -158,8 +234,11 @@ Result<> cut_missing_ids(const MissingIds& ids, StepSink& sink) {
   return cut_ids(ids.reserved, &Step::reserved_writes, sink);
 }
 
-Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
-  return apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
+Result<Bytes> apply_restore_step(Contents& contents, const RestoreStep& step, LogIndex index) {
+  Result<> replayed;
+  Bytes outcome = apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
+    const std::vector<PartitionCommand> commands =
+        body.final_tables ? changes_to(contents, *body.final_tables) : TH_TRY(decode_commands(body.commands));
     // All but the pieces is harmless to repeat, and only in the first step.
     if (body.place_offset) contents.restored.place_offset = std::clamp<std::int64_t>(*body.place_offset, 0, 1LL << 60);
     if (body.write_clock_us) contents.writes.set_clock(std::clamp<std::int64_t>(*body.write_clock_us, 0, 1LL << 60));
@@ -168,8 +247,13 @@ Bytes apply_restore_step(Contents& contents, const RestoreStep& step) {
     const Bytes no_rows = encode(Result<WriteOutcome>());
     for (const WriteId& write : body.empty_writes) contents.writes.remember(write, no_rows, 0);
     for (const WriteId& write : body.reserved_writes) contents.writes.reserve(write);
+    if (body.start) start_replay(contents, *body.start);
+    replayed = replay(contents, commands, index);
+    if (body.final_tables) end_replay(contents);
     return {};
   });
+  TH_TRY(replayed);
+  return outcome;
 }
 
 }  // namespace th

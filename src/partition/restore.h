@@ -2,15 +2,20 @@
 
 // How a partition's checkpoint from a backup enters another cluster through the log, block by block.
 
+#include "env/object_store.h"
 #include "partition/manifest.h"
 
 namespace th {
 
-// Cuts the checkpoint into steps that leave a partition with exactly `tables`. Holds one step at a time, and blocks.
-// The keys of writes after the entry `began`, if one is given, are left out. Backups of format 4 need that, as
-// they hold some of the writes that the operator sends again.
-Result<> cut_partition(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
-                       const std::vector<PutTable>& tables, std::optional<LogIndex> began, StepSink& sink);
+// Cuts the checkpoint into steps that leave a new partition in the same state, ready to replay the entries that
+// followed. Holds one step at a time, and blocks. The keys of writes after the entry `began`, if one is given, are left
+// out: a backup of format 4 has only parts of those writes, and a repeat must store the rest.
+Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
+                       std::optional<LogIndex> began, StepSink& sink);
+// A step that replays commands of the old partition's log.
+Result<> cut_commands(std::vector<Bytes> commands, StepSink& sink);
+// The last step, which leaves the partition with exactly `tables`.
+Result<> cut_ending(const std::vector<PutTable>& tables, StepSink& sink);
 
 // Gives `visit` each keyed write that the checkpoint remembers.
 Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
@@ -24,7 +29,7 @@ struct MissingIds {
 // Steps to follow those of cut_partition().
 Result<> cut_missing_ids(const MissingIds& ids, StepSink& sink);
 
-// Returns an encoded RestoreOutcome.
-Bytes apply_restore_step(Contents& contents, const RestoreStep& step);
+// Returns an encoded RestoreOutcome. An error is a local fault.
+Result<Bytes> apply_restore_step(Contents& contents, const RestoreStep& step, LogIndex index);
 
 }  // namespace th

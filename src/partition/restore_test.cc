@@ -22,7 +22,8 @@ class RestoreSteps : public OnePartition {
       steps.push_back(std::move(body));
       return {};
     };
-    TH_TRY(cut_partition(env->disk, "p", replica->stored(), tables, std::nullopt, sink));
+    FolderStore folder(env->disk);
+    TH_TRY(cut_partition(folder, "p", replica->stored(), std::nullopt, sink));
     return steps;
   }
 

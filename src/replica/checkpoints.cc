@@ -189,7 +189,7 @@ void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
     }
   }
   if (!stuck.empty()) carry_if_it_pays(stuck, room, spare_bytes);
-  store_.trim();
+  store_.trim(keep_bytes / 2);
   reviewed_weight_ = store_.weight();
 }
 

@@ -7,6 +7,7 @@
 #include "env/env.h"
 #include "raft/raft.h"
 #include "replica/deadlines.h"
+#include "replica/earlier_entries.h"
 #include "replica/records.h"
 
 namespace th::replica {
@@ -43,6 +44,8 @@ struct Replica : std::enable_shared_from_this<Replica> {
   std::uint64_t base_segment = 0;
   std::uint64_t cached_bytes = 0;
   std::uint64_t saved_in_turn = 0;
+  EarlierEntries earlier;
+  std::optional<LogIndex> read_after;  // Where Replicas::read_logs() last began.
   LogIndex cut_through;  // No file has the entries up to here. Those that the log still lists are all in memory.
 
   // CopyTails

@@ -10,19 +10,26 @@ struct Draft {
   replica::Run run;
 };
 
-Result<Draft> draft(const replica::Replica* replica, const LogCursor& cursor, std::uint64_t& left_bytes) {
-  if (replica == nullptr) return fail(Code::unavailable, "no_copy", "group {} has left this node", cursor.group);
+Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uint64_t& left_bytes) {
+  if (replica == nullptr || replica->raft.state().set_aside)
+    return fail(Code::unavailable, "no_copy", "group {} has left this node", cursor.group);
   const raft::Log& log = replica->raft.log();
+  const replica::EarlierEntries& earlier = replica->earlier;
   const LogIndex commit = replica->raft.commit();
   const LogIndex after = cursor.after.value_or(commit);
-  if (after < log.base().index || after > commit)
-    return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after);
+  const bool is_early = after < log.base().index;
+  if (after > commit || (is_early && (after < earlier.after || after >= earlier.last())))
+    return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after.next());
+  replica->read_after = after;
+  replica::Run run{cursor.group, after.next()};
   LogIndex last = after;
-  while (last < commit && log.weight(after, last) < left_bytes) last = last.next();
-  // A large entry goes alone, or the pages might not fit in a message.
-  if (log.weight(after, last) > left_bytes && last > after.next()) last = raft::before(last);
-  left_bytes -= std::min(left_bytes, log.weight(after, last));
-  return Draft{{cursor.group, after, last, {}, last == commit}, copy_run(*replica, after.next(), last)};
+  while (last < (is_early ? earlier.last() : commit) && left_bytes > 0) {
+    const raft::Entry& entry = is_early ? earlier.at(last.next()) : log.at(last.next());
+    left_bytes -= std::min(left_bytes, entry.size_bytes + raft::Log::kEntryOverheadBytes);
+    run.entries.push_back(entry);
+    last = last.next();
+  }
+  return Draft{{cursor.group, after, last, {}, last == commit}, std::move(run)};
 }
 
 // Stamps never fall within a log, so the first that is too late ends the page.

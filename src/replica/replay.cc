@@ -9,6 +9,15 @@ namespace {
 // Larger payloads are read again when they are needed. Most never are, because a later checkpoint covers them.
 constexpr std::uint64_t kKeptPayloadBytes = 1_KiB;
 
+// The base may be a peer's. If the log has its very entry, all up to there are the committed ones.
+void keep_earlier_entries(RecoveredGroup& group) {
+  const auto [term, base] = group.base.position;
+  if (base < group.first) return;
+  const std::uint64_t place = base.value - group.first.value;
+  if (place >= group.entries.size() || group.entries[place].term != term) return;
+  for (std::uint64_t at = 0; at <= place; ++at) group.earlier.add(LogIndex(group.first.value + at), group.entries[at]);
+}
+
 }  // namespace
 
 void Replay::take(raft::Place place, std::string_view record) {
@@ -51,6 +60,7 @@ void Replay::take(raft::Place place, BaseRecord record) {
   group.state = record.state;
   group.base = std::move(record.base);
   group.base_segment = place.segment;
+  keep_earlier_entries(group);
   if (!record.keeps_entries) group.entries.clear();
   for (; !group.entries.empty() && group.first <= group.base.position.index; group.first = group.first.next()) {
     group.entries.pop_front();

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "raft/log.h"
+#include "replica/earlier_entries.h"
 #include "replica/records.h"
 
 namespace th::replica {
@@ -15,6 +15,7 @@ struct RecoveredGroup {
   LogIndex commit;
   LogIndex first;  // Of `entries`.
   std::deque<raft::Entry> entries;
+  EarlierEntries earlier;
 };
 
 // Rebuilds the groups from the log's records. The log may start anywhere, so a group is only judged at the end.

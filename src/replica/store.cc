@@ -96,6 +96,7 @@ void Store::adopt(GroupId id, RecoveredGroup group) {
   Replica& replica = groups_.add(id, {self(), group.state, std::move(entries), group.commit, env_.loop.random()});
   replica.base = std::move(group.base);
   replica.base_segment = group.base_segment;
+  replica.earlier = std::move(group.earlier);
 }
 
 const Tombstone* Store::tombstone(GroupId group) const {
@@ -307,9 +308,16 @@ std::uint64_t Store::damaged_segment() const {
   return segment >= wal_->oldest_segment() && segment < wal_->current_segment() ? segment : 0;
 }
 
-void Store::trim() {
+void Store::trim(std::uint64_t unread_bytes) {
   std::uint64_t keep = node_segment_;
-  for (const auto& [id, replica] : groups_.all()) keep = std::min(keep, first_needed_segment(*replica));
+  for (const auto& [id, replica] : groups_.all()) {
+    keep = std::min(keep, first_needed_segment(*replica));
+    const std::optional<LogIndex> read = replica->read_after;
+    if (!read || *read < replica->raft.log().base().index || *read >= replica->base.position.index) continue;
+    const std::uint64_t unread = replica->raft.log().at(read->next()).place.segment;
+    const bool is_there = unread >= written_before_segment_.begin()->first && unread > damaged_segment();
+    if (is_there && weight_from(unread) <= unread_bytes) keep = std::min(keep, unread);
+  }
   if (keep <= wal_->oldest_segment()) return;
   for (const auto& [id, replica] : groups_.all()) {
     raft::Log& entries = replica->raft.log();
@@ -318,6 +326,7 @@ void Store::trim() {
       through = through.next();
     }
     replica->cut_through = through;
+    replica->earlier.drop_before(keep);
     compact(*replica);
   }
   written_before_segment_.erase(written_before_segment_.begin(), written_before_segment_.lower_bound(keep));

@@ -88,8 +88,8 @@ class Store {
   // Has the log given up through this closed segment, as if it were damaged.
   void condemn(std::uint64_t segment) { condemned_segment_ = std::max(condemned_segment_, segment); }
   std::uint64_t oldest_segment() const { return wal_->oldest_segment(); }
-  // Frees the segments that no one needs.
-  void trim();
+  // Frees the segments that no one needs. A reader of the logs may hold back this much of them.
+  void trim(std::uint64_t unread_bytes);
   void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }

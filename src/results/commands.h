@@ -48,10 +48,13 @@ struct StoredResult {
   abi::Response response;
   std::optional<std::vector<PartitionReceipt>> receipt;
   std::optional<Pieces> pieces;  // Then the response has no body of its own.
+  Epoch published;               // Set by the store. Zero if an earlier release or another cluster did it.
 
   // Whether only its id and principal are left. No service can answer with this status.
   bool erased() const { return response.status == 0; }
-  StoredResult tombstone() const { return {.id = id, .principal = principal, .response = {.status = 0}}; }
+  StoredResult tombstone() const {
+    return {.id = id, .principal = principal, .response = {.status = 0}, .published = published};
+  }
 };
 
 // The refusal of a result that was erased, or of a key whose result has expired.

@@ -7,7 +7,7 @@
 namespace th::results {
 namespace {
 
-// A full disk is a good reason for a backup, so a dump may take one part in so many of whatever is left.
+// A full disk is a good reason for an archive, so a dump may take one part in so many of whatever is left.
 constexpr std::uint64_t kShareOfAFullDisk = 16;
 
 class DumpWriter {
@@ -58,7 +58,45 @@ Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
   return writer.finish_file();
 }
 
+Result<bool> is_published_by(KeyValueStore& store, const Keys& keys, std::string_view key, std::string_view value,
+                             Epoch epoch) {
+  if (keys.is_key_record(key)) return TH_TRY(decode<KeyRecord>(value)).published <= epoch;
+  if (keys.is_result(key)) return TH_TRY(decode<StoredResult>(value)).published <= epoch;
+  if (!keys.is_piece(key)) return false;
+  const auto owner = TH_TRY(get_record<StoredResult>(store, key.substr(0, keys.result({}).size())));
+  return owner && owner->published <= epoch;
+}
+
 }  // namespace
+
+Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view from, Epoch through) {
+  DumpPage page;
+  const auto add = [&](std::string_view key, std::string_view value) {
+    abi::Writer writer(page.bytes);
+    writer.put(key);
+    writer.put(value);
+  };
+  Result<bool> wanted;
+  std::uint64_t seen_bytes = 0;
+  const auto visit = [&](std::string_view key, std::string_view value) {
+    if (seen_bytes >= env.limits.transfer_chunk_bytes) {
+      page.next = key;
+      return false;
+    }
+    seen_bytes += key.size() + value.size();
+    wanted = is_published_by(env.key_values, keys, key, value, through);
+    if (wanted.value_or(false)) add(key, value);
+    return wanted.has_value();
+  };
+  TH_TRY(env.key_values.scan(std::clamp(Bytes(from), keys.begin(), keys.end()), keys.end(), visit));
+  std::ignore = TH_TRY(wanted);
+  if (!page.next.empty()) return page;
+  // Last, so that they account for every key whose result has expired since it was read.
+  for (const Bytes& key : {keys.retention(), keys.progress()}) {
+    if (const std::optional<Bytes> value = TH_TRY(env.key_values.get(key))) add(key, *value);
+  }
+  return page;
+}
 
 Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
                                                const std::string& stem) {
@@ -71,10 +109,10 @@ Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const
   return std::unexpected(dumped.error());
 }
 
-Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(FileSystem& disk, const Keys& keys,
+Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(ObjectStore& store, const Keys& keys,
                                                             const std::string& folder, const CheckpointFile& file) {
   const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{}/{} is damaged", folder, file.name); };
-  const Result<Bytes> bytes = read_file(disk, folder + "/" + file.name);
+  const Result<Bytes> bytes = store.get(folder + "/" + file.name);
   if (!bytes && only_unreadable(bytes.error())) return std::unexpected(bytes.error());
   if (!bytes || checksum(*bytes) != file.sum) return damaged();
   std::vector<std::pair<Bytes, Bytes>> records;
@@ -86,6 +124,7 @@ Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(FileSystem& disk, co
 }
 
 Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files) {
+  FolderStore own_files(env.disk);
   const Bytes progress_key = keys.progress();
   std::optional<Bytes> progress;
   // First, so that it is missing if the store is set aside at any point of the load.
@@ -97,7 +136,7 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
     if (TH_TRY(env.disk.free_bytes()) < needed_bytes)
       return fail(Code::disk_full, "disk_full", "there is no room to load {}/{}", folder, file.name);
     std::vector<KeyValueStore::Change> batch;
-    for (auto& [key, value] : TH_TRY(read_dump_file(env.disk, keys, folder, file))) {
+    for (auto& [key, value] : TH_TRY(read_dump_file(own_files, keys, folder, file))) {
       if (key == progress_key) {
         progress = std::move(value);
       } else if (key != keys.origin()) {

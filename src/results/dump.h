@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/env.h"
+#include "env/object_store.h"
 #include "replica/state_machine.h"
 #include "results/records.h"
 
@@ -10,8 +11,18 @@ namespace th::results {
 // Reads one snapshot of the range. The files' names start with `stem`.
 Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
                                                const std::string& stem);
+
+// One file of a dump that is read from the live store, and so needs no room on the node.
+struct DumpPage {
+  Bytes bytes;
+  Bytes next;  // Where the next page begins. Empty after the last.
+};
+// The pages from an empty `from` on hold the results and keys that were published up to the epoch, less those that
+// expire or are erased meanwhile. They may come from different replicas, each of which has applied what the last had.
+Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view from, Epoch through);
+
 // The keys and values in one file.
-Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(FileSystem& disk, const Keys& keys,
+Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(ObjectStore& store, const Keys& keys,
                                                             const std::string& folder, const CheckpointFile& file);
 // Fills an empty range. One that is filled only in part lacks its Progress.
 Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files);

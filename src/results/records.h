@@ -7,7 +7,7 @@
 // What a result group keeps in the key-value store. docs/formats/results.md describes it.
 namespace th::results {
 
-inline constexpr std::uint32_t kFormat = 4;
+inline constexpr std::uint32_t kFormat = 5;
 
 // A Forwarding is remembered for the rest of the span of this length, on the group's clock, in which it was published,
 // and for the next. It need only outlast its call's deadline.
@@ -17,6 +17,7 @@ inline constexpr std::int64_t kForwardingSpanUs = std::int64_t{10} * 60 * 1'000'
 struct KeyRecord {
   Digest fingerprint{};
   CallOrder call;
+  Epoch published;  // As in StoredResult.
 };
 
 // The pieces of a call that has not published.
@@ -37,6 +38,7 @@ struct Progress {
   std::uint64_t catalog_floor = 0;
   std::vector<LoosePieces> loose;  // Ascending.
   CallOrder dropped_through;       // Calls up to here may have lost pieces, and can publish none.
+  bool replaying = false;          // A restore is under way, and the floor and the clock are the old cluster's.
 };
 
 // Checkpoint::meta.
@@ -76,12 +78,20 @@ class Keys {
   Bytes erasures_begin() const { return prefix_ + 'x'; }
   Bytes erasures_end() const { return prefix_ + 'y'; }
 
-  // Whether it is the key of a result or of a KeyRecord.
+  bool is_key_record(std::string_view key) const { return key.starts_with(key_records_begin()); }
+  bool is_forwarding(std::string_view key) const { return key.starts_with(prefix_ + 'n'); }
+  bool is_result(std::string_view key) const {
+    return key.starts_with(results_begin()) && key.size() == kResultKeyBytes;
+  }
+  bool is_piece(std::string_view key) const { return key.starts_with(results_begin()) && key.size() > kResultKeyBytes; }
+  // Whether it belongs to a call, and not to the group as a whole.
   bool is_record(std::string_view key) const {
-    return key.starts_with(results_begin()) || key.starts_with(key_records_begin());
+    return key.starts_with(results_begin()) || is_key_record(key) || is_forwarding(key);
   }
 
  private:
+  static constexpr std::size_t kResultKeyBytes = 2 + 2 * sizeof(std::uint64_t);
+
   static Bytes with_numbers(Bytes key, std::initializer_list<std::uint64_t> numbers) {
     for (const std::uint64_t number : numbers) {
       for (int shift = 56; shift >= 0; shift -= 8) key.push_back(static_cast<char>(number >> shift));

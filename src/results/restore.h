@@ -3,25 +3,31 @@
 #include "replica/restore_step.h"
 #include "results/dump.h"
 
-// How a result group's dump from a backup enters another cluster through the log.
+// How a result group's dump from a backup, and the entries that followed it, enter another cluster through the log.
 namespace th::results {
 
 // The body of a RestoreStep.
 struct RestoredRecords {
-  // It comes last, so nothing ages before all is there.
-  struct Ending {
+  // It follows the records, so nothing ages before all is there.
+  struct State {
     Retention retention;
     CallOrder newest;
     std::uint64_t keys_written = 0;
+    std::optional<Progress> to_replay_from;  // Absent in the entries of earlier releases, which have no last step.
   };
 
-  std::vector<std::pair<Bytes, Bytes>> records;  // Results and keys.
-  std::optional<Ending> ending;
+  std::vector<std::pair<Bytes, Bytes>> records;
+  std::optional<State> state;
+  std::vector<Bytes> commands;
+  bool is_last = false;
 };
 
-// Cuts the checkpoint into steps, and returns the term of the group's newest call. Holds one file at a time, and
-// blocks.
-Result<Term> cut_results(FileSystem& disk, const std::string& folder, GroupId group, const Checkpoint& checkpoint,
+// The steps come in this order. The first two return the term of the newest call among theirs.
+
+// Holds one file at a time, and blocks.
+Result<Term> cut_results(ObjectStore& store, const std::string& folder, GroupId group, const Checkpoint& checkpoint,
                          StepSink& sink);
+Result<Term> cut_commands(std::vector<Bytes> commands, StepSink& sink);
+Result<> cut_ending(StepSink& sink);
 
 }  // namespace th::results

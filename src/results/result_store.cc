@@ -72,10 +72,31 @@ class ResultStore::Batch {
     ResultCommand decoded = TH_TRY(decode_entry<ResultCommand>(command.bytes));
     progress.index = command.index;
     progress.command_sum = checksum(command.bytes);
-    if (const auto* const publication = std::get_if<Publish>(&decoded)) return encode(TH_TRY(publish(*publication)));
-    if (const auto* const step = std::get_if<RestoreStep>(&decoded)) {
-      return apply_step<results::RestoredRecords>(*step, progress.restored_steps,
-                                                  std::bind_front(&Batch::restore, this));
+    epoch_ = command.epoch;
+    if (const auto* const step = std::get_if<RestoreStep>(&decoded)) return take_step(*step);
+    // They would change the outcomes of the entries that are yet to be replayed.
+    const bool disturbs = std::holds_alternative<AgeResults>(decoded) || std::holds_alternative<RaiseFloor>(decoded);
+    return progress.replaying && disturbs ? Bytes() : run(std::move(decoded));
+  }
+
+  Result<> commit() {
+    if (progress.index == store_.progress_.index) return {};
+    if (!store_.progress_.index) changes_.push_back({store_.keys_.origin(), encode(results::kFormat)});
+    if (retention_changed_) changes_.push_back({store_.keys_.retention(), encode(retention)});
+    changes_.push_back({store_.keys_.progress(), encode(progress)});
+    return store_.env_.key_values.write(changes_);
+  }
+
+  Progress progress;
+  Retention retention;
+  std::optional<AgeResults> ageing;
+  bool erased = false;
+
+ private:
+  Result<Bytes> run(ResultCommand decoded) {
+    if (auto* const publication = std::get_if<Publish>(&decoded)) {
+      publication->result.published = epoch_;
+      return encode(TH_TRY(publish(*publication)));
     }
     if (auto* const piece = std::get_if<StorePiece>(&decoded)) {
       TH_TRY(store_piece(std::move(*piece)));
@@ -98,20 +119,6 @@ class ResultStore::Batch {
     return Bytes();
   }
 
-  Result<> commit() {
-    if (progress.index == store_.progress_.index) return {};
-    if (!store_.progress_.index) changes_.push_back({store_.keys_.origin(), encode(results::kFormat)});
-    if (retention_changed_) changes_.push_back({store_.keys_.retention(), encode(retention)});
-    changes_.push_back({store_.keys_.progress(), encode(progress)});
-    return store_.env_.key_values.write(changes_);
-  }
-
-  Progress progress;
-  Retention retention;
-  std::optional<AgeResults> ageing;
-  bool erased = false;
-
- private:
   // The store had this command before the restore, so whoever proposed it is no longer waiting.
   Result<Bytes> skip(const Command& command) const {
     TH_PROBE("results: replay over a store that is ahead");
@@ -214,7 +221,7 @@ class ResultStore::Batch {
     put(keys.result(call), encode(command.result));
     if (command.forwarding) put(keys.forwarding(forwarding_span(retention), *command.forwarding), encode(call));
     if (command.key) {
-      put(keys.key_record(command.key->key), encode(KeyRecord{command.key->fingerprint, call}));
+      put(keys.key_record(command.key->key), encode(KeyRecord{command.key->fingerprint, call, epoch_}));
       ++progress.keys_written;
     }
     return PublishOutcome();
@@ -242,17 +249,45 @@ class ResultStore::Batch {
     return Result<>();
   }
 
+  Result<Bytes> take_step(const RestoreStep& step) {
+    std::vector<ResultCommand> commands;
+    const auto take = [&](results::RestoredRecords body) -> Result<> {
+      std::vector<ResultCommand> decoded;
+      for (const Bytes& bytes : body.commands) decoded.push_back(TH_TRY(decode_entry<ResultCommand>(bytes)));
+      TH_TRY(restore(std::move(body)));
+      commands = std::move(decoded);
+      return {};
+    };
+    Bytes outcome = apply_step<results::RestoredRecords>(step, progress.restored_steps, take);
+    for (ResultCommand& command : commands) {
+      if (!std::holds_alternative<RestoreStep>(command)) std::ignore = TH_TRY(run(std::move(command)));
+    }
+    return outcome;
+  }
+
   Result<> restore(results::RestoredRecords restored) {
     for (const auto& [key, value] : restored.records) {
       if (!store_.keys_.is_record(key)) return fail(Code::bad_request, "bad_step", "a record is of another group");
     }
     for (auto& [key, value] : restored.records) put(std::move(key), std::move(value));
-    if (!restored.ending) return {};
-    retention = std::move(restored.ending->retention);
-    retention_changed_ = true;
-    progress.newest = restored.ending->newest;
-    progress.keys_written = restored.ending->keys_written;
+    if (restored.state) adopt(*std::move(restored.state));
+    if (!restored.is_last) return {};
+    for (LoosePieces& loose : std::exchange(progress.loose, {})) drop(loose);
+    progress.catalog_floor = 0;
+    progress.replaying = false;
     return {};
+  }
+
+  void adopt(results::RestoredRecords::State state) {
+    retention = std::move(state.retention);
+    retention_changed_ = true;
+    progress.newest = state.newest;
+    progress.keys_written = state.keys_written;
+    if (!state.to_replay_from) return;
+    progress.replaying = true;
+    progress.catalog_floor = state.to_replay_from->catalog_floor;
+    progress.loose = std::move(state.to_replay_from->loose);
+    progress.dropped_through = state.to_replay_from->dropped_through;
   }
 
   template <class Record>
@@ -268,6 +303,7 @@ class ResultStore::Batch {
   }
 
   const ResultStore& store_;
+  Epoch epoch_;  // Of the present entry.
   std::vector<KeyValueStore::Change> changes_;
   absl::flat_hash_map<Bytes, std::size_t> positions_;
   bool retention_changed_ = false;
@@ -305,7 +341,7 @@ void ResultStore::show_state() {
         .needs_ageing = sweep_.done < progress_.newest,
         .expired = retention_.results.passed,
         .forgotten = retention_.tombstones.passed,
-        .catalog_floor = progress_.catalog_floor});
+        .catalog_floor = progress_.replaying ? 0 : progress_.catalog_floor});
 }
 
 bool ResultStore::needs_ageing() const { return view().needs_ageing; }
@@ -341,6 +377,13 @@ Result<StoredResult> ResultStore::read(const CallId& id, std::optional<std::uint
 
 Result<StoredResult> ResultStore::read_even_if_erased(const CallId& id, std::optional<std::uint32_t> piece) const {
   return for_caller(reported(look_up(order_of(id), piece)));
+}
+
+Result<results::DumpPage> ResultStore::read_page(std::string_view from, Epoch through) const {
+  const View before = view();
+  results::DumpPage page = TH_TRY(reported(results::read_dump_page(env_, keys_, from, through)));
+  std::ignore = TH_TRY(reported(confirm(before)));
+  return page;
 }
 
 Result<PublishOutcome> ResultStore::look_up(const CallKey& key) const {

@@ -6,7 +6,7 @@
 #include "env/env.h"
 #include "replica/state_machine.h"
 #include "results/commands.h"
-#include "results/records.h"
+#include "results/dump.h"
 
 namespace th {
 
@@ -28,6 +28,9 @@ class ResultStore final : public StateMachine {
   Result<StoredResult> read(const CallId& id, std::optional<std::uint32_t> piece = {}) const;
   // The same, but it gives the tombstone of an erased result, for a reader who has yet to see whose that was.
   Result<StoredResult> read_even_if_erased(const CallId& id, std::optional<std::uint32_t> piece) const;
+
+  // See results::read_dump_page(). It blocks, and is safe from any thread.
+  Result<results::DumpPage> read_page(std::string_view from, Epoch through) const;
 
   // Whether AgeResults has anything left to do. Safe from any thread.
   bool needs_ageing() const;

@@ -9,6 +9,7 @@ namespace th::rows {
 // overdue row is there for an update that needs it, but never keeps out a row with a later time.
 //
 // The new row's time does not tell either, as it may be the end of a lease, and lie long after its write.
+// Only the log entries of releases 0.5.0 and 0.6.0 ask for it.
 class Overdue {
  public:
   // `today_us` is zero unless expiry is held back.

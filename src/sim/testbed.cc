@@ -114,7 +114,7 @@ Task Testbed::freeze_and_copy(NodeId id) {
 
 Node* Testbed::node(NodeId id) { return id && host(id).up() ? running_[id].node : nullptr; }
 
-NodeOptions Testbed::options_for(NodeId id) const {
+NodeOptions Testbed::options_for(NodeId id) {
   NodeOptions options;
   options.cluster.profile = {.address = fake::Net::address_of(id),
                              .url = fmt::format("http://node{}", id),
@@ -123,6 +123,7 @@ NodeOptions Testbed::options_for(NodeId id) const {
   for (std::size_t index = 0; index < std::min<std::size_t>(kSeedNodes, ids_.size()); ++index) {
     options.cluster.seeds.push_back(fake::Net::address_of(ids_[index]));
   }
+  options.open_store = [this](const std::string& /*place*/) { return std::make_shared<FolderStore>(archive_.files()); };
   return options;
 }
 

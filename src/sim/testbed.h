@@ -31,6 +31,8 @@ class Testbed {
   fake::Random& random() { return world_.random(); }
   fake::Net& net() { return world_.net(); }
   fake::Host& host(NodeId id) { return world_.host(id); }
+  // What every node finds, wherever it is told to keep an archive.
+  fake::Disk& archive() { return archive_; }
   Verdict& verdict() { return verdict_; }
   const Shape& shape() const { return shape_; }
 
@@ -85,7 +87,7 @@ class Testbed {
     Node* node = nullptr;
   };
 
-  NodeOptions options_for(NodeId id) const;
+  NodeOptions options_for(NodeId id);
   void watch_leaders(Node& node);
   std::optional<std::string> ailment(GroupId group);
 
@@ -96,6 +98,7 @@ class Testbed {
   std::map<NodeId, Running> running_;
   std::map<std::pair<GroupId, Term>, NodeId> leaders_;
   std::uint64_t digest_ = 0;
+  fake::Disk archive_{0};
   fake::World world_;  // Last, so that the nodes end first.
 };
 

@@ -13,6 +13,7 @@ namespace th {
 
 // Names a message on the wire. Each protocol owns a range, and a number is never given a new meaning:
 //   1xx replica/   2xx cluster/   3xx shard/   4xx call/   5xx deploy/   6xx ingest/   7xx results/   8xx api/
+//   9xx archive/
 struct MessageKind {
   std::uint16_t number;
   Lane lane;

@@ -36,6 +36,16 @@ TEST_F(BusTest, CarriesRepliesAndErrors) {
   EXPECT_EQ(ask(-1).error().reason, "negative");
 }
 
+TEST_F(BusTest, CarriesTheEpochBothWaysWhateverTheTimeOfDay) {
+  for (Bus* ahead : {&client_, &server_}) {
+    const Epoch later(ahead->epochs().now().value + Duration(24h).count());
+    ahead->epochs().witness(later);
+    for (const NodeId node : {NodeId(1), NodeId(2)}) world_.host(node).step_wall_clock(-1h);
+    ASSERT_TRUE(ask(1));
+    EXPECT_GT(std::min(client_.epochs().now(), server_.epochs().now()), later);
+  }
+}
+
 TEST_F(BusTest, TellsSilenceFromABrokenConnection) {
   world_.net().cut(NodeId(1), NodeId(2));
   EXPECT_EQ(ask(1).error().reason, "timeout");

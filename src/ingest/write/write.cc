@@ -265,7 +265,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            schema.version_by,
                            known_columns(),
                            catalog_version_,
-                           today_us_};
+                           /*today_us=*/0};
     } else if (request_.kind == WriteKind::insert) {
       command = WriteRows{id_,
                           table_->id,
@@ -275,7 +275,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                           known_columns(),
                           catalog_version_,
                           std::nullopt,
-                          today_us_,
+                          /*today_us=*/0,
                           spans.take(at)};
     } else {
       command = DeleteRows{id_,

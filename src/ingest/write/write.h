@@ -32,8 +32,7 @@ struct WriteRequest {
   std::optional<Instant> arrived;                     // The deadline counts from then. Nothing means now.
   std::shared_ptr<const std::atomic<bool>> given_up;  // As in Proposer::submit().
   std::uint32_t principal_ordinal = 0;                // See PrincipalInfo.
-  std::int64_t clocks_us = 0;  // See Cluster::clocks_us(). Unlike the catalog's time, it counts a stop of the cluster.
-  std::optional<TableId> table_id;  // If set, no other table of that name takes the rows.
+  std::optional<TableId> table_id;                    // If set, no other table of that name takes the rows.
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.
@@ -63,10 +62,7 @@ class Write {
   // Forgets all that the partitions have said of it, as the table is another.
   void start_over();
   // Names the catalog in which the table was found open. See RaiseTableFloor.
-  void go_by(const Catalog& catalog) {
-    catalog_version_ = catalog.version;
-    today_us_ = catalog.holds_expiry() ? std::max(catalog.time_us, request_.clocks_us) : 0;
-  }
+  void go_by(const Catalog& catalog) { catalog_version_ = catalog.version; }
   // Names a dropped table that had this name. Releases before 0.3.0 kept a key only under its table's id.
   void note_former_table(TableId table) { former_table_ = table; }
   // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
@@ -127,7 +123,6 @@ class Write {
   TableId former_table_;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
-  std::int64_t today_us_ = 0;
   std::uint64_t passed_through_ = 0;  // A position.
   std::uint32_t passed_rows_ = 0;
   // The claim that the body would have got from an earlier release.

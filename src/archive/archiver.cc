@@ -1,0 +1,184 @@
+#include "archive/archiver.h"
+
+#include "archive/writer.h"
+#include "base/log.h"
+#include "base/metrics.h"
+#include "cluster/ask_all.h"
+
+namespace th::archive {
+namespace {
+
+constexpr Duration kTickInterval = 200ms;
+constexpr Duration kRetryPause = 1s;
+constexpr Duration kAskTimeout = 5s;
+constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
+constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
+constexpr Duration kLongestBase = 24h;
+
+// Has a node label the place, or only look for the label.
+struct VisitArchive {
+  static constexpr MessageKind kKind{901, Lane::bulk};
+  using Reply = void;
+  std::string place;
+  bool claims = false;
+};
+
+struct StartOver {
+  static constexpr MessageKind kKind{902, Lane::calls};
+  using Reply = void;
+};
+
+std::unexpected<Error> out_of_reach(std::string_view why) {
+  return fail(Code::unavailable, "archive_unreached", "the archive cannot be purged: {}", why);
+}
+
+}  // namespace
+
+Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store, std::string release)
+    : context_(context),
+      blobs_(blobs),
+      open_store_(std::move(open_store)),
+      release_(std::move(release)),
+      timer_(context.env.loop) {
+  serve_logs(context);
+  context.bus.serve<VisitArchive>([this](NodeId /*from*/, const VisitArchive& visit, Done<> done) {
+    const Label label{context_.cluster.catalog()->cluster, context_.env.loop.random()};
+    const auto work = [label, claims = visit.claims](ObjectStore& store) -> Result<> {
+      if (claims) return claim(store, label);
+      std::ignore = TH_TRY(read_own_label(store, label.cluster));
+      return {};
+    };
+    with_store(visit.place, work, std::move(done));
+  });
+  detour::serve<StartOver>(context.bus, [this](NodeId /*hop*/, StartOver /*request*/, Done<> done) {
+    if (writer_) return writer_->start_over(std::move(done));
+    done(
+        fail(Code::unavailable, "no_writer", "{}", report_.trouble.empty() ? "no node keeps it yet" : report_.trouble));
+  });
+  // A cluster without an archive needs no timer.
+  const auto wake = [this] {
+    if (!context_.cluster.catalog()->archive.empty() && !timer_.pending()) timer_.start(0us, [this] { tick(); });
+  };
+  context.cluster.on_catalog(wake);
+  wake();
+  export_lag();
+}
+
+Archiver::~Archiver() = default;
+
+void Archiver::with_store(const std::string& place, Fn<Result<>(ObjectStore&)> work, Done<> done) {
+  offload(
+      context_.env, Pool::archive,
+      [store = open_store_(place), work = std::move(work)]() mutable -> Result<> { return work(*TH_TRY(store)); },
+      std::move(done));
+}
+
+void Archiver::prepare(const std::string& place, Done<> done) {
+  const auto refusal = [place](NodeId node, const Error& cause, std::string_view advice) {
+    return fail(cause.code == Code::bad_request ? cause.code : Code::conflict, "bad_destination",
+                "node {} cannot use {}: {}{}", node, place, cause.detail, advice);
+  };
+  auto check_everywhere = [this, place, refusal, done = std::move(done)](const Result<>& claimed) mutable {
+    if (!claimed) return done(refusal(context_.env.self, claimed.error(), ""));
+    cluster::ask_all(context_.bus, context_.cluster.catalog()->current_nodes(), VisitArchive{place}, kAskTimeout / 2,
+                     [refusal, done = std::move(done)](const cluster::Replies<VisitArchive>& replies) mutable {
+                       for (const auto& [node, reply] : replies) {
+                         if (!reply && reply.error().code != Code::unavailable)
+                           return done(refusal(node, reply.error(), "; mount the same folder there on every node"));
+                       }
+                       done({});
+                     });
+  };
+  context_.bus.ask(context_.env.self, VisitArchive{place, /*claims=*/true}, kAskTimeout, std::move(check_everywhere));
+}
+
+void Archiver::start_over(Done<> done) {
+  context_.cluster.refresh(kAskTimeout, [this, done = std::move(done)](const Result<>& fresh) mutable {
+    if (!fresh || context_.cluster.catalog()->archive.empty()) return done(fresh);
+    context_.cluster.router().ask_leader(kCatalogGroup, StartOver{}, kLongestBase,
+                                         [done = std::move(done)](const Result<>& outcome) mutable {
+                                           done(outcome ? outcome : out_of_reach(outcome.error().detail));
+                                         });
+  });
+}
+
+void Archiver::end_writer(const Error& cause) {
+  if (writer_) std::exchange(writer_, nullptr)->end(cause);
+}
+
+void Archiver::tick() {
+  const std::string& named = context_.cluster.catalog()->archive;
+  const std::string place = context_.replicas.leads(kCatalogGroup) ? named : "";
+  const Term term = context_.replicas.hint(kCatalogGroup).term;
+  const Instant now = context_.env.loop.now();
+  if (place != place_ || term != term_) {
+    end_writer({Code::unavailable, "no_writer", "it has been stopped, or has passed to another node"});
+    place_ = place;
+    term_ = term;
+    report_ = {};
+    retry_at_ = covered_at_ = now;
+  }
+  if (writer_) watch_writer();
+  if (!writer_ && !place_.empty() && now >= retry_at_) {
+    const auto store = open_store_(place_);
+    store ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *store, release_)) : give_up(store.error());
+  }
+  export_lag();
+  if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });
+}
+
+void Archiver::watch_writer() {
+  const Loop& loop = context_.env.loop;
+  const std::optional<Head>& head = writer_->stored_head();
+  if (head && !head->spans.empty()) {
+    // A new keeper knows the lag only by the time of day.
+    if (!report_.until_us)
+      covered_at_ = std::min(covered_at_, loop.now() - Duration(loop.wall_us() - head->spans.back().until.time_us));
+    report_.from_us = head->spans.front().from.time_us;
+    report_.until_us = head->spans.back().until.time_us;
+  }
+  covered_at_ = writer_->covered_at().value_or(covered_at_);
+  report_.following = writer_->covered_at() && head->growing;
+  const Connection& connection = writer_->connection();
+  if (connection.ending()) return give_up(Error(*connection.ending()));
+  if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
+  if (head) report_.trouble = writer_->trouble();
+  if (connection.silence() > kNotableLag / 2) report_.trouble = "its folder does not answer";
+}
+
+void Archiver::give_up(const Error& cause) {
+  if (report_.trouble != cause.detail) log::warn("the archive in {} is held up: {}", place_, cause.detail);
+  report_.trouble = cause.detail;
+  report_.following = false;
+  retry_at_ = context_.env.loop.now() + kRetryPause;
+  end_writer(cause);
+}
+
+std::optional<ArchiveReport> Archiver::report() const {
+  if (place_.empty() || place_ != context_.cluster.catalog()->archive) return std::nullopt;
+  ArchiveReport report = report_;
+  report.lag_us = (context_.env.loop.now() - covered_at_).count();
+  return report;
+}
+
+void Archiver::export_lag() const {
+  context_.env.metrics.gauge("archive_lag_seconds", "How far the archive is behind, on the node that keeps it.")
+      .Set(static_cast<double>(report().value_or(ArchiveReport()).lag_us) / 1e6);
+}
+
+std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
+  if (catalog.archive.empty() || (report && Duration(report->lag_us) <= kNotableLag)) return {};
+  if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
+  const std::string what = fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
+  if (!report->trouble.empty()) {
+    return {{"warning", fmt::format("{}: {}", what, report->trouble),
+             fmt::format("Later writes would be lost with the cluster. Every group needs a leader, and every node must "
+                         "be able to write to {}.",
+                         catalog.archive)}};
+  }
+  return {{"warning", what,
+           report->following ? "The logs grow faster than it can be written."
+                             : "It catches up once its new base is whole."}};
+}
+
+}  // namespace th::archive

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "archive/log_reading.h"
+#include "cluster/diagnosis.h"
+#include "deploy/blobs.h"
+
+namespace th::archive {
+
+class Writer;
+
+// A node's part in the archive. While the catalog names one and this node leads the catalog, it keeps a Writer at work.
+// Nothing else on the node ever waits for it. Loop thread only.
+class Archiver {
+ public:
+  Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store, std::string release);
+  ~Archiver();
+
+  // Labels the place as this cluster's archive. Fails if a node that answers does not find the label there.
+  void prepare(const std::string& place, Done<> done);
+  // On any node. Succeeds once the archive, if there is one, holds nothing from before this call.
+  void start_over(Done<> done);
+  // Nothing unless this node keeps the archive.
+  std::optional<ArchiveReport> report() const;
+
+ private:
+  void tick();
+  void watch_writer();
+  void give_up(const Error& cause);
+  void export_lag() const;
+  void end_writer(const Error& cause);
+  void with_store(const std::string& place, Fn<Result<>(ObjectStore&)> work, Done<> done);
+
+  Context context_;
+  deploy::Blobs& blobs_;
+  const StoreOpener open_store_;
+  const std::string release_;
+  Timer timer_;
+
+  std::string place_;  // Empty unless this node keeps the archive.
+  Term term_;
+  std::unique_ptr<Writer> writer_;
+  Instant retry_at_;
+  ArchiveReport report_;
+  Instant covered_at_;  // At the latest. All that was acknowledged before can be restored.
+};
+
+// For `status`.
+std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report);
+
+}  // namespace th::archive

@@ -1,0 +1,79 @@
+#include "archive/format.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/stored.h"
+
+namespace th::archive {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+
+struct Sealed {
+  std::uint32_t format = 0;
+  std::uint64_t sum = 0;
+  std::string_view content;
+};
+
+Result<Head> latest_head(ObjectStore& store) {
+  Head latest;
+  for (const std::string& name : TH_TRY(store.list(kHeads))) {
+    Head head = TH_TRY(read<Head>(store, fmt::format("{}/{}", kHeads, name)));
+    if (head.written > latest.written) latest = std::move(head);
+  }
+  return latest;
+}
+
+}  // namespace
+
+std::string Head::segment_name(std::uint64_t number) const {
+  const auto later = writers.upper_bound(number);
+  return fmt::format("{}/{}", name_in(kLogs, later == writers.begin() ? Epoch() : std::prev(later)->second), number);
+}
+
+std::string name_in(std::string_view folder, Epoch epoch) { return fmt::format("{}/{}", folder, epoch); }
+
+std::string artifact_name(const Digest& artifact) { return fmt::format("artifacts/{}.wasm", to_hex(artifact)); }
+
+Bytes seal(const std::string& name, std::string_view content) {
+  return encode(Sealed{kFormat, checksum(content, checksum(name, kFormat)), content});
+}
+
+Result<std::string_view> unseal(const std::string& name, std::string_view sealed) {
+  const Result<Sealed> parts = decode<Sealed>(sealed);
+  if (!parts || parts->sum != checksum(parts->content, checksum(name, parts->format)))
+    return fail(Code::corrupt, "checksum", "{} is damaged", name);
+  TH_TRY(check_format(parts->format, kFormat, name));
+  return parts->content;
+}
+
+// A new writer may remove its predecessor's head between the list and the read.
+Result<Head> read_head(ObjectStore& store) {
+  Result<Head> head = latest_head(store);
+  return head || head.error().code != Code::not_found ? head : latest_head(store);
+}
+
+Result<Label> read_own_label(ObjectStore& store, ClusterId cluster) {
+  const Label label = TH_TRY(read<Label>(store, kLabelName));
+  if (label.cluster == cluster) return label;
+  return fail(Code::conflict, "not_empty", "it is the archive of another cluster");
+}
+
+Result<> claim(ObjectStore& store, Label label) {
+  TH_TRY(store.create());
+  if (TH_TRY(store.list("")).empty()) return write(store, kLabelName, label);
+  const Result<Label> own = read_own_label(store, label.cluster);
+  if (own) return {};
+  if (own.error().code != Code::not_found) return std::unexpected(own.error());
+  return fail(Code::conflict, "not_empty", "it holds other files, and an archive needs a new or empty folder");
+}
+
+Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {
+  for (const std::string& name : TH_TRY(store.list(folder))) {
+    if (std::uint64_t number = 0; absl::SimpleAtoi(name, &number) && number < first_kept)
+      TH_TRY(store.remove(fmt::format("{}/{}", folder, name)));
+  }
+  return {};
+}
+
+}  // namespace th::archive

@@ -1,0 +1,100 @@
+#pragma once
+
+// The objects of an archive, and their names. docs/formats/archive.md describes them.
+
+#include <map>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "env/object_store.h"
+#include "replica/log_page.h"
+#include "replica/state_machine.h"
+
+namespace th::archive {
+
+// An epoch up to which every group's log has been read, and the time of day that it stands for.
+struct Point {
+  Epoch epoch;
+  std::int64_t time_us = 0;
+};
+
+// Says whose the archive is. Nodes write nowhere else than beside it.
+struct Label {
+  ClusterId cluster;
+  std::uint64_t id = 0;  // Random.
+};
+
+// Every group's state, each of another moment. The logs bring them to a common one.
+struct Base {
+  std::vector<Checkpoint> groups;  // By GroupId.
+};
+
+// What the logs gained in one round of reading.
+struct Segment {
+  std::vector<LogPage> pages;
+  std::optional<Point> point;  // If the round reached its epoch in every group.
+};
+
+// The times that one base can be restored to.
+struct Span {
+  Epoch base;
+  Epoch era;  // Of its blocks.
+  std::uint64_t first_segment = 0;
+  std::uint64_t end_segment = 0;
+  Point from;
+  Point until;
+  std::uint64_t base_bytes = 0;
+  std::uint64_t log_bytes = 0;  // Of the segments since `from`.
+};
+
+// Names all that the archive holds. It is written after what it names.
+struct Head {
+  Epoch written;  // Of several heads, the latest counts.
+  std::vector<Span> spans;
+  bool growing = false;  // Whether the logs go on from the last span without a gap.
+  std::uint64_t segments = 0;
+  std::map<std::uint64_t, Epoch> writers;       // By the first segment that each wrote.
+  std::vector<std::optional<LogIndex>> logged;  // By GroupId: how far the segments go.
+  // The logs are only continued while these stay the same.
+  std::string release;
+  std::vector<Member> lost;
+
+  std::string segment_name(std::uint64_t number) const;
+};
+
+inline constexpr const char* kLabelName = "label";
+// What lies in these is named by the epoch at which it was begun: that of a writer, a base or an era.
+inline constexpr const char* kHeads = "heads";
+inline constexpr const char* kLogs = "logs";
+inline constexpr const char* kBases = "bases";
+inline constexpr const char* kBlocks = "blocks";
+
+std::string name_in(std::string_view folder, Epoch epoch);
+std::string artifact_name(const Digest& artifact);
+
+// A format number and a checksum, which also covers the name.
+Bytes seal(const std::string& name, std::string_view content);
+Result<std::string_view> unseal(const std::string& name, std::string_view sealed);
+
+// All that follow block.
+
+template <class Object>
+Result<> write(ObjectStore& store, const std::string& name, const Object& object) {
+  return store.put(name, seal(name, encode(object)));
+}
+
+template <class Object>
+Result<Object> read(ObjectStore& store, const std::string& name) {
+  const Bytes sealed = TH_TRY(store.get(name));
+  return decode<Object>(TH_TRY(unseal(name, sealed)));
+}
+
+// An empty head if none has been written.
+Result<Head> read_head(ObjectStore& store);
+// Labels an empty store as this cluster's archive. One that is so already is a success.
+Result<> claim(ObjectStore& store, Label label);
+Result<Label> read_own_label(ObjectStore& store, ClusterId cluster);
+// Removes all in the folder whose name is a number below this one.
+Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
+
+}  // namespace th::archive

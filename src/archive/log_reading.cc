@@ -1,0 +1,154 @@
+#include "archive/log_reading.h"
+
+#include "base/limits.h"
+#include "cluster/ask_all.h"
+
+namespace th::archive {
+namespace {
+
+constexpr Duration kFencePatience = 1s;
+constexpr Duration kAskTimeout = 3s;  // The fence, and two chunks on a busy link.
+
+struct ReadLogs {
+  static constexpr MessageKind kKind{900, Lane::bulk};
+  using Reply = Reading;
+  std::vector<LogCursor> cursors;
+  Epoch through;
+};
+
+// For any replica. Its pages may end early.
+struct ReadOwnLogs {
+  static constexpr MessageKind kKind{903, Lane::bulk};
+  using Reply = std::vector<Result<LogPage>>;
+  std::vector<LogCursor> cursors;
+  Epoch through;
+};
+
+// A message has room for this much beside the largest entry.
+std::uint64_t most_read_bytes(const Limits& limits) { return 2 * limits.transfer_chunk_bytes; }
+
+// A leader that has just got its group as a copy lacks the earlier entries, which the other replicas may still have.
+void bridge_gaps(Context context, const std::vector<LogCursor>& cursors, Epoch through, Reading reading,
+                 Fn<void(Reading)> done) {
+  ReadOwnLogs request{.through = through};
+  std::vector<std::size_t> places;
+  std::set<NodeId> holders;
+  for (std::size_t at = 0; at < cursors.size(); ++at) {
+    if (reading.pages[at] || reading.pages[at].error().code != Code::expired) continue;
+    places.push_back(at);
+    request.cursors.push_back(cursors[at]);
+    for (const NodeId node : context.cluster.catalog()->holders(cursors[at].group)) holders.insert(node);
+  }
+  auto take = [places, reading = std::move(reading),
+               done = std::move(done)](cluster::Replies<ReadOwnLogs> replies) mutable {
+    for (auto& [node, pages] : replies) {
+      for (std::size_t at = 0; pages && at < std::min(pages->size(), places.size()); ++at) {
+        Result<LogPage>& page = (*pages)[at];
+        Result<LogPage>& best = reading.pages[places[at]];
+        const bool helps = page && (page->through > page->after || !page->complete);
+        if (!helps || (best && best->through >= page->through)) continue;
+        page->complete = false;
+        best = std::move(page);
+      }
+    }
+    done(std::move(reading));
+  };
+  cluster::ask_all(context.bus, {holders.begin(), holders.end()}, request, kAskTimeout, std::move(take));
+}
+
+class Gathering {
+ public:
+  Gathering(Router& router, std::vector<LogCursor> cursors, std::size_t hosts, Fn<void(Reading)> done)
+      : router_(router), cursors_(std::move(cursors)), open_(hosts), done_(std::move(done)) {
+    reading_.pages.resize(cursors_.size());
+  }
+
+  // `places` are those of the host's cursors among all.
+  void take(const std::vector<std::size_t>& places, Result<Reading> reply) {
+    if (reply && reply->pages.size() != places.size())
+      reply = fail(Code::unavailable, "bad_reply", "pages are missing");
+    if (reply) leads_us_.push_back(reply->time_lead_us);
+    for (std::size_t at = 0; at < places.size(); ++at) {
+      Result<LogPage>& page = reading_.pages[places[at]];
+      page = reply ? std::move(reply->pages[at]) : std::unexpected(reply.error());
+      if (!page) router_.doubt(cursors_[places[at]].group);
+    }
+    if (--open_ > 0) return;
+    std::ranges::sort(leads_us_);
+    if (!leads_us_.empty()) reading_.time_lead_us = leads_us_[(leads_us_.size() - 1) / 2];
+    done_(std::move(reading_));
+  }
+
+ private:
+  Router& router_;
+  const std::vector<LogCursor> cursors_;
+  std::size_t open_;
+  Fn<void(Reading)> done_;
+  Reading reading_;
+  std::vector<std::int64_t> leads_us_;
+};
+
+void read_fenced(Context context, const ReadLogs& request, std::vector<Fenced> fences, Done<Reading> done) {
+  auto reply = [context, cursors = request.cursors, fences = std::move(fences),
+                done = std::move(done)](std::vector<Result<LogPage>> pages) mutable {
+    for (std::size_t at = 0; at < pages.size(); ++at) {
+      if (!fences[at].passed)
+        pages[at] = fail(Code::unavailable, "no_leader", "no leader answered for group {}", cursors[at].group);
+    }
+    const auto epoch_us = static_cast<std::int64_t>(context.bus.epochs().now().value);
+    done(Reading{std::move(pages), context.env.loop.wall_us() - epoch_us});
+  };
+  context.replicas.read_logs(request.cursors, request.through, most_read_bytes(context.env.limits), std::move(reply));
+}
+
+}  // namespace
+
+void serve_logs(Context context) {
+  context.bus.serve<ReadOwnLogs>([context](NodeId /*from*/, const ReadOwnLogs& request, Done<ReadOwnLogs::Reply> done) {
+    context.replicas.read_logs(request.cursors, request.through, most_read_bytes(context.env.limits), std::move(done));
+  });
+  detour::serve<ReadLogs>(context.bus, [context](NodeId /*hop*/, ReadLogs request, Done<Reading> done) {
+    context.bus.epochs().witness(request.through.next());
+    std::vector<GroupId> groups;
+    for (const LogCursor& cursor : request.cursors) groups.push_back(cursor.group);
+    context.replicas.fence(
+        std::move(groups), kFencePatience,
+        [context, request = std::move(request), done = std::move(done)](std::vector<Fenced> fences) mutable {
+          read_fenced(context, request, std::move(fences), std::move(done));
+        });
+  });
+}
+
+void read_logs(Context context, const std::vector<LogCursor>& cursors, Epoch through, Fn<void(Reading)> done) {
+  Router& router = context.cluster.router();
+  std::map<Way, std::vector<std::size_t>> by_host;
+  for (std::size_t at = 0; at < cursors.size(); ++at) {
+    const GroupId group = cursors[at].group;
+    by_host[context.replicas.leads(group) ? Way{context.env.self} : router.way(group)].push_back(at);
+  }
+  auto conclude = [context, cursors, through, done = std::move(done)](Reading reading) mutable {
+    bridge_gaps(context, cursors, through, std::move(reading), std::move(done));
+  };
+  const auto gathering = std::make_shared<Gathering>(router, cursors, by_host.size(), std::move(conclude));
+  for (const auto& [way, places] : by_host) {
+    ReadLogs request{.through = through};
+    for (const std::size_t at : places) request.cursors.push_back(cursors[at]);
+    detour::ask(context.bus, way, request, kAskTimeout, [&router, gathering, way, places](Result<Reading> reply) {
+      if (reply) router.note_answer(way);
+      gathering->take(places, std::move(reply));
+    });
+  }
+}
+
+void find_present(Context context, Done<Point> done) {
+  std::vector<LogCursor> cursors;
+  for (GroupId group; group.value < context.cluster.catalog()->placement.size(); group = group.next())
+    cursors.push_back({group});
+  read_logs(context, cursors, Epoch(), [context, done = std::move(done)](const Reading& reading) mutable {
+    const auto missed = std::ranges::find_if_not(reading.pages, &Result<LogPage>::has_value);
+    if (missed != reading.pages.end()) return done(std::unexpected(missed->error()));
+    done(reading.point_at(context.bus.epochs().now()));
+  });
+}
+
+}  // namespace th::archive

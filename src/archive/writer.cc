@@ -1,0 +1,236 @@
+#include "archive/writer.h"
+
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "catalog/commands.h"
+
+namespace th::archive {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;  // What a lost cluster loses. Each round costs a fence and four syncs.
+constexpr Duration kRetryPause = 200ms;  // Time for the router to find a new leader.
+
+void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
+  for (Done<>& done : std::exchange(from, {})) to.push_back(std::move(done));
+}
+
+std::set<Digest> listed_modules(const Catalog& catalog) {
+  std::set<Digest> modules;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) modules.insert(version.artifact);
+  }
+  return modules;
+}
+
+// The catalog may list them no longer, but a restore to their time needs them.
+std::set<Digest> deployed_modules(const LogPage& of_catalog) {
+  std::set<Digest> modules;
+  for (const LoggedCommand& logged : of_catalog.commands) {
+    const Result<CatalogCommand> command = decode<CatalogCommand>(logged.bytes);
+    const auto* request = command ? std::get_if<RequestChange>(&*command) : nullptr;
+    const auto* activate = request != nullptr ? std::get_if<ActivateService>(&request->change) : nullptr;
+    if (activate != nullptr && !activate->only_a_repeat) modules.insert(activate->version.artifact);
+  }
+  return modules;
+}
+
+}  // namespace
+
+Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store, std::string release)
+    : context_(context),
+      blobs_(blobs),
+      connection_(std::make_shared<Connection>(context.env, std::move(store))),
+      release_(std::move(release)),
+      term_(context.replicas.hint(kCatalogGroup).term) {
+  connection_->run(
+      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::pair<Label, Head>> {
+        const Label label = TH_TRY(read_own_label(objects, cluster));
+        return std::pair(label, TH_TRY(read_head(objects)));
+      },
+      [this](std::pair<Label, Head> found) { resume(found.first, std::move(found.second)); });
+}
+
+Writer::~Writer() { connection_->end({}); }
+
+void Writer::start_over(Done<> done) { asked_purges_.push_back(std::move(done)); }
+
+void Writer::end(const Error& cause) {
+  connection_->end(cause);
+  move_all(purges_before_round_, asked_purges_);
+  if (coming_) move_all(coming_->purges, asked_purges_);
+  move_all(purges_before_removal_, asked_purges_);
+  for (Done<>& done : std::exchange(asked_purges_, {})) done(std::unexpected(cause));
+}
+
+std::string Writer::trouble() const { return trouble_.empty() && coming_ ? coming_->copy->trouble() : trouble_; }
+
+void Writer::resume(Label label, Head head) {
+  context_.bus.epochs().witness(head.written.next());
+  id_ = context_.bus.epochs().now();
+  label_ = label;
+  stored_ = head_ = std::move(head);
+  head_.writers[head_.segments] = id_;
+  head_.logged.resize(context_.cluster.catalog()->placement.size());
+  if (std::exchange(head_.release, release_) != release_) break_off("the nodes run a new release");
+  begin_round();
+}
+
+void Writer::begin_round() {
+  move_all(asked_purges_, purges_before_round_);
+  round_began_ = context_.env.loop.now();
+  std::vector<LogCursor> cursors;
+  for (const std::optional<LogIndex> logged : head_.logged) cursors.push_back({GroupId(cursors.size()), logged});
+  const Epoch epoch = context_.bus.epochs().now();
+  const bool leads = context_.replicas.leads(kCatalogGroup) && context_.replicas.hint(kCatalogGroup).term == term_;
+  read_logs(context_, cursors, epoch, connection_->guard([this, epoch, leads](Reading reading) {
+    // The catalog's fence shows that no successor has begun yet. So any will start from the last head, or a later one.
+    if (const auto& own = reading.pages[kCatalogGroup.value]; !leads || (!own && own.error().code != Code::expired)) {
+      trouble_ = "the catalog has no leader";
+      context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); }));
+      return;
+    }
+    drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
+  }));
+}
+
+void Writer::drop_older(Task then) {
+  if (purges_before_removal_.empty()) return then();
+  connection_->run(
+      [head = head_, writer = id_](ObjectStore& store) -> Result<> {
+        const Span& kept = head.spans.front();
+        TH_TRY(remove_before(store, kBases, kept.base.value));
+        TH_TRY(remove_before(store, kBlocks, kept.era.value));
+        TH_TRY(remove_before(store, kLogs, writer.value));
+        return remove_before(store, name_in(kLogs, writer), kept.first_segment);
+      },
+      [this, then = std::move(then)]() mutable {
+        for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
+        then();
+      });
+}
+
+void Writer::break_off(std::string_view why) {
+  if (head_.growing || coming_follows_logs_) log::warn("the archive needs a new base, as {}", why);
+  head_.growing = coming_follows_logs_ = false;
+  std::ranges::fill(head_.logged, std::nullopt);
+}
+
+void Writer::take(Epoch epoch, Reading reading) {
+  head_.written = epoch;
+  // A group that goes on without a lost disk may go back in time, and then write other entries at the same places.
+  const std::vector<Member> known = std::exchange(head_.lost, context_.cluster.catalog()->lost);
+  const auto cut = std::ranges::find_if(
+      reading.pages, [](const Result<LogPage>& page) { return !page && page.error().code == Code::expired; });
+  if (cut != reading.pages.end() ||
+      !std::ranges::all_of(head_.lost, [&](Member disk) { return contains(known, disk); })) {
+    break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost");
+    return store_round({}, std::nullopt, 0us);
+  }
+
+  trouble_.clear();
+  Segment segment;
+  bool has_more = false;
+  for (Result<LogPage>& page : reading.pages) {
+    if (!page) {
+      trouble_ = page.error().detail;
+      continue;
+    }
+    has_more = has_more || !page->complete;
+    head_.logged[page->group.value] = page->through;
+    if (page->group == kCatalogGroup) wanted_artifacts_.merge(deployed_modules(*page));
+    for (const LoggedCommand& command : page->commands) {
+      if (head_.growing) head_.spans.back().log_bytes += command.bytes.size();
+    }
+    if (page->through > page->after) segment.pages.push_back(*std::move(page));
+  }
+  const auto name = segment.pages.empty() ? std::nullopt : std::optional(head_.segment_name(head_.segments++));
+  if (trouble_.empty() && !has_more) extend(segment.point.emplace(reading.point_at(epoch)));
+  const Duration pause = has_more ? 0us : trouble_.empty() ? kRoundInterval : kRetryPause;
+  wanted_artifacts_.merge(listed_modules(*context_.cluster.catalog()));
+  store_artifacts(
+      [this, segment = std::move(segment), name, pause]() mutable { store_round(std::move(segment), name, pause); });
+}
+
+void Writer::extend(Point point) {
+  if (head_.growing) {
+    head_.spans.back().until = point;
+    head_.spans.back().end_segment = head_.segments;
+  }
+  if (!coming_ || !coming_->stored_at || point.epoch < *coming_->stored_at) return;
+  ComingBase base = *std::exchange(coming_, std::nullopt);
+  if (!std::exchange(coming_follows_logs_, false)) return move_all(base.purges, purges_before_round_);
+  base.span.from = base.span.until = point;
+  base.span.end_segment = head_.segments;
+  if (!base.purges.empty()) {
+    head_.spans.clear();
+    head_.writers = {{base.span.first_segment, id_}};
+    move_all(base.purges, purges_before_removal_);
+  }
+  head_.spans.push_back(base.span);
+  head_.growing = true;
+}
+
+void Writer::store_artifacts(Task then) {
+  std::erase_if(wanted_artifacts_, [this](const Digest& hash) { return stored_artifacts_.contains(hash); });
+  if (wanted_artifacts_.empty()) return then();
+  const Digest hash = wanted_artifacts_.extract(wanted_artifacts_.begin()).value();
+  blobs_.get(
+      hash, NodeId(), connection_->guard([this, hash, then = std::move(then)](Result<deploy::Blob> blob) mutable {
+        if (!blob && listed_modules(*context_.cluster.catalog()).contains(hash)) return connection_->end(blob.error());
+        if (!blob) return store_artifacts(std::move(then));
+        stored_artifacts_.insert(hash);
+        connection_->run([hash, wasm = *blob](ObjectStore& store) { return store.put(artifact_name(hash), *wasm); },
+                         [this, then = std::move(then)]() mutable { store_artifacts(std::move(then)); });
+      }));
+}
+
+void Writer::store_round(Segment segment, std::optional<std::string> name, Duration pause) {
+  const bool complete = segment.point.has_value();
+  connection_->run(
+      [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
+       writer = id_](ObjectStore& store) -> Result<> {
+        if (TH_TRY(read_own_label(store, label.cluster)).id != label.id)
+          return fail(Code::conflict, "replaced", "it was emptied and started anew");
+        if (name) TH_TRY(write(store, *name, segment));
+        TH_TRY(write(store, name_in(kHeads, writer), head));
+        return remove_before(store, kHeads, writer.value);
+      },
+      [this, complete, pause] {
+        stored_ = head_;
+        if (complete && head_.growing) covered_at_ = round_began_;
+        if (complete) begin_base_if_due();
+        // Someone waits for the end of a base or a purge.
+        const bool awaited =
+            (coming_ && (!head_.growing || !coming_->purges.empty())) || !purges_before_removal_.empty();
+        const Instant next = round_began_ + (awaited ? std::min(pause, kRetryPause) : pause);
+        Loop& loop = context_.env.loop;
+        loop.start_timer(std::max<Duration>(next - loop.now(), 0us), connection_->guard([this] { begin_round(); }));
+      });
+}
+
+// After a complete round, so no later segment has an entry from before the purges that wait.
+void Writer::begin_base_if_due() {
+  if (coming_) return;
+  const bool purging = !purges_before_round_.empty();
+  if (head_.growing && !purging) {
+    const Span& last = head_.spans.back();
+    if (last.log_bytes < std::max(last.base_bytes, context_.env.limits.archive_log_bytes)) return;
+  }
+  const Epoch name = context_.bus.epochs().now();
+  const Epoch era = purging ? name : head_.spans.empty() ? Epoch() : head_.spans.back().era;
+  std::vector<LogIndex> least;
+  for (const std::optional<LogIndex> logged : head_.logged) least.push_back(logged.value());
+  auto store_base = [this, name](Base base) {
+    for (const Checkpoint& group : base.groups) coming_->span.base_bytes += size_of(group);
+    connection_->run(
+        [name, base = std::move(base)](ObjectStore& store) { return write(store, name_in(kBases, name), base); },
+        [this] { coming_->stored_at = context_.bus.epochs().now(); });
+  };
+  coming_follows_logs_ = true;
+  coming_ = {.span = {name, era, head_.segments},
+             .copy = std::make_unique<BaseCopy>(context_, connection_, era, std::move(least), std::move(store_base)),
+             .purges = std::exchange(purges_before_round_, {})};
+}
+
+}  // namespace th::archive

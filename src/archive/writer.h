@@ -1,0 +1,79 @@
+#pragma once
+
+#include "archive/base_copy.h"
+#include "deploy/blobs.h"
+
+namespace th::archive {
+
+// Keeps an archive current, for part of one term of the catalog's leader. Loop thread only.
+//
+// Each round reads all logs up to the present epoch, and stores a segment and then the head. When the logs follow no
+// base, or have outgrown theirs, a new one is copied beside the rounds. It counts from the first complete round after
+// the copy, whose epoch follows all of its checkpoints.
+//
+// A deposed writer may still be at work. It does no harm: it writes only committed entries, under names of its own, and
+// removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
+class Writer {
+ public:
+  Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store, std::string release);
+  Writer(const Writer&) = delete;
+  ~Writer();
+
+  // Succeeds once the archive holds a base that was begun after this call, and nothing older.
+  void start_over(Done<> done);
+  // Fails those that wait, and does no more.
+  void end(const Error& cause);
+
+  const Connection& connection() const { return *connection_; }
+  // As the store has it. Nothing until it has been read.
+  const std::optional<Head>& stored_head() const { return stored_; }
+  // When the latest of its rounds began that can be restored to.
+  std::optional<Instant> covered_at() const { return covered_at_; }
+  // What in the cluster holds it up. May be empty.
+  std::string trouble() const;
+
+ private:
+  struct ComingBase {
+    Span span;  // Without its points.
+    std::unique_ptr<BaseCopy> copy;
+    std::optional<Epoch> stored_at;
+    std::vector<Done<>> purges;
+  };
+
+  void resume(Label label, Head head);
+  void begin_round();
+  void take(Epoch epoch, Reading reading);
+  void break_off(std::string_view why);
+  void extend(Point point);
+  void store_artifacts(Task then);
+  void store_round(Segment segment, std::optional<std::string> name, Duration pause);
+  void begin_base_if_due();
+  void drop_older(Task then);
+
+  Context context_;
+  deploy::Blobs& blobs_;
+  const std::shared_ptr<Connection> connection_;
+  const std::string release_;
+  const Term term_;
+
+  Epoch id_;
+  Label label_;
+  Head head_;
+  std::optional<Head> stored_;
+  Instant round_began_;
+  std::optional<Instant> covered_at_;
+  std::string trouble_;
+
+  std::set<Digest> stored_artifacts_;
+  std::set<Digest> wanted_artifacts_;
+
+  std::optional<ComingBase> coming_;
+  bool coming_follows_logs_ = false;  // No gap has come since it began.
+
+  // A purge passes through these in turn, and through ComingBase::purges after the second.
+  std::vector<Done<>> asked_purges_;
+  std::vector<Done<>> purges_before_round_;
+  std::vector<Done<>> purges_before_removal_;
+};
+
+}  // namespace th::archive

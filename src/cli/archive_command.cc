@@ -1,0 +1,80 @@
+#include <filesystem>
+#include <thread>
+
+#include "cli/cluster_view.h"
+#include "cli/json_client.h"
+#include "cli/printing.h"
+
+namespace th {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = 200ms;
+// For how long the archive may be held up before a command stops waiting.
+constexpr Duration kPatienceOfStart = 60s;
+constexpr Duration kPatienceOfStop = 5s;
+
+struct Arguments {
+  ClientOptions client;
+  std::string destination;
+};
+
+// Waits until the archive holds all that was acknowledged before the call, and returns its latest time.
+Result<std::string> catch_up(Client& client, Duration patience, bool awaits_base) {
+  const auto began = Clock::now();
+  for (auto give_up = began + patience;; std::this_thread::sleep_for(kPollInterval)) {
+    const auto waited = Clock::now() - began;
+    const std::optional<ClusterView::Archive> archive = TH_TRY(view_cluster(client, kPatienceOfStart)).archive;
+    if (!archive) return fail(Code::conflict, "no_archive", "it has been stopped");
+    if (archive->following && archive->lag <= waited) return archive->until;
+    if (archive->trouble.empty() && awaits_base) give_up = Clock::now() + patience;
+    if (Clock::now() < give_up) continue;
+    return fail(Code::failed, "archive_behind", "{}",
+                archive->trouble.empty() ? "it had not caught up" : printable(archive->trouble));
+  }
+}
+
+Result<> start(const Arguments& arguments) {
+  if (arguments.destination.empty() || arguments.destination.contains("://"))
+    return fail(Code::bad_request, "bad_destination", "an archive needs a folder that every node has at the same path");
+  const std::string place = std::filesystem::absolute(arguments.destination).lexically_normal();
+  Client client = TH_TRY(Client::open(arguments.client));
+  TH_TRY(client.change({"PUT", "/v1/archive", {}, Json{{"destination", place}}.dump()}));
+  client.outlast_restarts();
+  const Result<std::string> until = catch_up(client, kPatienceOfStart, /*awaits_base=*/true);
+  if (!until) {
+    return fail(until.error().code, until.error().reason, "the archive is not whole yet: {}; see `tallyhost status`",
+                until.error().detail);
+  }
+  fmt::print("The archive in {} is whole up to {}, and the cluster keeps it current.\n", place, *until);
+  return {};
+}
+
+Result<> stop(const Arguments& arguments) {
+  Client client = TH_TRY(Client::open(arguments.client));
+  const Result<std::string> until = catch_up(client, kPatienceOfStop, /*awaits_base=*/false);
+  TH_TRY(client.change({"DELETE", "/v1/archive"}));
+  if (until) {
+    fmt::print("The archive ends at {}. Its files stay, and no purge reaches them any more.\n", *until);
+  } else if (until.error().code == Code::conflict) {
+    fmt::print("The cluster keeps no archive.\n");
+  } else {
+    fmt::print("The archive is stopped, and lacks the latest writes: {}.\n", until.error().detail);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_archive_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("archive", "Keep a copy that can be restored to any time");
+  command.require_subcommand(1);
+  const auto arguments = std::make_shared<Arguments>();
+  add_action(command, "start", "Have the cluster keep an archive, and wait until it is whole", arguments, start)
+      .add_option("dest", arguments->destination, "A folder that every node has at this path")
+      ->required();
+  add_action(command, "stop", "Add no more to the archive", arguments, stop);
+}
+
+}  // namespace th

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "env/files.h"
+
+namespace th {
+
+// Whole objects under names like "logs/7/12": where a backup or an archive lies. Calls block, perhaps for good, and are
+// safe from any thread.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Makes the place itself, if it is missing. No other call does, so a mount that has gone is an error.
+  virtual Result<> create() { return {}; }
+  // Code::not_found if there is none.
+  virtual Result<Bytes> get(const std::string& name) = 0;
+  // Atomic and durable. One writer a name at a time.
+  virtual Result<> put(const std::string& name, std::string_view bytes) = 0;
+  // The parts that follow `folder` in names, sorted, each once: "7" for "logs".
+  virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
+  // Removes an object, or all under a folder, durably. A missing one is a success.
+  virtual Result<> remove(const std::string& name) = 0;
+};
+
+// Gives the store at a place that an operator has named. It does not block.
+using StoreOpener = std::function<Result<std::shared_ptr<ObjectStore>>(const std::string& place)>;
+
+// Objects as the files of a file system, which outlives it.
+class FolderStore : public ObjectStore {
+ public:
+  explicit FolderStore(FileSystem& files) : files_(files) {}
+
+  Result<Bytes> get(const std::string& name) override { return read_file(files_, name); }
+  Result<> put(const std::string& name, std::string_view bytes) override;
+  Result<std::vector<std::string>> list(const std::string& folder) override;
+  Result<> remove(const std::string& name) override;
+
+ private:
+  FileSystem& files_;
+};
+
+}  // namespace th
