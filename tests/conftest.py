@@ -5,6 +5,7 @@ import http.server
 import json
 import shutil
 import sys
+import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -35,6 +36,17 @@ def pytest_configure(config: pytest.Config) -> None:
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Item) -> None:
     native_cache.use(not item.get_closest_marker("uncached"))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_boot_memory() -> Iterator[None]:
+    """A node takes over the boot memory of any other with its id and secret, and some tests share a secret."""
+    with (
+        tempfile.TemporaryDirectory(prefix="tallyhost-tests-", dir="/dev/shm") as folder,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("TALLYHOST_BOOT_DIR", folder)
+        yield
 
 
 @contextlib.contextmanager

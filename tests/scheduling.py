@@ -5,7 +5,7 @@ import math
 import os
 import statistics
 import subprocess
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Generator, Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -16,8 +16,6 @@ from xdist.workermanage import WorkerController
 DURATIONS = CACHE / "test-durations.json"
 # For a test that has never passed here: about the mean.
 UNKNOWN_S = 8.0
-# Tests that share a fixture go to one worker, so that it is set up once, in batches of about this length.
-BATCH_S = 60.0
 
 
 def name_of(node_id: str) -> str:
@@ -39,17 +37,11 @@ def shares_a_fixture(item: pytest.Item) -> bool:
 
 
 def batches(items: Iterable[pytest.Item], seconds: Mapping[pytest.Item, float]) -> list[list[pytest.Item]]:
-    """The longest first. Within a batch, tests keep the order of their file."""
-    made: list[list[pytest.Item]] = []
-    shared: list[pytest.Item] = []
+    """The longest first. The tests of a file that share a fixture are one batch, so that it is set up only once."""
+    made = defaultdict[object, list[pytest.Item]](list)
     for item in items:
-        if not shares_a_fixture(item):
-            made.append([item])
-        elif shared and shared[0].path == item.path and sum(seconds[each] for each in shared) < BATCH_S:
-            shared.append(item)
-        else:
-            made.append(shared := [item])
-    return sorted(made, key=lambda batch: -sum(seconds[item] for item in batch))
+        made[item.path if shares_a_fixture(item) else item].append(item)
+    return sorted(made.values(), key=lambda batch: -sum(seconds[item] for item in batch))
 
 
 def changed_files() -> set[Path]:
