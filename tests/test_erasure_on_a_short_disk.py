@@ -12,7 +12,6 @@ NOTES = {
 }
 SECRET = "ZQXJ-WKVY-4711"
 SCRUB_INTERVAL_S = 10
-KEEPS_IT = pytest.mark.xfail(reason="it gets no entries and takes no copy", raises=AssertionError, strict=True)
 
 
 def files_with_the_secret(cluster, node):
@@ -43,14 +42,30 @@ def delete_and_look(cluster, nodes):
     return [files_with_the_secret(cluster, node) for node in nodes]
 
 
-@KEEPS_IT
 def test_a_deleted_row_leaves_a_node_whose_disk_is_short(start_cluster):
     assert delete_and_look(with_a_short_disk(start_cluster, partitions=1), [1, 2, 3]) == [[], [], []]
 
 
-@pytest.mark.xfail(reason="it keeps its files while a voter is behind", raises=AssertionError, strict=True)
 def test_a_replica_that_has_moved_keeps_no_deleted_row_beside_a_full_disk(start_cluster):
     cluster = with_a_short_disk(start_cluster, partitions=2)
     cluster.up(nodes=4, limits={"disk_reserve_bytes": 2**26})
     cluster.cli("drain", 1)
     assert delete_and_look(cluster, [1, 2, 4]) == [[], [], []]
+
+
+@pytest.mark.parametrize("purges", [False, True])
+def test_a_deleted_row_leaves_a_short_disk_that_has_no_room_for_the_later_rows(start_cluster, purges):
+    cluster = with_a_short_disk(start_cluster, partitions=1)
+    cluster.insert("notes", [{"id": key, "text": str(key**5)} for key in range(5000, 20000)])
+    if purges:
+        cluster.retrying("DELETE", "/v1/tables/notes/rows?key=0").ok()
+        cluster.cli("table", "purge", "notes")
+        assert [files_with_the_secret(cluster, node) for node in cluster.ids] == [[], [], []]
+    else:
+        assert delete_and_look(cluster, cluster.ids) == [[], [], []]
+    assert "gives up its files" in cluster.log(3)
+
+    cluster.stop(3)
+    cluster.up(limits={"disk_reserve_bytes": 2**26})
+    partition = cluster.await_healthy()["partitions"][0]
+    assert (len(partition["sound"]), partition["rows"]) == (3, 19999)

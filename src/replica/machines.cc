@@ -137,7 +137,7 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
   if (replica.health == Health::leaving) return;
   if (!restored) return recover(replica, restored.error());
   replica.applied = replica.base.position.index;
-  replica.health = Health::ready;
+  replica.health = replica.base.given_up ? Health::damaged : Health::ready;
   groups_.touch(replica);
 }
 

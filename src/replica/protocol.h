@@ -97,6 +97,7 @@ struct AskIfKept {
   static constexpr MessageKind kKind{120, Lane::consensus};
   using Reply = bool;
   GroupId group;
+  LogIndex through;
 };
 
 struct ReadSnapshot {

@@ -18,6 +18,12 @@ std::unexpected<Error> interrupted(GroupId group) {
   return fail(Code::unavailable, "no_copy", "group {} is being copied or repaired here", group);
 }
 
+// Of what was written up to that entry.
+bool holds_nothing(const Replica& replica, LogIndex through) {
+  const bool has_given_up = replica.health == Health::damaged && replica.base.given_up;
+  return replica.health == Health::leaving || (has_given_up && replica.base.position.index >= through);
+}
+
 Result<> remove_leftovers(Env& env) {
   TH_TRY(forget_cleared_ranges(env.key_values));
   // A purge begins only when every group has a majority.
@@ -43,7 +49,7 @@ struct Purger::Purge {
 
 // Nodes start together, and should not all make their checkpoints at once.
 Purger::Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints,
-               const SnapshotFetcher& fetcher)
+               SnapshotFetcher& fetcher)
     : env_(env),
       groups_(groups),
       store_(store),
@@ -65,13 +71,14 @@ void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant 
 
 void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> done) {
   const auto caught_up = [replica, through] {
-    return replica->health == Health::leaving || (replica->health == Health::ready && replica->applied >= through);
+    return holds_nothing(*replica, through) || (replica->health == Health::ready && replica->applied >= through);
   };
+  if (!caught_up()) fetcher_.make_overdue(replica->id);
   await(fmt::format("group {} to catch up", replica->id), caught_up,
-        [this, replica, done = std::move(done)](Result<> waited) mutable {
+        [this, replica, through, done = std::move(done)](Result<> waited) mutable {
           if (!waited && !fetcher_.has_room_for(replica->id))
             waited.error().detail += ", for which its disk is too full; free some room there";
-          if (!waited || replica->health == Health::leaving) return done(std::move(waited));
+          if (!waited || holds_nothing(*replica, through)) return done(std::move(waited));
           step(std::make_shared<Shedding>(replica, replica->restores, replica->machine->shed(), std::move(done)));
         });
 }
@@ -134,7 +141,8 @@ void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
   const auto saved = [this, &replica] { return !replica.busy && !checkpoints_.is_due(replica); };
   await(fmt::format("a checkpoint of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
     if (!waited) return purge->done(std::move(waited));
-    const bool undisturbed = replica.health == Health::ready && replica.restores == purge->shed.front().second;
+    const bool undisturbed =
+        (replica.health == Health::ready || replica.base.given_up) && replica.restores == purge->shed.front().second;
     if (!undisturbed && replica.health != Health::leaving) return purge->done(interrupted(replica.id));
     purge->shed.pop_front();
     await_checkpoints(purge);

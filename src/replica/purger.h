@@ -13,7 +13,7 @@ namespace th::replica {
 class Purger {
  public:
   Purger(Env& env, Groups& groups, Store& store, Machines& machines, Checkpoints& checkpoints,
-         const SnapshotFetcher& fetcher);
+         SnapshotFetcher& fetcher);
 
   // Succeeds once no file holds what was deleted up to these entries, which are by GroupId. Errors are retryable.
   void purge(std::vector<LogIndex> through, Done<> done);
@@ -40,7 +40,7 @@ class Purger {
   Store& store_;
   Machines& machines_;
   Checkpoints& checkpoints_;
-  const SnapshotFetcher& fetcher_;
+  SnapshotFetcher& fetcher_;
   Instant close_at_;
   std::uint64_t closed_segment_ = 0;
   bool had_replicas_ = false;

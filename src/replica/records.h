@@ -45,6 +45,7 @@ struct Base {
   raft::Position position;
   raft::Configuration configuration;
   Checkpoint checkpoint;
+  bool given_up = false;  // The disk had no room for the checkpoint, so the replica has only its log.
 };
 
 // Replaces all that went before, except the entries after the base if `keeps_entries`.

@@ -59,21 +59,6 @@ TEST_F(SlowCopies, AreAwaitedByAPurgeThoughTheyAreNoLongerNeeded) {
   EXPECT_FALSE(is_arriving());
 }
 
-TEST_F(SlowCopies, AreNotTakenByAFullDiskWhichAPurgeNames) {
-  world.limits().disk_reserve_bytes = 1_MiB;
-  nodes.found(kGroup, {A, B, C});
-  world.host(C).disk().set_free_bytes(world.limits().disk_reserve_bytes / 2);
-  world.run_for(3s);
-  ASSERT_TRUE(nodes.write("one"));
-  const std::vector<LogIndex> through(kGroup.value + 1, nodes[nodes.leader()].status(kGroup)->committed);
-  std::optional<Result<>> purged;
-  nodes[C].purge(through, [&](Result<> outcome) { purged = std::move(outcome); });
-  ASSERT_TRUE(world.run_until([&] { return purged.has_value(); }, 60s));
-  const Result<> outcome = purged.value_or(Result<>());
-  ASSERT_FALSE(outcome);
-  EXPECT_TRUE(outcome.error().detail.contains("disk is too full")) << outcome.error().detail;
-}
-
 TEST_F(SlowCopies, GoOnAfterAStall) {
   world.limits().transfer_chunk_bytes = 16_KiB;
   leave_c_behind(512_KiB);

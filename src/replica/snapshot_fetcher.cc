@@ -19,6 +19,8 @@ constexpr Duration kSignOfLifeTimeout = 2s;
 constexpr Duration kPauseWithoutRoom = 5s;
 constexpr Duration kUsualRefusal = 1s;  // So the first pause of all copies is at most twice kPauseWithoutRoom.
 constexpr Duration kRetryDelay = 200ms;
+// Deletes alone can make a copy this much larger, by their marks and their writes' ids.
+constexpr std::uint64_t kSlightGrowthBytes = 16_KiB;
 
 bool needs_snapshot(const Replica& replica) {
   return replica.health == Health::damaged || (replica.health != Health::leaving && replica.raft.snapshot_needed());
@@ -62,7 +64,7 @@ SnapshotFetcher::SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& stor
       machines_(machines),
       gauge_(gauge),
       installed_(env.metrics.counter("snapshots_installed_total", "Replicas copied from a peer.")) {
-  bus.serve<AskIfKept>([this](NodeId, AskIfKept request, Done<bool> done) { done(is_kept(request.group)); });
+  bus.serve<AskIfKept>([this](NodeId, AskIfKept request, Done<bool> done) { done(is_kept(request)); });
 }
 
 // A follower without room gets no entries, and so none that drop a table or expire anything. Only a copy can free its
@@ -86,6 +88,13 @@ void SnapshotFetcher::set_room(Room room) {
 
 void SnapshotFetcher::review(Replica& replica) {
   if (needs_snapshot(replica) && needs_.try_emplace(replica.id).second) tick();
+}
+
+void SnapshotFetcher::make_overdue(GroupId group) {
+  const auto need = needs_.find(group);
+  if (need == needs_.end() || kind_of(group) != GroupKind::partition) return;
+  need->second.overdue_at = need->second.try_at = env_.loop.now();
+  need->second.applied = groups_.find(group)->applied;
 }
 
 void SnapshotFetcher::tick() {
@@ -148,6 +157,8 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
   Need& need = needs_[replica.id];
   need.fetching = true;
   ++fetching_;
+  if (std::exchange(need.applied, replica.applied) != replica.applied || !need.overdue_at)
+    need.overdue_at = env_.loop.now() + env_.limits.scrub_interval;
   const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
   fetch->started = env_.loop.now();
   if (need.timeouts[source] == 0) return open(fetch);
@@ -195,21 +206,31 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   // A sound replica is copied again only for a gain that is worth it.
   if (partition)
     fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
+  // It may hold rows that were deleted since. With no files, it waits for room above the reserve.
+  if (is_overdue(replica) && !replica.base.given_up) fetch->shrinks |= size_bytes <= own_bytes + kSlightGrowthBytes;
   if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) {
     needs_[replica.id].receiving = true;
     ++copies_begun_;
     return next_chunk(fetch);
   }
   const Result<> refusal = fail(Code::disk_full, "disk_full", "there is no room for {} bytes", size_bytes);
-  if (!partition || !could_make_room(*fetch)) return finish(fetch, refusal);
+  const bool would_fit = partition && could_make_room(*fetch);
   // Its own blocks can serve nothing any more, and a peer has shown that it has the rows.
-  if (needs_snapshot(replica)) return make_room(fetch, refusal);
-  fetch->shrinks ? ask_if_kept(fetch, refusal) : finish(fetch, refusal);
+  if (would_fit && needs_snapshot(replica)) return make_room(fetch, refusal);
+  (would_fit && fetch->shrinks) || is_overdue(replica) ? ask_if_kept(fetch, refusal) : finish(fetch, refusal);
+}
+
+bool SnapshotFetcher::is_overdue(const Replica& replica) {
+  return kind_of(replica.id) == GroupKind::partition && needs_[replica.id].overdue_at <= env_.loop.now();
+}
+
+bool SnapshotFetcher::may_delete_files(const Replica& replica) const {
+  return !machines_.may_be_whole(replica.id) && !replica.busy && !replica.applying && !replica.raft.state().set_aside;
 }
 
 bool SnapshotFetcher::could_make_room(const Fetch& fetch) const {
   const Replica& replica = *fetch.replica;
-  return !machines_.may_be_whole(replica.id) && !replica.busy && !replica.applying && !replica.raft.state().set_aside &&
+  return may_delete_files(replica) &&
          gauge_.would_fit(size_of(fetch.snapshot.checkpoint), fetch.shrinks, size_of(replica.base.checkpoint));
 }
 
@@ -224,27 +245,45 @@ void SnapshotFetcher::ask_if_kept(const FetchPtr& fetch, const Result<>& refusal
     return finish(fetch, refusal);
   struct Poll {
     std::size_t open = 0;
-    bool all_kept = true;
+    std::size_t kept = 0;
   };
   const auto poll = std::make_shared<Poll>(others.size());
+  const std::size_t majority = (others.size() + 1) / 2 + 1;
+  // Whatever this replica has acknowledged, and the copy would replace.
+  const AskIfKept request{fetch->replica->id, std::min(raft.log().last_index(), fetch->snapshot.position.index)};
   for (const Member other : others) {
-    bus_.ask(other.node, AskIfKept{fetch->replica->id}, kSignOfLifeTimeout,
-             [this, fetch, refusal, poll](const Result<bool>& kept) {
-               poll->all_kept = poll->all_kept && kept.value_or(false);
-               if (--poll->open > 0) return;
-               const Replica& replica = *fetch->replica;
-               const bool safe = poll->all_kept && replica.health == Health::ready && !replica.raft.leading() &&
-                                 !replica.raft.contradicts(fetch->snapshot.position, fetch->snapshot.configuration);
-               safe&& could_make_room(*fetch) ? make_room(fetch, refusal) : finish(fetch, refusal);
-             });
+    bus_.ask(other.node, request, kSignOfLifeTimeout, [this, fetch, refusal, poll, majority](const Result<bool>& kept) {
+      poll->kept += kept.value_or(false) ? 1 : 0;
+      if (--poll->open == 0) poll->kept >= majority ? give_way(fetch, refusal) : finish(fetch, refusal);
+    });
   }
 }
 
-bool SnapshotFetcher::is_kept(GroupId group) const {
+// A majority keeps the group without this replica's files.
+void SnapshotFetcher::give_way(const FetchPtr& fetch, const Result<>& refusal) {
+  const Replica& replica = *fetch->replica;
+  OpenSnapshot::Reply& snapshot = fetch->snapshot;
+  if ((replica.health != Health::ready && replica.health != Health::damaged) || replica.raft.leading() ||
+      !may_delete_files(replica) || replica.raft.contradicts(snapshot.position, snapshot.configuration))
+    return finish(fetch, refusal);
+  if (fetch->shrinks && could_make_room(*fetch)) return make_room(fetch, refusal);
+  // A learner would seem to have caught up, and take the seat of a voter that has the rows.
+  const Membership& members = snapshot.configuration.members;
+  if (!is_overdue(replica) || !members.has_voter(store_.self()) ||
+      (members.swap && members.swap->coming == store_.self()))
+    return finish(fetch, refusal);
+  fetch->gives_up = true;
+  snapshot.checkpoint = {.index = snapshot.position.index};
+  move_in(fetch);
+}
+
+bool SnapshotFetcher::is_kept(const AskIfKept& request) const {
+  const GroupId group = request.group;
   const Replica* replica = groups_.find(group);
   const auto need = needs_.find(group);
   return replica != nullptr && replica->health == Health::ready && !replica->raft.state().set_aside &&
-         !replica->raft.state().in_doubt && replica->applied && !wants_snapshot(*replica) &&
+         !replica->raft.state().in_doubt && replica->applied && replica->raft.commit() >= request.through &&
+         replica->raft.durable() >= request.through && !wants_snapshot(*replica) &&
          !replica->raft.roster().is_stranger(store_.self()) && (need == needs_.end() || !need->second.fetching);
 }
 
@@ -318,15 +357,20 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
   TH_PROBE("replica.snapshot_installed");
   Replica& replica = *fetch->replica;
   OpenSnapshot::Reply& snapshot = fetch->snapshot;
-  log::info("group {} was copied from node {} up to entry {}", replica.id, fetch->source, snapshot.position.index);
-  installed_.Increment();
+  if (fetch->gives_up) {
+    log::warn("group {} has no room to catch up here, so it gives up its files, which may hold deleted rows",
+              replica.id);
+  } else {
+    log::info("group {} was copied from node {} up to entry {}", replica.id, fetch->source, snapshot.position.index);
+    installed_.Increment();
+  }
   // Only the leader keeps the entries that follow its copy, so it is asked next if this one came too late.
   needs_[replica.id].leader_next = fetch->source != replica.raft.last_leader().node;
   snapshot.generations.erase(store_.self());
   for (const auto& [member, generation] : snapshot.generations) store_.raise_generation(member, generation);
   store_.save(replica);
   const bool emptied = replica.raft.install({snapshot.term, snapshot.position, snapshot.configuration});
-  replica.base = {snapshot.position, snapshot.configuration, std::move(snapshot.checkpoint)};
+  replica.base = {snapshot.position, snapshot.configuration, std::move(snapshot.checkpoint), fetch->gives_up};
   store_.save_base(replica, emptied);
   fetch->has_folder = false;
   machines_.restore(replica);
@@ -348,7 +392,8 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;
   }
   // Each attempt has its source make a checkpoint.
-  if (!outcome && kind_of(group) == GroupKind::partition && !needs_snapshot(*fetch->replica))
+  if (!outcome && kind_of(group) == GroupKind::partition &&
+      (!needs_snapshot(*fetch->replica) || fetch->replica->base.given_up))
     needs_[group].try_at = env_.loop.now() + 2 * kPauseWithoutRoom;
   if (fetch->snapshot.handle) {
     const bool bad = !outcome && outcome.error().code == Code::corrupt;

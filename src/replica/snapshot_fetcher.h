@@ -12,7 +12,10 @@ namespace th::replica {
 //
 // Files arrive in "incoming/" and are checked. They move to the group's folder before the log names them, and the old
 // files go only after that, so a crash at any point leaves one whole checkpoint. Only a partition on a disk that cannot
-// hold it twice deletes them first: if it cannot go on from them, or if all other voters keep theirs.
+// hold it twice deletes them first: if it cannot go on from them, or if a majority of voters keep theirs.
+//
+// A partition without room hears of no deletes. So once it has stood still for a `scrub_interval` it is *overdue*: it
+// takes a copy that is no larger than its files or, failing that, gives those up and keeps only the copy's position.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Env& env, Bus& bus, Groups& groups, Store& store, Machines& machines, RoomGauge& gauge);
@@ -20,6 +23,8 @@ class SnapshotFetcher {
   void review(Replica& replica);
   void set_room(Room room);
   void tick();
+  // For a purge, which cannot wait for the interval.
+  void make_overdue(GroupId group);
 
   bool has_room_for(GroupId group) const { return takes(room_, kind_of(group)); }
   // Whether "incoming/" may hold rows, and how many copies have begun to put some there.
@@ -34,6 +39,8 @@ class SnapshotFetcher {
     bool fetching = false;
     bool receiving = false;
     bool leader_next = false;
+    std::optional<Instant> overdue_at;  // Unless the replica gets past `applied`.
+    LogIndex applied;
   };
   struct Fetch {
     std::shared_ptr<Replica> replica;
@@ -47,6 +54,7 @@ class SnapshotFetcher {
     std::shared_ptr<File> out;
     Instant started;
     bool shrinks = false;     // The copy frees at least as much room as it takes.
+    bool gives_up = false;    // The copy's files are left out.
     bool has_folder = false;  // It has set `replica->busy`.
   };
   using FetchPtr = std::shared_ptr<Fetch>;
@@ -60,9 +68,12 @@ class SnapshotFetcher {
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
   void admit(const FetchPtr& fetch);
+  bool is_overdue(const Replica& replica);
+  bool may_delete_files(const Replica& replica) const;
   bool could_make_room(const Fetch& fetch) const;
   void ask_if_kept(const FetchPtr& fetch, const Result<>& refusal);
-  bool is_kept(GroupId group) const;
+  void give_way(const FetchPtr& fetch, const Result<>& refusal);
+  bool is_kept(const AskIfKept& request) const;
   void make_room(const FetchPtr& fetch, const Result<>& refusal);
   bool may_read_again(Fetch& fetch, const Error& cause) const;
   void next_chunk(const FetchPtr& fetch);

@@ -85,8 +85,8 @@ void SnapshotServer::answer(const Reader& reader, const Result<std::uint64_t>& h
 
 OpenSnapshot::Reply SnapshotServer::describe(std::uint64_t handle) const {
   const Loan& loan = loans_.at(handle);
-  const auto& [position, configuration, checkpoint] = loan.offer.base;
-  return {handle, loan.replica->raft.term(), position, configuration, checkpoint, store_.generations()};
+  const Base& base = loan.offer.base;
+  return {handle, loan.replica->raft.term(), base.position, base.configuration, base.checkpoint, store_.generations()};
 }
 
 void SnapshotServer::read(ReadSnapshot request, Done<Bytes> done) {

@@ -1,6 +1,7 @@
 #include "replica/steward.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
 #include "raft/next_members.h"
@@ -12,8 +13,10 @@ constexpr std::uint64_t kNearlyCaughtUpBytes = 2_MiB;
 constexpr unsigned kMostBackOffs = 4;
 constexpr Duration kLastingLag = 2s;  // As long as a log may take to sync before it counts as stuck.
 
-// Whether the voter was declared lost, or its node is wanted on another disk.
-bool is_gone(const Replica& replica, Member voter) {
+// Whether the voter was declared lost, or its node is wanted on another disk. A node remembers even a declaration that
+// failed, so a disk that is wanted and `follows` is not gone.
+bool is_gone(const Replica& replica, Member voter, bool follows) {
+  if (follows && contains(replica.wanted_voters, voter)) return false;
   const auto succeeds = [&](Member wanted) { return wanted.node == voter.node && wanted != voter; };
   return replica.raft.roster().is_lost(voter) || std::ranges::any_of(replica.wanted_voters, succeeds);
 }
@@ -152,14 +155,21 @@ bool Steward::is_behind(Replica& replica, Member member) {
 
 bool Steward::is_whole(Replica& replica, std::size_t seats) {
   raft::Raft& raft = replica.raft;
-  if (raft.members().voters.size() < seats) return false;
-  return raft.may_change_members() && std::ranges::all_of(raft.members().voters, [&](Member voter) {
-           if (voter == raft.self()) return replica.health != Health::damaged;
-           const LogIndex match = raft.follower(voter)->match;
-           // A voter with an earlier configuration would need the removed replica's vote in a rescue.
-           const LogIndex needed = std::max(raft.log().base().index, raft.log().configuration().index);
-           return match >= needed && peers_.follows(voter, replica.id) && !is_behind(replica, voter);
-         });
+  if (raft.members().voters.size() < seats || !raft.may_change_members()) return false;
+  const auto holds = [&](Member voter) {
+    if (voter == raft.self()) return replica.health != Health::damaged;
+    // A voter with an earlier configuration would need the removed replica's vote in a rescue.
+    const LogIndex needed = std::max(raft.log().base().index, raft.log().configuration().index);
+    return raft.follower(voter)->match >= needed && peers_.follows(voter, replica.id) && !is_behind(replica, voter);
+  };
+  // It may stay behind for any time, and a removed replica hears of no deletes meanwhile.
+  const auto is_full = [&](Member voter) {
+    return voter != raft.self() && peers_.follows(voter, replica.id) &&
+           !takes(peers_.peer(voter).room, kind_of(replica.id));
+  };
+  return std::ranges::all_of(raft.members().voters, holds) ||
+         (raft.members().is_quorum([&](Member voter) { return holds(voter) && !is_full(voter); }) &&
+          std::ranges::all_of(raft.members().voters, [&](Member voter) { return holds(voter) || is_full(voter); }));
 }
 
 bool Steward::transfer(Replica& replica, Member to, bool even_if_unwilling) {
@@ -194,9 +204,10 @@ void Steward::step_towards_wanted(Replica& replica) {
   if (wanted.empty() || !raft.may_change_members() || raft.transferring()) return;
   const auto [next, leader_in_way] = raft::next_members(raft.members(), raft.self(), wanted, [&](Member member) {
     const auto zone = zones_.find(member.node);
-    return raft::Prospect{.live = member == raft.self() || peers_.follows(member, replica.id),
+    const bool live = member == raft.self() || peers_.follows(member, replica.id);
+    return raft::Prospect{.live = live,
                           .ready = keeps_up(replica, member),
-                          .gone = member != raft.self() && is_gone(replica, member),
+                          .gone = member != raft.self() && is_gone(replica, member, live),
                           .zone = zone != zones_.end() ? std::string_view(zone->second) : std::string_view()};
   });
   if (next != raft.members()) {

@@ -30,6 +30,7 @@ class Steward {
   // fails keeps_up() for a moment with each large write, but never this.
   bool is_behind(Replica& replica, Member member);
   // Whether this replica leads, and at least `seats` voters, which are all that it has, run and hold the group.
+  // A minority may be behind for want of room.
   bool is_whole(Replica& replica, std::size_t seats);
   void set_zones(std::map<NodeId, std::string> zones) { zones_ = std::move(zones); }
   void tick();
