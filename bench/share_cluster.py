@@ -40,6 +40,9 @@ class Share(Cluster):
         command = [self.tallyhost, "node", "--id", node, "--data-dir", data, "--secret-file", self.folder / "secret"]
         command += ["--listen", f"127.0.0.1:{port}", "--peer-listen", f"127.0.0.1:{port + 1}", "--seeds", seeds]
         command += ["--cores", len(cores), *options, *self.args.up]
+        # As `cluster up` would, for a loaded folder that was copied or has outlived a reboot.
+        for word in (["adopt", "--original-is-gone"], ["vouch"]):
+            subprocess.run([self.tallyhost, "folder", *word, data], stdout=subprocess.DEVNULL, check=True)
         with (self.folder / f"node-{node}.log").open("a") as log:
             process = subprocess.Popen(
                 list(map(str, command)), stdout=log, stderr=log, preexec_fn=confined(cores, group)

@@ -50,6 +50,8 @@ The survivors hold all that was committed if they are half of the seats. If they
 
 ## What has no fix
 
+No node can decide these by itself. Since 0.7.0 it [asks the operator](waiting-for-the-operator.md) in the first and the third.
+
 - After a reboot, a node with no other seed and no other node in its catalog cannot know that the cluster has grown since its copy was made. Rule 8 catches it when they meet, since no other can lead after an only voter.
 - Rule 8 may miss a fork in which no only voter took part, as when most disks of a group go back to old copies together. It sees one only by the terms of entries that both logs still have and know to be committed.
 - An only voter whose folder runs on another machine, and then again on the first without a reboot, [has no peer to refuse it](bugs/only-voter-misses-that-its-copy-ran.md), as before. That now includes the survivor of a rescue, until the group has a second voter.

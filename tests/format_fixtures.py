@@ -288,7 +288,7 @@ def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
     # The result store's own diary names paths of the machine.
-    return None if Path(entry.name).name.startswith("LOG") else entry
+    return None if Path(entry.name).name.startswith(("LOG", "home-")) else entry
 
 
 def main(name: str) -> None:

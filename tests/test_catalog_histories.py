@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import Cluster, eventually, tallyhost
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
@@ -94,6 +94,7 @@ def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     shutil.rmtree(boot_memory)
+    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with running(command):
         cluster.retrying("POST", "/v1/tables/t/rows", [{"id": 100}], node=1).ok()
         for _ in range(grown + 10):
@@ -114,12 +115,18 @@ def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
         assert cluster.retrying("GET", "/v1/tables/later/rows?key=1", node=node).ok()["rows"] == [{"id": 1}]
 
 
-def test_an_old_copy_at_another_path_waits_for_the_later_nodes(start_cluster: StartCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("keeps_memory", [True, False])
+def test_an_old_copy_at_another_path_waits_for_the_later_nodes(
+    start_cluster: StartCluster, tmp_path: Path, boot_memory: Path, keeps_memory: bool
+) -> None:
     cluster = start_cluster(nodes=1, partitions=1)
     command = copy_and_grow(cluster, tmp_path / "copy")
     cluster.insert("t", [{"id": 1}])
     cluster.down()
     command[command.index("--data-dir") + 1] = str(tmp_path / "copy")
+    tallyhost("folder", "adopt", tmp_path / "copy", "--original-is-gone")
+    if not keeps_memory:
+        shutil.rmtree(boot_memory)
     with running(command):
         eventually(lambda: cluster.request("GET", "/healthz", node=1).status == 200, "the node")
         headers = {"Tallyhost-Deadline-Ms": "3000"}
@@ -157,16 +164,14 @@ def test_partitions_that_have_left_a_forked_node_keep_their_rows(
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     shutil.rmtree(next(link.parent for link in boot_memory.glob("*/owner") if link.samefile(cluster.data_dir(1))))
+    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with running(command):
         eventually(lambda: partitions <= set_aside(cluster), "the forks to be seen")
         assert [key for key in keys if not read(key)["rows"]] == []
         assert [cluster.metric("replicas_set_aside", node) for node in cluster.ids[1:]] == [0] * (nodes - 1)
 
 
-FORGETS = pytest.mark.xfail(reason="only boot memory knows of the new disks", raises=AssertionError, strict=False)
-
-
-@pytest.mark.parametrize("machine", ["running", pytest.param("rebooted", marks=FORGETS)])
+@pytest.mark.parametrize("machine", ["running", "rebooted"])
 def test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks(
     start_cluster: StartCluster, tmp_path: Path, boot_memory: Path, machine: str
 ) -> None:

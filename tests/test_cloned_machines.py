@@ -6,7 +6,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
 from harness import Ports, send
 from small_tables import create_with
 
@@ -24,7 +23,6 @@ def command_for_clone(cluster, node, folder, ports):
     return command
 
 
-@pytest.mark.xfail(reason="a clone looks just like a node that was moved", raises=AssertionError, strict=False)
 def test_what_is_done_through_clones_does_not_reach_the_original(start_cluster, tmp_path):
     original = start_cluster(partitions=1)
     table = create_with(original)
@@ -34,13 +32,15 @@ def test_what_is_done_through_clones_does_not_reach_the_original(start_cluster, 
         for node in original.ids:
             shutil.copytree(original.data_dir(node), tmp_path / f"clone-{node}")
         original.up().stop(3)
-        for command in commands:
-            running.callback(running.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        clones = [running.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)) for command in commands]
+        for clone in clones:
+            running.callback(clone.kill)
         url, headers = f"http://127.0.0.1:{ports.first + 13}", {"Authorization": f"Bearer {original.token}"}
         deadline = time.monotonic() + 10
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline and clones[2].poll() is None:
             with contextlib.suppress(OSError):
                 if not send(url, "DELETE", f"/v1/tables/{table}", headers=headers).retryable:
                     break
             time.sleep(0.1)
+        assert [clone.wait(timeout=30) for clone in clones] == [2, 2, 2]
     assert original.retrying("GET", f"/v1/tables/{table}", node=1).status == 200

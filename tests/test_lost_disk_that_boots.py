@@ -2,14 +2,12 @@
 
 import time
 
-import pytest
 from conftest import StartCluster
 from harness import eventually
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
 
-@pytest.mark.xfail(reason="its join takes the declaration back, if that wins a race with its halt", strict=False)
 def test_a_rescued_group_is_repaired_though_a_lost_disk_boots(start_cluster: StartCluster) -> None:
     def short() -> int:
         status = cluster.status()

@@ -158,6 +158,7 @@ def test_a_machine_with_copied_settings_stops(yard, with_folder):
     if with_folder:
         yard.stop(2)
         shutil.copytree(yard.folder / "machine-2", yard.folder / "machine-4")
+        tallyhost("folder", "adopt", yard.folder / "machine-4", "--original-is-gone")  # By mistake.
         yard.start(2)
         yard.await_well()
     yard.start(4, node=2, advertise=2)

@@ -1,6 +1,7 @@
 """Nodes that return on old copies of their folders, reboots of a whole cluster, and the rescue from a lost majority."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 import time
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Ports, eventually
+from harness import Ports, eventually, tallyhost
 
 SCHEMA = {
     "columns": [{"name": "account", "type": "int64"}, {"name": "id", "type": "int64"}],
@@ -175,6 +176,12 @@ def test_a_lost_node_is_not_awaited_as_a_seed_at_an_address_that_the_catalog_lac
     assert_holds(cluster, {1, 2})
 
 
+def advised(cluster, pattern):
+    """The words of the first command in `status` that fits the pattern."""
+    found = eventually(lambda: re.search(f"tallyhost ({pattern})", cluster.cli("status", check=False).stdout), pattern)
+    return found[1].split()
+
+
 def first_rows_served(cluster):
     """Those of one account through node 1, or None if it serves none for some seconds."""
     deadline = time.monotonic() + 8
@@ -187,10 +194,8 @@ def first_rows_served(cluster):
     return None
 
 
-@pytest.mark.xfail(
-    reason="the survivors cannot tell a dead node from one that is cut off", raises=AssertionError, strict=True
-)
 def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boot_memory):
+    """The survivors cannot tell a dead node from one that is cut off, and has a write that an old disk has lost."""
     cluster = start_cluster(partitions=1)
     cluster.create_table("t", SCHEMA)
     write(cluster, 1)
@@ -198,13 +203,30 @@ def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boo
     shutil.rmtree(boot_memory)
     cluster.start(1)
     cluster.start(2)
+    assert first_rows_served(cluster) is None
+    cluster.cli(*advised(cluster, r"declare-lost[ \d]+"), "--yes")
     assert first_rows_served(cluster)
+    assert_holds(cluster, {1})
 
 
-FORGETS = pytest.mark.xfail(reason="nothing tells it that its cluster has grown", raises=AssertionError, strict=False)
+@pytest.mark.parametrize("reboots", [False, True])
+def test_the_advice_after_two_lost_disks_works(start_cluster, boot_memory, reboots):
+    cluster = start_cluster(partitions=1)
+    cluster.create_table("t", SCHEMA)
+    cluster.stop(3)
+    write(cluster, 1)
+    cluster.kill(1, 2)
+    if reboots:
+        shutil.rmtree(boot_memory)
+    for node in (2, 3):
+        cluster.wipe(node)
+    for node in cluster.ids:
+        cluster.start(node)
+    cluster.cli(*advised(cluster, r"declare-lost[ \d]+"), "--yes")
+    assert_holds(cluster, {1})
 
 
-@pytest.mark.parametrize("machine", ["running", pytest.param("rebooted", marks=FORGETS)])
+@pytest.mark.parametrize("machine", ["running", "rebooted"])
 def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(
     start_cluster, tmp_path, boot_memory, machine
 ):
@@ -225,27 +247,74 @@ def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(
     with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
         try:
             rows = first_rows_served(cluster)
+            advised(cluster, "folder vouch")
         finally:
             node.kill()
-    assert rows != []
+    assert rows is None
 
 
-@pytest.mark.xfail(reason="an only voter has no peer to tell it of the copy", raises=AssertionError, strict=True)
-def test_the_folder_of_an_only_node_is_not_served_after_its_copy_ran_elsewhere(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("word", ["vouch", "standalone", "up"])
+def test_an_only_node_serves_after_a_reboot(start_cluster, boot_memory, word):
     cluster = start_cluster(nodes=1, partitions=1)
     cluster.create_table("t", SCHEMA)
+    write(cluster, 1)
+    command = command_of(cluster, 1) + (["--standalone"] if word == "standalone" else [])
+    cluster.kill(1)
+    shutil.rmtree(boot_memory)
+    with contextlib.ExitStack() as running:
+        if word == "up":
+            cluster.up()
+        else:
+            running.callback(running.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        if word == "vouch":
+            tallyhost(*advised(cluster, "folder vouch"), cluster.data_dir(1))
+        assert first_rows_served(cluster) == [{"account": 0, "id": 1}]
+        assert not (cluster.data_dir(1) / "vouched").exists()  # Or a copy of the folder would have the word too.
+
+
+def test_a_standalone_node_and_other_nodes_refuse_each_other(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, partitions=1)
+    first, second = (command_of(cluster, node) for node in (1, 2))
+    cluster.down()
+    refused = tallyhost(*first[1:], "--standalone", check=False)
+    assert refused.returncode == 2
+    assert "cannot be `standalone`" in refused.stderr
+    for node in (1, 2):
+        cluster.wipe(node)
+    with subprocess.Popen([*first, "--standalone"], stderr=subprocess.DEVNULL) as alone:
+        try:
+            assert "node 1 takes no other node" in tallyhost(*second[1:], check=False).stderr
+        finally:
+            alone.kill()
+
+
+def test_the_folder_of_an_only_node_is_not_served_after_its_copy_ran_elsewhere(start_cluster, tmp_path, monkeypatch):
+    def refusal():
+        done = tallyhost(*command[1:], check=False)
+        assert done.returncode == 2
+        return done.stderr
+
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    command, folder, original = command_of(cluster, 1), cluster.data_dir(1), tmp_path / "original"
+    assert "another node is running" in tallyhost("folder", "release", folder, check=False).stderr
     cluster.stop(1)
-    cluster.data_dir(1).rename(tmp_path / "original")
-    shutil.copytree(tmp_path / "original", cluster.data_dir(1))
+    folder.rename(original)
+    shutil.copytree(original, folder)
     with monkeypatch.context() as elsewhere:
         elsewhere.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "other-machine"))
+        elsewhere.setenv("TALLYHOST_MACHINE", "other")
+        assert "last ran on another machine" in refusal()
+        assert "was not released" in tallyhost("folder", "adopt", folder, check=False).stderr
+        tallyhost("folder", "release", original)
+        put_in_place(cluster, 1, original)
+        tallyhost("folder", "adopt", folder)
         cluster.start(1)
         write(cluster, 1)
         cluster.stop(1)
     cluster.wipe(1)
-    (tmp_path / "original").rename(cluster.data_dir(1))
-    cluster.start(1)
-    assert first_rows_served(cluster) != []
+    original.rename(folder)
+    assert "was released for a move" in refusal()
 
 
 def test_the_last_disk_goes_on_though_it_missed_a_move(start_cluster):
@@ -295,7 +364,8 @@ def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster
 
     cluster.down()
     put_in_place(cluster, 1, tmp_path / "copy")
-    shutil.rmtree(boot_memory)  # Or the machine would remember the other nodes, and the copy would not serve.
+    shutil.rmtree(boot_memory)
+    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
         try:
             eventually(lambda: first_rows_served(cluster) is not None, "the copy to serve")

@@ -32,6 +32,7 @@ def test_the_follower_of_a_fork_does_not_rescue_it(
     cluster.wipe(1)
     cluster.wipe(2)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
+    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with monkeypatch.context() as rebooted:
         rebooted.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
         fork = subprocess.Popen(without_seeds, stderr=subprocess.DEVNULL)

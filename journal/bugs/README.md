@@ -9,22 +9,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
-- [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
-- [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
-- [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
-- [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
-- [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
-- [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
-- [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
-- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 - [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
@@ -37,23 +28,19 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
-- [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
-- [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
-- [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
 - [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
-- [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
@@ -63,7 +50,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
 - [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
-- [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
 ## Fixed
@@ -109,6 +95,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
+- [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
@@ -140,6 +127,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`drain` called nodes removed that still held rows](drain-believes-an-old-catalog.md)
 - [Beside two cut links, a drain does not end, and its groups change their leader every few seconds](drain-circles-beside-two-cut-links.md)
 - [A drain is refused for good while another node is only absent](drain-is-refused-for-an-absent-node.md)
+- [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
@@ -174,6 +162,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
+- [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
 - [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
@@ -191,6 +180,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
+- [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
@@ -238,10 +228,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
+- [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
+- [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
@@ -252,10 +244,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A module's own names reached the generated C](module-names-reach-the-compiler.md)
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
 - [A zone that fails during a move takes a group with it](move-puts-half-the-voters-in-one-zone.md)
+- [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
+- [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
+- [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
+- [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
@@ -281,6 +277,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
+- [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
+- [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
@@ -417,6 +415,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
+- [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
@@ -496,6 +495,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
+- [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)
 - [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)

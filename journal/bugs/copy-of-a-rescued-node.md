@@ -1,6 +1,6 @@
 # An old copy of the survivor of a rescue is served
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the consensus fix tester.
 
@@ -8,7 +8,7 @@
 
 **Cause:** A seed need not answer if the catalog has its disk as lost, and that was the copy's catalog.
 
-**Fix:** Boot memory notes when a new disk joins the catalog's group. A folder from before then waits for those addresses, whatever it has as lost.
+**Until 0.6.0:** Boot memory notes when a new disk joins the catalog's group. A folder from before then waits for those addresses, whatever it has as lost.
 
 A node that has too few informants also calls each lost node once before its doubt can end. So after a reboot the copy is served only if no node with a new disk answers at its old address within 2 s.
 
@@ -18,6 +18,8 @@ To serve in neither would stop every cluster that is down to one node at each re
 **What failed:** Serving in neither was built: `Inquirer::has_heard_enough` said no while the catalog had a lost keeper and no other node had shown a catalog. The case `rebooted` then passed.
 But the true folder waited too, so `test_a_survivor_serves_after_a_reboot_beside_a_lost_disk` and `Rescue.ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads` failed. It brought back the outage of [an earlier bug](survivor-takes-the-catalog-of-a-lost-disk.md) for every such reboot, and was undone. A way to end that wait with a second `declare-lost` was not built.
 
-**Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks`, whose case `rebooted` is expected to fail, and `Rescue.ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads`.
+**Fix:** It serves in neither run, and [waits for the operator](../waiting-for-the-operator.md), whose word is now a command of its own. The note and the calls to lost nodes are deleted.
 
-**Cost:** After a reboot, such a survivor serves up to 2 s later.
+**Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks` and `Rescue.ACopyOfItsSurvivorWaitsForTheNewDisks`.
+
+**Cost:** Until a second disk has joined, each reboot of the survivor needs `folder vouch`.

@@ -1,6 +1,6 @@
 # A refused `drain` of several nodes drains some, if the first URL's node is cut off
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the record tester, at 96f660c.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The command checks the whole list against that node's old catalog, and the cluster judges one node at a time.
 
-**Fix:** None was tried. The cluster would have to judge the list in one change.
+**Until 0.6.0:** It had no fix. The cluster would have to judge the list in one change.
 
-**Test:** `tests/test_drain_through_a_cut_off_node.py`, whose case `cut_off` is expected to fail.
+**Fix:** One change of the catalog names all the nodes. The command's own check is deleted.
+
+**Test:** `tests/test_drain_through_a_cut_off_node.py` and `Commands.ADrainOfSeveralNodesDrainsAllOrNone`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # A disk that every catalog has forgotten cannot be declared lost
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the fixer of the rescues, while trying [two rescues from one copy](two-rescues-skip-the-same-ids.md).
 
@@ -9,8 +9,10 @@
 
 **Cause:** The command names the disks that the catalog has on record for a node. The partitions have voters that only the forgotten versions listed. One whole copy of a later catalog would have brought them back.
 
-**Fix:** None was attempted. The nodes would have to report the disks that their replicas wait for, so that the command can name those too.
+**Until 0.6.0:** It had no fix. The nodes would have to report the disks that their replicas wait for, so that the command can name those too.
 
-**Test:** `test_a_rescue_gives_up_a_disk_that_every_catalog_has_forgotten`, which is expected to fail.
+**Fix:** The nodes that hear of a declaration answer with [the members that the catalog has forgotten](../what-a-rescue-forgets.md), and it names those too.
+
+**Test:** `test_a_rescue_gives_up_a_disk_that_every_catalog_has_forgotten`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # The repair after a rescue stops if a disk that was declared lost boots once
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the last fixes, at f7a5004. It is what [that fix](no-repair-after-declare-lost.md) leaves.
 
@@ -8,8 +8,10 @@
 
 **Cause:** By reading: its join commits before it halts, and takes the disk out of the catalog's `lost`, so the planner counts it as a voter again.
 
-**Fix:** None was tried. Repeating `declare-lost` starts the repair again.
+**Until 0.6.0:** It had no fix. Repeating `declare-lost` starts the repair again.
 
-**Test:** `tests/test_lost_disk_that_boots.py` is expected to fail. The mark is not strict, since it takes a race.
+**Fix:** Before a lost disk joins, it asks every running node whether a group there has gone on without it, and halts if one has. The question also counts as a sign of life, so no rescue can slip in between the answer and the join.
 
-**Cost:** None.
+**Test:** `tests/test_lost_disk_that_boots.py`, and `Rescue.IsNotTakenBackByALostDiskThatBoots`, which needs no race.
+
+**Cost:** A disk that was declared lost by mistake joins only once it reaches every running node.

@@ -1,6 +1,6 @@
 # While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the core fixes, at c77722b. In 0.4.0 the moved replica keeps the rows too. The cycle of erasing and copying back is new with 1e843d6.
 
@@ -14,8 +14,10 @@ With no full disk, no node has the row after three intervals. No read was seen t
 `choose_source` also tries the members that the full replica remembers, and `SnapshotServer::open` serves a removed replica. The erased replica asks only for its own old base, and `own_bytes` in `admit` still counts the files that it has deleted.
 So the stale copy passes as one that shrinks, and is admitted below the reserve, where the present one is refused.
 
-**Fix:** The copying back ended when 1e843d6 was undone. For the moved replica none was tried. It keeps its files on purpose while a voter is behind, since it may hold the only other copy of earlier rows.
+**Until 0.6.0:** The copying back ended when 1e843d6 was undone. For the moved replica none was tried. It keeps its files on purpose while a voter is behind, since it may hold the only other copy of earlier rows.
 
-**Test:** `test_a_replica_that_has_moved_keeps_no_deleted_row_beside_a_full_disk` in `tests/test_erasure_on_a_short_disk.py` is expected to fail.
+**Fix:** A removed replica [does not wait for a full voter](../erasure-on-a-full-disk.md), if a majority with room holds the group.
+
+**Test:** `test_a_replica_that_has_moved_keeps_no_deleted_row_beside_a_full_disk`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the simulator, at e905b70, in one of 22,000 seeds. It has not been shown on real processes.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The flapping was traced, and the rest is from reading. A node remembers a declaration for a minute, even if the catalog never records it, and the disk came back meanwhile. `Planner::change_voters` promotes a learner that is ready though it counts as gone, and `end_swap` gives the seat back.
 
-**Fix:** None was tried. Not promoting such a learner would end the flapping, but not the wait.
+**Until 0.6.0:** It had no fix. Not promoting such a learner would end the flapping, but not the wait.
 
-**Test:** None in the suite. `tallysim --seed 4021901` shows it on the code of 0.6.0.
+**Fix:** To the planner, a disk that the catalog wants and that follows the leader is not gone, whatever was declared.
+
+**Test:** `Rescue.ADeclarationThatWasNeverRecordedHoldsUpNoMove`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # After a rescue that forgets a change of a table, the next change never reaches the partitions
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the fixes to rescues and restores, at a4a0f8e. 0.5.0 has it too.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The next change gets a version and a column id that the partitions already have, and they take it for a repeat. `SkipIds` covers only tables and principals.
 
-**Fix:** None was tried. Versions and column ids could be skipped too, but a partition must then accept a schema that lacks a column which it has.
+**Until 0.6.0:** It had no fix. Versions and column ids could be skipped too, but a partition must then accept a schema that lacks a column which it has.
 
-**Test:** `test_a_new_column_starts_empty` in `tests/test_changes_that_a_rescue_forgets.py` is expected to fail.
+**Fix:** The catalog [takes the later definition back](../what-a-rescue-forgets.md) from the partitions, unasked and before any change of the table.
+
+**Test:** `test_a_new_column_starts_empty` and `test_forgotten_columns_come_back_unasked`.
 
 **Cost:** None.

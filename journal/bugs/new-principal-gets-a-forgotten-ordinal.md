@@ -1,6 +1,6 @@
 # After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the fixes to rescues and restores, at a4a0f8e. 0.5.0 has it too.
 
@@ -8,8 +8,10 @@
 
 **Cause:** A keyed write's digest rests on its principal's ordinal, and ordinals are not skipped, so that principals which are made again in their order get their digests back.
 
-**Fix:** None was tried. Skipping ordinals would double the rows of a forgotten principal that sends its writes again.
+**Until 0.6.0:** It had no fix. Skipping ordinals would double the rows of a forgotten principal that sends its writes again.
 
-**Test:** `test_a_new_principals_keyed_rows_are_its_own` in `tests/test_changes_that_a_rescue_forgets.py` is expected to fail.
+**Fix:** A new principal's ordinal is [a hash of its name](../what-a-rescue-forgets.md).
+
+**Test:** `test_a_new_principals_keyed_rows_are_its_own`, and `test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled` for the other side.
 
 **Cost:** None.

@@ -10,7 +10,7 @@ After `declare-lost`, a new table of another name answered an insert of 40 rows 
 **Cause:** The catalog had gone back to before the old table, and gave its id out again. The partitions that had not gone back took the creation for a repeat. A creation that has reached some partitions and no copy when the disks are lost leaves the same state, without rows.
 
 **Fix:** A new leader of the catalog whose group lacks a voter, or has a lost one, commits `SkipIds` before it takes any change. New tables then skip 10,000 ids.
-The skipped ids count as dropped only from the next creation on, which erases the forgotten rows. Until then a copy of the catalog that turns up can still bring the tables back.
+The skipped ids count as dropped only from the next creation on, which erases the forgotten rows. Until then a copy of the catalog that turns up can still bring the tables back. Since 0.7.0 ids are [drawn at random](../what-a-rescue-forgets.md) instead.
 
 **Test:** `Rescue.GivesNoNewTableTheIdOfOneThatTheCatalogHasForgotten`.
 

@@ -8,8 +8,10 @@
 
 **Cause:** Boot memory belongs to a path. A start on another path deleted the node's earlier memory, with its note of where the catalog was.
 
-**Fix:** The note moves to the new memory.
+**Until 0.6.0:** The note moves to the new memory.
 
-**Test:** `test_an_old_copy_at_another_path_waits_for_the_later_nodes`.
+**Fix:** That note was still lost if the earlier folder had been deleted and another node of the machine started first. It is deleted. The copy must be adopted at its new path, and then [waits for the operator](../waiting-for-the-operator.md).
 
-**Cost:** None. The note is still lost if the earlier folder has been deleted and another node of the machine starts first.
+**Test:** `test_an_old_copy_at_another_path_waits_for_the_later_nodes`, with and without boot memory.
+
+**Cost:** None.

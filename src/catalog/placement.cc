@@ -16,7 +16,6 @@ using Groups = std::span<Nodes>;
 
 // Above this many data nodes, coordinators lead no partitions.
 constexpr std::size_t kLargeCluster = 50;
-constexpr std::size_t kLeastCatalogReplicas = 3;
 
 Nodes nodes_in(const Catalog& catalog, NodeRole role, std::initializer_list<NodeState> states) {
   Nodes found;

@@ -7,6 +7,8 @@
 
 namespace th {
 
+inline constexpr std::uint32_t kLeastCatalogReplicas = 3;
+
 struct PlanOptions {
   std::size_t coordinators = 0;           // Without gateways; zero is about the square root of the nodes.
   std::vector<std::uint64_t> size_bytes;  // By PartitionId, or empty.

@@ -49,5 +49,6 @@ void add_service_command(CLI::App& app);
 void add_principal_command(CLI::App& app);
 void add_token_command(CLI::App& app);
 void add_node_command(CLI::App& app);
+void add_folder_command(CLI::App& app);
 
 }  // namespace th

@@ -11,6 +11,7 @@
 #include "cli/settling.h"
 #include "os/certificates.h"
 #include "os/control_group.h"
+#include "os/data_folder.h"
 #include "os/limit_table.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
@@ -45,6 +46,11 @@ Result<> check_settings(const std::vector<std::string>& settings) {
   Limits limits;
   for (const std::string& setting : settings) TH_TRY(set_limit(limits, setting));
   return check_limits(limits);
+}
+
+// An empty folder needs nobody's word.
+Result<> unless_empty(const Result<>& outcome) {
+  return !outcome && outcome.error().code == Code::not_found ? Result<>() : outcome;
 }
 
 }  // namespace
@@ -226,7 +232,15 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
     stopped.push_back(&node);
   }
   // A copy's nodes would dial the original's, at their own former addresses. With another secret, none is let in.
-  if (std::exchange(copied_, false) || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
+  if (copied_ || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
+  if (std::exchange(copied_, false)) {
+    for (const auto& node : file_.nodes)
+      TH_TRY(unless_empty(adopt_data_folder(node.data_dir, /*original_is_gone=*/true)));
+  }
+  // Unlike its nodes, this folder knows that the cluster has never grown.
+  if (file_.nodes.size() - settings_.gateways.size() <= std::max(settings_.replicas / 2, 1U)) {
+    for (const ClusterFile::Node* node : stopped) TH_TRY(unless_empty(vouch_for_data_folder(node->data_dir)));
+  }
   std::vector<ClusterFile::Node> started;
   const Result<> outcome = [&]() -> Result<> {
     const Settling settling;  // Until the processes are recorded.

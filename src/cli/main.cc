@@ -36,6 +36,7 @@ int run(int argc, char** argv) {
   th::add_restore_command(app);
   th::add_certs_command(app);
   th::add_node_command(app);
+  th::add_folder_command(app);
 
   try {
     th::parse_arguments(app, argc, argv);

@@ -86,6 +86,7 @@ void Cluster::change(CatalogChange change, Done<Unheard> done, ChangeOrigin orig
   parts_->changer.change(std::move(change), std::move(origin), std::move(done));
 }
 
+void Cluster::vouch() { parts_->inquirer.vouch(); }
 bool Cluster::holds_lease() const { return parts_->lease.held(); }
 void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }
 void Cluster::consult(Fn<void(bool)> done) { parts_->lease.consult(std::move(done)); }

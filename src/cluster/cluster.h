@@ -40,6 +40,9 @@ class Cluster {
   // earlier catalog. After one that takes a right or token away, no node honours it. It applies at most once, also
   // among all changes under its key, and not after its deadline.
   void change(CatalogChange change, Done<Unheard> done, ChangeOrigin origin = {});
+  // The operator's word that the data folder is this node's latest. See Voucher.
+  void vouch();
+
   // Whether the copy is recent enough to honour its tokens.
   bool holds_lease() const;
   // For when the catalog has no leader: takes the newest copy that any node has, and says whether at least half

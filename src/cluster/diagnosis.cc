@@ -56,6 +56,7 @@ class Examiner {
       add("critical", fmt::format("The restore of backup {} is not finished", catalog_.restoring->backup),
           "Requests are refused until it is. If it was cut short, run tallyhost restore again.");
     }
+    unvouched();
     undeclared();
     leaderless();
     unsound();
@@ -114,6 +115,17 @@ class Examiner {
     problems_.push_back({std::string(severity), std::move(what), std::move(advice)});
   }
 
+  // Once the catalog has a leader, that vouches for all other groups.
+  void unvouched() {
+    const GroupReport& keepers = report_.groups.at(kCatalogGroup.value);
+    about_nodes("critical", "No other node can tell whether the data folder is an old copy",
+                "If it is the node's latest, run on that machine: tallyhost folder vouch DATA_DIR. If other nodes or "
+                "disks have joined since it was copied, start those instead.",
+                [&](const NodeReport& node, NodeState) {
+                  return !keepers.hint.leader && contains(keepers.unvouched, node.id);
+                });
+  }
+
   void undeclared() {
     std::set<NodeId> nodes;
     for (const GroupReport& group : report_.groups) {
@@ -134,16 +146,20 @@ class Examiner {
     std::vector<GroupId> other;
     std::set<NodeId> needed;
     std::set<NodeId> awaited;
+    std::set<NodeId> gone;  // Separate commands do not add up, so the advice names them all.
+    const bool needs_word = !report_.groups.at(kCatalogGroup.value).unvouched.empty();
     for (GroupId id; id.value < report_.groups.size(); id = id.next()) {
       const GroupReport& group = report_.groups[id.value];
       if (group.hint.leader) continue;
       std::vector<NodeId> missing = group.replicas;
       std::erase_if(missing, [&](NodeId node) { return !contains(away, node); });
+      gone.insert(missing.begin(), missing.end());
+      gone.insert(group.replaced.begin(), group.replaced.end());
       if (missing.size() * 2 >= group.replicas.size()) {
         minority.push_back(id);
         needed.insert(missing.begin(), missing.end());
-      } else if (!group.undeclared.empty()) {
-        continue;  // See undeclared().
+      } else if (!group.undeclared.empty() || (needs_word && group.awaited.empty() && !group.unvouched.empty())) {
+        continue;  // See undeclared() and unvouched().
       } else if (group.awaited.empty() && group.replaced.size() * 2 >= group.replicas.size()) {
         diskless.push_back(id);
       } else {
@@ -151,19 +167,25 @@ class Examiner {
         awaited.insert(group.awaited.begin(), group.awaited.end());
       }
     }
+    gone.insert(awaited.begin(), awaited.end());
+    const std::string command = fmt::format("tallyhost declare-lost {}", fmt::join(gone, " "));
     if (!minority.empty()) {
       add("critical", "No majority of replicas is running for " + name_groups(minority),
-          fmt::format("Bring back {}, with the data folders intact.", listed("node", needed)));
+          fmt::format("Bring back {}, with the data folders intact. If the disks are gone for good, see \"A lost "
+                      "majority\" in operations.md.",
+                      listed("node", needed)));
     }
     if (!in_doubt.empty()) {
       add("critical", "Replicas that cannot prove their disks whole are waiting, for " + name_groups(in_doubt),
-          fmt::format("They need the old disk of {}. Bring it back or, if it is gone for good, run: "
-                      "tallyhost declare-lost {}",
-                      listed("node", awaited), *awaited.begin()));
+          fmt::format("They need the old disk of {}. Bring it back or, if {} gone for good, run: {}",
+                      listed("node", awaited),
+                      gone.size() == 1 ? "it is" : "the disks of " + listed("node", gone) + " are", command));
     }
     if (!diskless.empty()) {
       add("critical", "Most replicas have lost their disks, for " + name_groups(diskless),
-          "Start those nodes on their earlier data folders, or see \"A lost majority\" in operations.md.");
+          "Start those nodes on their earlier data folders. If all are gone for good, see \"A lost majority\" in "
+          "operations.md, and run: " +
+              command);
     }
     if (!other.empty()) {
       add("critical", "No leader for " + name_groups(other),
@@ -197,9 +219,10 @@ class Examiner {
     about_nodes("warning", "Too few other nodes have answered to tell whether the disk is an old one",
                 "Start the other nodes, and check that its seeds are right.",
                 [&](const NodeReport& node, NodeState) { return unseeded.contains(node.id); });
-    about_groups("warning", fmt::format("A replica on {} is damaged", listed("node", nodes)),
-                 "It is copied again from a peer. Stop no other node until it is, and check that disk.",
-                 [&](GroupId, const GroupReport& group) { return !group.damaged.empty() && !ruined(group); });
+    about_groups(
+        "warning", fmt::format("A replica on {} is damaged", listed("node", nodes)),
+        "It is copied again from a peer, if its disk has room. Stop no other node until it is, and check that disk.",
+        [&](GroupId, const GroupReport& group) { return !group.damaged.empty() && !ruined(group); });
   }
 
   void disputed() {
@@ -316,9 +339,10 @@ class Examiner {
                             "there are enough.",
                             patience_s),
                 [](const NodeReport& node, NodeState state) { return !node.reachable && state != NodeState::dead; });
-    about_nodes("warning", "Given up for dead",
-                "Start it again, on its old data folder or an empty one, or retire it with: tallyhost drain ID",
-                [](const NodeReport& node, NodeState state) { return !node.reachable && state == NodeState::dead; });
+    about_nodes(
+        "warning", "Given up for dead",
+        "Start it again, on an empty folder if its disk was declared lost, or retire it with: tallyhost drain ID",
+        [](const NodeReport& node, NodeState state) { return !node.reachable && state == NodeState::dead; });
     about_nodes("warning", "Restarting again and again",
                 "Its log tells why it stops. It takes part again once it has run for a while.",
                 [](const NodeReport& node, NodeState) { return node.looping; });

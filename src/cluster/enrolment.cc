@@ -25,7 +25,18 @@ std::unexpected<Error> not_formed() { return fail(Code::unavailable, "forming", 
 Enrolment::Enrolment(Context context, ClusterOptions options)
     : context_(context), options_(std::move(options)), timer_(context.env.loop) {
   Bus& bus = context.bus;
-  bus.serve<Announce>([this](NodeId, Announce announce, Done<Welcome> reply) { reply(welcome(announce.candidate)); });
+  bus.serve<Announce>([this](NodeId, Announce announce, Done<Welcome> reply) {
+    if (!options_.standalone) return reply(welcome(announce.candidate));
+    reply(fail(Code::conflict, "standalone", "node {} takes no other node; restart it without `standalone` first",
+               context_.env.self));
+  });
+  context.catalog.on_change([this] {
+    if (!options_.standalone ||
+        std::ranges::all_of(context_.catalog->current_nodes(), [this](NodeId id) { return id == context_.env.self; }))
+      return;
+    context_.env.halt(
+        {Code::conflict, kWrongFolder, "the cluster has other nodes, so this one cannot be `standalone`"});
+  });
   bus.serve<Gather>([this](NodeId, Gather, Done<Gather::Reply> reply) { reply(roster()); });
   bus.serve<Claim>([this](NodeId, Claim request, Done<Claim::Reply> reply) { reply(claim(request.attempt)); });
   bus.serve<Summon>([this](NodeId from, Summon, Done<> reply) { announce_to(from, std::move(reply)); });
@@ -125,6 +136,7 @@ void Enrolment::announce_to(NodeId node, Done<> done) {
   if (context_.catalog.formed()) return done({});
   context_.bus.ask(node, Announce{self()}, kAnnounceTimeout,
                    [this, claim = claim_, done = std::move(done)](Result<Welcome> welcome) mutable {
+                     if (!welcome && welcome.error().code == Code::conflict) context_.env.halt(welcome.error());
                      if (!welcome) return done(std::unexpected(welcome.error()));
                      if (claim != claim_) return done(not_formed());
                      adopt(*std::move(welcome), std::move(done));

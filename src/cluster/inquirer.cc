@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kFirstWarning = 5s;  // A leader of the catalog confirms the copy sooner.
 constexpr Duration kWarningGap = 10s;
 constexpr Duration kLearningGap = 10s;
 // Enough to make up half of seven replicas at once, and few enough for a cluster of hundreds to boot together.
@@ -22,13 +23,15 @@ constexpr std::size_t kMostAddressesOfASeed = 16;
 Inquirer::Inquirer(Context context, const ClusterOptions& options)
     : context_(context),
       memory_(context),
+      voucher_(context, options.standalone, [this] { publish(); }),
       seeds_(options.seeds),
-      warn_at_(context.env.loop.now() + kWarningGap),
-      timer_(context.env.loop) {
+      timer_(context.env.loop),
+      warning_timer_(context.env.loop) {
   std::erase(seeds_, options.profile.address);
   context.catalog.on_change([this] { publish(); });
   publish();
   timer_.start(0ms, [this] { tick(); });
+  warning_timer_.start(kFirstWarning, [this] { warn_while_waiting(); });
 }
 
 void Inquirer::tick() {
@@ -36,24 +39,34 @@ void Inquirer::tick() {
   if (heard_) return learn_seeds();
   timer_.start(kTick, [this] { tick(); });
   if (!context_.catalog.formed()) return;  // Its first catalog must come with the genesis: see Enrolment.
-  for (const std::string& seed : seeds()) {
+  for (const std::string& seed : seeds_) {
     if (!has_answered(seed)) ask_seed(seed);
   }
   resolve_the_gone();
-  for (const NodeId node : uncalled()) ask(node);
   const auto& nodes = context_.catalog->nodes;
   for (std::size_t count = 0; count < std::min(kAskedAtOnce, nodes.size()); ++count) {
     const auto next = nodes.upper_bound(last_asked_ ? last_asked_ : context_.env.self);
     last_asked_ = (next != nodes.end() ? next : nodes.begin())->first;
     if (matters(last_asked_)) ask(last_asked_);
   }
-  const auto waits = [&](GroupId group) { return context_.replicas.status(group)->awaits_seeds; };
-  if (context_.env.loop.now() >= warn_at_) {
-    warn_at_ = context_.env.loop.now() + kWarningGap;
-    if (std::ranges::none_of(context_.replicas.groups(), waits)) return;
+}
+
+void Inquirer::warn_while_waiting() {
+  const auto any = [&](bool GroupStatus::* waits) {
+    return std::ranges::any_of(context_.replicas.groups(),
+                               [&](GroupId group) { return *context_.replicas.status(group).*waits; });
+  };
+  if (any(&GroupStatus::awaits_seeds)) {
     log::warn("too few other nodes answer to tell whether this disk is an old one; the seeds are {}",
-              fmt::join(seeds(), ", "));
+              fmt::join(seeds_, ", "));
+  } else if (any(&GroupStatus::awaits_word)) {
+    log::warn(
+        "no other node can tell whether this data folder is an old copy; if it is the latest, run: tallyhost folder "
+        "vouch DATA_DIR");
+  } else if (heard_) {
+    return;
   }
+  warning_timer_.start(kWarningGap, [this] { warn_while_waiting(); });
 }
 
 // Once a seed is lost, it is too late to ask it which node it is.
@@ -63,12 +76,6 @@ void Inquirer::learn_seeds() {
     if (context_.catalog.formed()) ask_seed(seed);
     timer_.start(context_.catalog.formed() ? kLearningGap : kTick, [this] { learn_seeds(); });
   }
-}
-
-std::vector<std::string> Inquirer::seeds() const {
-  std::vector<std::string> all = seeds_;
-  all.insert(all.end(), memory_.later_addresses().begin(), memory_.later_addresses().end());
-  return all;
 }
 
 void Inquirer::ask_seed(const std::string& name) {
@@ -111,7 +118,6 @@ void Inquirer::ask(NodeId node) {
   if (heard_ || answered_.contains(node) || !asking_.insert(node).second) return;
   context_.bus.ask(node, context_.catalog.request(false), kFetchTimeout, [this, node](Result<Fetched> fetched) {
     asking_.erase(node);
-    called_.insert(node);
     if (!fetched || context_.replicas.is_ousted(fetched->member)) return;
     if (fetched->update.version != 0) informants_.insert(node);
     context_.catalog.absorb(std::move(fetched->update));
@@ -125,26 +131,7 @@ bool Inquirer::matters(NodeId node) const {
   return node != context_.env.self && !dismissed(info.state) && !context_.replicas.is_lost({node, info.incarnation});
 }
 
-// An old copy may have a disk as lost whose node runs on a new one by now. So unless enough others have shown their
-// catalogs, each such node is called once, though none need answer.
-std::vector<NodeId> Inquirer::uncalled() const {
-  const Catalog& catalog = *context_.catalog;
-  std::vector<NodeId> nodes;
-  if (informants_.size() >= catalog.replicas / 2) return nodes;
-  for (const Member& lost : catalog.lost) {
-    if (lost.node != context_.env.self && catalog.names(lost) && !called_.contains(lost.node))
-      nodes.push_back(lost.node);
-  }
-  return nodes;
-}
-
 bool Inquirer::has_answered(const std::string& seed) const {
-  // A copy that is known to be old cannot say that a disk is lost: a new one may have taken its place.
-  const auto is_excused = [&](NodeId node) {
-    const bool outdated = contains(memory_.later_addresses(), seed) &&
-                          contains(context_.catalog->lost, Member{node, context_.catalog->find(node)->incarnation});
-    return !matters(node) && !outdated;
-  };
   const auto settled = [&](const std::string& address) {
     const auto found = nodes_.find(address);
     if (found != nodes_.end()) return found->second == context_.env.self || answered_.contains(found->second);
@@ -152,20 +139,20 @@ bool Inquirer::has_answered(const std::string& seed) const {
       const std::string& name = node.second.profile.address;
       const auto resolved = addresses_.find(name);
       const bool is_there = name == address || (resolved != addresses_.end() && contains(resolved->second, address));
-      return is_there && (is_excused(node.first) || answered_.contains(node.first));
+      return is_there && (!matters(node.first) || answered_.contains(node.first));
     });
   };
   const auto resolved = addresses_.find(seed);
   if (settled(seed)) return true;
   if (resolved == addresses_.end()) return false;
   const NodeId once = memory_.node_at(seed, resolved->second);
-  if (once != context_.env.self && context_.catalog->find(once) != nullptr && is_excused(once)) return true;
+  if (once != context_.env.self && context_.catalog->find(once) != nullptr && !matters(once)) return true;
   return !resolved->second.empty() && std::ranges::all_of(resolved->second, settled);
 }
 
 bool Inquirer::has_heard_enough() const {
   const Catalog& catalog = *context_.catalog;
-  const bool seeds_answered = std::ranges::all_of(seeds(), [&](const auto& seed) { return has_answered(seed); });
+  const bool seeds_answered = std::ranges::all_of(seeds_, [&](const auto& seed) { return has_answered(seed); });
   if (context_.catalog.formed() && informants_.size() >= catalog.replicas / 2) {
     // An informant has forgotten nothing, but may have slept while such a group grew.
     const auto is_small = [&](const auto& nodes) { return nodes.size() <= catalog.replicas / 2; };
@@ -177,7 +164,7 @@ bool Inquirer::has_heard_enough() const {
 }
 
 void Inquirer::review() {
-  if (heard_ || !uncalled().empty() || !has_heard_enough()) return;
+  if (heard_ || !has_heard_enough()) return;
   heard_ = true;
   publish();
 }
@@ -193,6 +180,7 @@ void Inquirer::publish() {
   directory.replaced = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->former_holders(group) : std::vector<Member>();
   };
+  directory.awaits_word = [this](GroupId group) { return voucher_.holds_back(group); };
   directory.seats = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;
   };

@@ -31,7 +31,7 @@ TEST(OldCopies, FromASmallerClusterWaitForTheSeeds) {
   }
 }
 
-TEST(OldCopies, FromAnOnlyNodeWithoutSeedsWaitForTheNodesThatTheMachineRemembers) {
+TEST(OldCopies, FromAnOnlyNodeWithoutSeedsWaitForTheLaterNodes) {
   TestBed bed;
   bed.seeds = {1};
   ASSERT_TRUE(bed.start(1, kPartitions));
@@ -43,8 +43,9 @@ TEST(OldCopies, FromAnOnlyNodeWithoutSeedsWaitForTheNodesThatTheMachineRemembers
 
   for (const std::uint32_t id : bed.running()) bed.host(id).crash();
   bed.host(1).disk().restore(copy);
-  for (int start = 0; start < 2; ++start) {
-    if (start > 0) bed.host(1).crash();
+  for (int start = 0; start < 3; ++start) {
+    if (start == 1) bed.host(1).crash();
+    if (start == 2) bed.host(1).power_loss();
     bed.boot(1);
     EXPECT_FALSE(bed.eventually([&] { return bed.leader_of(kCatalogGroup) != 0; }, 30s));
   }
@@ -53,7 +54,7 @@ TEST(OldCopies, FromAnOnlyNodeWithoutSeedsWaitForTheNodesThatTheMachineRemembers
   EXPECT_EQ(bed.copies_of("one"), 3 * kPartitions);
 }
 
-TEST(OldCopies, OfAClusterThatNeverGrewAreServed) {
+TEST(OldCopies, OfAClusterThatNeverGrewAreServedOnTheOperatorsWord) {
   TestBed bed;
   bed.seeds = {1};
   ASSERT_TRUE(bed.start(1, kPartitions));
@@ -62,7 +63,47 @@ TEST(OldCopies, OfAClusterThatNeverGrewAreServed) {
   bed.host(1).crash();
   bed.host(1).disk().restore(copy);
   bed.boot(1);
+  EXPECT_FALSE(bed.eventually([&] { return bed.led_by(1) != 0; }, 30s));
+  EXPECT_TRUE(bed.problems(1).front().advice.contains("tallyhost folder vouch"));
+  bed.cluster(1).vouch();
   EXPECT_TRUE(bed.settle());
+  bed.host(1).crash();
+  bed.boot(1);
+  EXPECT_TRUE(bed.settle()) << "a restart with proof needs no word";
+}
+
+// They would make a second history as large as the true one.
+TEST(OldCopies, FromAnOnlyNodeAdmitNoEmptyNodes) {
+  TestBed bed;
+  bed.seeds = {1};
+  ASSERT_TRUE(bed.start(1, kPartitions));
+  const fake::Disk::Image copy = bed.host(1).disk().copy();
+  bed.boot(2, 3);
+  ASSERT_TRUE(bed.eventually([&] { return bed.catalog().nodes.size() == 3; }));
+  ASSERT_TRUE(bed.settle());
+  ASSERT_TRUE(bed.write_everywhere(1, "one"));
+  for (const std::uint32_t id : bed.running()) bed.host(id).power_loss();
+  bed.host(1).disk().restore(copy);
+  for (const std::uint32_t id : {1U, 4U, 5U}) bed.boot(id);
+  EXPECT_FALSE(bed.eventually([&] { return bed.led_by(1) != 0 || bed.catalog(1).nodes.size() > 1; }, 60s));
+
+  bed.boot(2, 3);
+  ASSERT_TRUE(bed.eventually([&] { return bed.catalog().nodes.size() == 5; }));
+  ASSERT_TRUE(bed.settle());
+  EXPECT_EQ(bed.copies_of("one"), 3 * kPartitions);
+  for (const std::uint32_t id : bed.running()) {
+    for (const GroupId group : bed.replicas(id).groups()) EXPECT_FALSE(bed.replicas(id).status(group)->set_aside);
+  }
+}
+
+TEST(OldCopies, OfGroupsWithOneOrTwoReplicasNeedNoWordWhileTheCatalogHasMore) {
+  for (const std::uint32_t replicas : {1U, 2U}) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(3, kPartitions, replicas));
+    for (const std::uint32_t id : bed.running()) bed.host(id).power_loss();
+    bed.boot(1, 3);
+    EXPECT_TRUE(bed.settle());
+  }
 }
 
 TEST(OldCopies, FromASmallerClusterDoNotTrustAGatewayThatSleptSince) {

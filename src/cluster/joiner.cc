@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "cluster/ask_all.h"
 #include "cluster/changer.h"
 
 namespace th::cluster {
@@ -23,6 +24,13 @@ Joiner::Joiner(Context context, NodeProfile profile, Enrolment& enrolment, Propo
       refresher_(refresher),
       timer_(context.env.loop),
       watch_timer_(context.env.loop) {
+  context.bus.serve<AskIfOusted>([this](NodeId from, AskIfOusted request, Done<bool> reply) {
+    const Member disk{from, request.disk};
+    context_.replicas.note_alive(disk);
+    // A rescue that has won its election shuts the disk out at the end of this turn.
+    context_.env.loop.start_timer(
+        1ms, [this, disk, reply = std::move(reply)]() mutable { reply(context_.replicas.is_ousted(disk)); });
+  });
   watch_timer_.start(0ms, [this] { watch_own_address(); });
   context.catalog.on_change([this] {
     if (!busy_ && (!joined() || !timer_.pending())) timer_.start(0ms, [this] { check(); });
@@ -68,7 +76,9 @@ void Joiner::refresh() {
     if (!refreshed || joined()) return rest();
     // The fresh catalog may show a successor. The join replaces only the disk whose address was tried.
     const NodeInfo* known = context_.catalog->find(context_.env.self);
-    unless_twin([this, replaces = known != nullptr ? known->incarnation : Incarnation()] { join(replaces); });
+    unless_twin([this, replaces = known != nullptr ? known->incarnation : Incarnation()] {
+      unless_ousted([this, replaces] { join(replaces); });
+    });
   });
 }
 
@@ -80,6 +90,23 @@ void Joiner::search() {
   nodes.push_back(std::next(known.begin(), pick)->first);
   for (const NodeId node : nodes) context_.catalog.fetch(node, false, kStepTimeout, [](const Result<Fetched>&) {});
   enrolment_.greet_seeds();
+}
+
+// A join takes the declaration back. Only the groups' own nodes know whether any has gone on without this disk.
+void Joiner::unless_ousted(Task next) {
+  const Member self = context_.replicas.self();
+  if (!contains(context_.catalog->lost, self)) return next();
+  std::vector<NodeId> nodes = context_.catalog->current_nodes();
+  std::erase_if(nodes, [&](NodeId id) { return id == self.node || !context_.catalog->find(id)->up(); });
+  ask_all(context_.bus, nodes, AskIfOusted{self.incarnation}, kStepTimeout,
+          [this, next = std::move(next)](const Replies<AskIfOusted>& replies) mutable {
+            bool all_answered = true;
+            for (const auto& [node, ousted] : replies) {
+              if (ousted.value_or(false)) return context_.env.halt(ousted_disk().error());
+              all_answered &= ousted.has_value();
+            }
+            all_answered ? next() : rest();
+          });
 }
 
 void Joiner::join(Incarnation replaces) {

@@ -22,6 +22,7 @@ class Joiner {
   void watch_own_address();
   void refresh();
   void search();
+  void unless_ousted(Task next);
   void join(Incarnation replaces);
   void rest();
 

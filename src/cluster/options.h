@@ -7,6 +7,7 @@ namespace th {
 struct ClusterOptions {
   NodeProfile profile;
   std::vector<std::string> seeds;  // Peer addresses of a few nodes.
+  bool standalone = false;         // It never has another node. See Voucher.
 };
 
 // Forms a cluster, once, from the nodes that have found this one through the seeds.

@@ -61,6 +61,13 @@ struct Locate {
   std::string address;
 };
 
+// From a disk that was declared lost, before it joins again. The reply says whether a group has gone on without it.
+struct AskIfOusted {
+  static constexpr MessageKind kKind{206, Lane::bulk};
+  using Reply = bool;
+  Incarnation disk;
+};
+
 // ---- Copies of the catalog
 
 struct Fetched {
@@ -221,12 +228,13 @@ struct ReplicaReport {
   LeaderHint hint;  // Empty unless it leads.
   Membership members;
   LogIndex committed;
-  std::vector<NodeId> behind;  // See GroupStatus, as for the next five.
+  std::vector<NodeId> behind;  // See GroupStatus, as for the next six.
   std::vector<NodeId> awaited;
   std::vector<NodeId> undeclared;
   bool damaged = false;
   bool set_aside = false;
   bool awaits_seeds = false;
+  bool awaits_word = false;
   bool current = false;  // It has caught up, or had a moment ago.
   bool stalled = false;
   std::uint64_t rows = 0;  // See GroupReport, as for the rest.

@@ -29,6 +29,7 @@ struct GroupReport {
   std::vector<NodeId> unseeded;    // Nodes whose replica is in doubt until they have seen another node's catalog.
   bool stalled = false;            // The leader has entries that it has not been able to commit or apply for seconds.
   std::vector<NodeId> undeclared;  // Nodes that one declare-lost must name before the group goes on without a majority.
+  std::vector<NodeId> unvouched;   // Nodes whose replica waits for the operator's word. See Voucher.
 
   bool serving() const { return hint.leader && !stalled && !contains(damaged, hint.leader); }
 };

@@ -64,7 +64,8 @@ void Reporter::watch_progress() {
     progress.looks_stalled = (has_work && stands) || !context_.replicas.machine(group) ? progress.looks_stalled + 1 : 0;
     if (progress.looks_since_caught_up) ++*progress.looks_since_caught_up;
     if (status->caught_up) progress.looks_since_caught_up = 0;
-    awaits_repair_ = awaits_repair_ || (status->damaged && !status->leading && status->hint.leader);
+    awaits_repair_ =
+        awaits_repair_ || (status->damaged && !status->given_up && !status->leading && status->hint.leader);
   }
   progress_timer_.start(kProgressInterval, [this] { watch_progress(); });
 }
@@ -116,6 +117,7 @@ ReplicaReport Reporter::inspect(const GroupStatus& status) {
       .damaged = status.damaged,
       .set_aside = status.set_aside,
       .awaits_seeds = status.awaits_seeds,
+      .awaits_word = status.awaits_word,
       .current = machine && progress.looks_since_caught_up && *progress.looks_since_caught_up <= kLooksUntilBehind,
       .stalled = progress.looks_stalled >= kLooksUntilStalled && progress.applied == status.applied};
   if (const auto partition = std::dynamic_pointer_cast<Partition>(machine)) {

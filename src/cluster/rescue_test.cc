@@ -3,6 +3,7 @@
 #include "catalog/commands.h"
 #include "cluster/catalog_copy.h"
 #include "cluster/testing/test_bed.h"
+#include "replica/protocol.h"
 
 namespace th::cluster {
 namespace {
@@ -169,7 +170,7 @@ TEST(Rescue, FromACopyOfOneOfTwoNodesEndsOnceTheLaterNodeRunsEmpty) {
   EXPECT_EQ(bed.copies_of("early"), 3 * kPartitions);
 }
 
-TEST(Rescue, ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads) {
+TEST(Rescue, ACopyOfItsSurvivorWaitsForTheNewDisks) {
   TestBed bed;
   ASSERT_TRUE(bed.start(3, kPartitions));
   for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
@@ -179,6 +180,8 @@ TEST(Rescue, ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads) {
   bed.host(1).power_loss();
   const fake::Disk::Image copy = bed.host(1).disk().copy();
   bed.boot(1);
+  EXPECT_FALSE(bed.eventually([&] { return bed.led_by(1) != 0; }, 30s)) << "its true folder looks like the copy";
+  bed.cluster(1).vouch();
   ASSERT_TRUE(bed.write_everywhere(1, "alone")) << "its true folder does not wait for the lost";
   for (const std::uint32_t id : {2U, 3U}) {
     bed.host(id).disk().wipe();
@@ -194,6 +197,44 @@ TEST(Rescue, ACopyOfItsSurvivorCallsTheLostNodesBeforeItLeads) {
   bed.boot(1);
   ASSERT_TRUE(bed.settle());
   EXPECT_EQ(bed.copies_of("together"), 3 * kPartitions);
+}
+
+// Only the partitions that both disks held are rescued, and the disk hears of that late.
+TEST(Rescue, IsNotTakenBackByALostDiskThatBoots) {
+  for (const Duration pause : {0s, 10s}) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(5, 10));
+    for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
+    ASSERT_TRUE(declare(bed, 1, 2, 3));
+    ASSERT_TRUE(declare(bed, 1, 3, 2));
+    ASSERT_TRUE(bed.eventually([&] { return bed.write_everywhere(1, "rescued"); }));
+    bed.world.run_for(pause);
+    const std::vector<Member> lost = bed.catalog(1).lost;
+    bed.world.net().intercept([](const fake::Packet& packet) {
+      return packet.kind() == replica::Outdated::kKind.number ? fake::Verdict::drop : fake::Verdict::deliver;
+    });
+    bed.boot(2);
+    ASSERT_TRUE(bed.eventually([&] { return !bed.host(2).up(); }, 30s));
+    ASSERT_TRUE(bed.settle());
+    EXPECT_EQ(bed.catalog(1).lost, lost);
+  }
+}
+
+TEST(Rescue, ADeclarationThatWasNeverRecordedHoldsUpNoMove) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(4, 8));
+  const std::vector<NodeId> keepers = bed.catalog().placement[kCatalogGroup.value];
+  std::uint32_t other = 1;
+  while (contains(keepers, NodeId(other))) ++other;
+  bed.host(other).crash();
+  for (const NodeId keeper : {keepers[0], keepers[1]}) bed.world.net().isolate(keeper);
+  ASSERT_FALSE(bed.change(keepers[2].value, DeclareLost{NodeId(other)}));
+  bed.world.net().heal();
+  bed.boot(other);
+  bed.world.run_for(5s);
+  ASSERT_TRUE(bed.change(keepers[2].value, DrainNode{keepers[0]}));
+  ASSERT_TRUE(bed.catalog().lost.empty());
+  EXPECT_TRUE(bed.eventually([&] { return bed.catalog(other).find(keepers[0])->state == NodeState::removed; }, 45s));
 }
 
 }  // namespace

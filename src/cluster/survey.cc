@@ -38,6 +38,7 @@ GroupReport survey_group(const Catalog& catalog, GroupId group, const Inspection
     for (const NodeId lost : seen->undeclared) add_new(report.undeclared, lost);
     if (seen->set_aside) report.set_aside.push_back(node);
     if (seen->awaits_seeds) report.unseeded.push_back(node);
+    if (seen->awaits_word) report.unvouched.push_back(node);
   }
   const ReplicaReport* best = best_informed(sightings);
   if (best == nullptr) {

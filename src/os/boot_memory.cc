@@ -5,7 +5,6 @@
 
 #include <cstdlib>
 
-#include "cluster/seed_memory.h"
 #include "os/local_files.h"
 #include "os/posix_files.h"
 
@@ -56,15 +55,13 @@ void remove_orphans() {
   }
 }
 
-// Leaves the node's mark in this folder alone, and takes over its note of where the cluster was.
-Result<> claim(const fs::path& folder, const fs::path& boot, const Digest& node) {
-  const fs::path note = boot / cluster::kWhereaboutsPath;
+// Leaves the node's mark in this folder alone.
+Result<> claim(const fs::path& folder, const Digest& node) {
   const std::string mark = "node-" + to_hex(node);
   PosixFiles all(root());
   for (const std::string& name : TH_TRY(all.list(""))) {
     std::error_code ignored;
     if (name == folder.filename() || !fs::exists(root() / name / mark, ignored)) continue;
-    fs::rename(root() / name / note, folder / note, ignored);
     TH_TRY(all.remove(name));
   }
   return write_private_file(folder / mark, "");
@@ -79,7 +76,7 @@ Result<fs::path> open_boot_memory(const fs::path& data_dir, const Digest& node) 
   const std::string boot = TH_TRY(read_local_file("/proc/sys/kernel/random/boot_id"));
   fs::path current = folder / boot.substr(0, boot.find('\n'));
   for (const fs::path& each : {root(), folder, current}) TH_TRY(make_private(each));
-  TH_TRY(claim(folder, current.filename(), node));
+  TH_TRY(claim(folder, node));
   std::error_code ignored;
   fs::create_directory_symlink(owner, folder / kOwnerLink, ignored);
   remove_orphans();

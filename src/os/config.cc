@@ -51,7 +51,7 @@ Result<> store_address(NodeConfig& config, Text text) {
   return store(config.*kField, parse_address(text));
 }
 
-constexpr std::array<Setting, 15> kSettings{{
+constexpr std::array<Setting, 16> kSettings{{
     {"id", Kind::value, "This node's number, unique in the cluster",
      [](NodeConfig& config, Text text) { return store(config.id, parse_count(text, 1'000'000)); }},
     {"data_dir", Kind::path, "The data folder, made if it is missing", store_text<&NodeConfig::data_dir>},
@@ -66,6 +66,8 @@ constexpr std::array<Setting, 15> kSettings{{
      }},
     {"seeds", Kind::value, "Peer addresses of a few nodes, separated by commas",
      [](NodeConfig& config, Text text) { return store(config.seeds, parse_seeds(text)); }},
+    {"standalone", Kind::on_off, "This is the cluster's only node for good, so it serves unasked after a reboot",
+     [](NodeConfig& config, Text text) { return store(config.standalone, parse_choice(text, {"false", "true"})); }},
     {"secret_file", Kind::path, "The file with the secret that all nodes share", store_text<&NodeConfig::secret_file>},
     {"tls_dir", Kind::path, "The folder with ca.pem, node.pem and node.key; turns TLS on",
      store_text<&NodeConfig::tls_dir>},

@@ -20,6 +20,9 @@ struct NodeConfig {
   std::optional<Address> advertise;
   std::string url;
   std::vector<std::string> seeds;
+  // Spares a cluster's only node the operator's word after each reboot. It is off because no node can join such a one.
+  // Turn it on if the cluster will never grow: journal/waiting-for-the-operator.md.
+  bool standalone = false;
   std::filesystem::path secret_file;
   // Turns TLS on, which encrypts all traffic and lets clients and peers verify a node. It is off because it needs
   // certificates, and a node on loopback needs none. Set it on every other node. At 1,000 calls/s it cost 16-17% more

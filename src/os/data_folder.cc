@@ -3,8 +3,13 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include <cstdlib>
+
 #include "base/contains.h"
+#include "base/hash.h"
+#include "os/local_files.h"
 #include "os/posix_files.h"
+#include "os/process.h"
 #include "replica/replicas.h"
 #include "wal/format.h"
 
@@ -12,6 +17,10 @@ namespace th {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kHomePrefix = "home-";
+constexpr const char* kReleased = "home-none";
+constexpr const char* kWord = "vouched";
 
 std::string mark_of(NodeId node) { return fmt::format("node-{}.id", node); }
 
@@ -39,6 +48,48 @@ bool has_files_of_a_node(const fs::path& folder) {
   return std::ranges::any_of(log, [](const std::string& name) { return wal::segment_number(name).has_value(); });
 }
 
+// A container may have no machine id. Its folder is then known by its path alone.
+Result<std::string> home_here(const fs::path& folder) {
+  const char* const chosen = std::getenv("TALLYHOST_MACHINE");  // NOLINT(concurrency-mt-unsafe): never set here.
+  const Result<std::string> machine =
+      chosen != nullptr && *chosen != '\0' ? chosen : read_local_file("/etc/machine-id");
+  if (!machine && machine.error().code != Code::not_found) return machine;
+  std::error_code error;
+  const fs::path path = fs::canonical(folder, error);
+  if (error) return system_failure("resolve", folder, error.value());
+  return fmt::format("{}{:.16}", kHomePrefix, to_hex(sha256(machine.value_or("") + path.string())));
+}
+
+// Empty if it has none.
+Result<std::string> home_of(FileSystem& folder) {
+  for (const std::string& name : TH_TRY(folder.list(""))) {
+    if (name.starts_with(kHomePrefix)) return name;
+  }
+  return "";
+}
+
+Result<> check_home(const fs::path& folder) {
+  PosixFiles files(folder);
+  const std::string home = TH_TRY(home_of(files));
+  if (home.empty() || home == TH_TRY(home_here(folder))) return {};
+  return fail(Code::conflict, kWrongFolder, "{0} {1}. If the node has moved here, run: tallyhost folder adopt {0}",
+              folder.string(),
+              home == kReleased ? "was released for a move" : "last ran on another machine or at another path");
+}
+
+Result<> add_mark(const fs::path& folder, const std::string& name) {
+  PosixFiles files(folder);
+  if (contains(TH_TRY(files.list("")), name)) return {};
+  TH_TRY(files.open(name, FileSystem::Mode::create));
+  return files.sync_folder("");
+}
+
+Result<> check_is_used(const fs::path& folder) {
+  if (has_files_of_a_node(folder)) return {};
+  return fail(Code::not_found, kWrongFolder, "{} is no data folder of a node, or this user may not read it",
+              folder.string());
+}
+
 }  // namespace
 
 Result<> claim_data_folder(const fs::path& folder, NodeId node) {
@@ -52,19 +103,54 @@ Result<> claim_data_folder(const fs::path& folder, NodeId node) {
   for (const std::string& name : names) {
     if (const NodeId owner = marked_node(name); owner && owner != node) return folder_of_another(owner, node);
   }
-  if (contains(names, mark_of(node)) || has_files_of_a_node(folder)) return {};
+  if (contains(names, mark_of(node)) || has_files_of_a_node(folder)) return check_home(folder);
   for (const std::string& name : names) {
     if (name == "lost+found" || !holds_files(folder / name)) continue;
     return fail(Code::conflict, kWrongFolder, "{} is neither empty nor a node's data folder: it holds {}",
                 folder.string(), name);
   }
-  return mark_data_folder(files, node);
+  return add_mark(folder, mark_of(node));
 }
 
-Result<> mark_data_folder(FileSystem& folder, NodeId node) {
-  if (contains(TH_TRY(folder.list("")), mark_of(node))) return {};
-  TH_TRY(folder.open(mark_of(node), FileSystem::Mode::create));
-  return folder.sync_folder("");
+Result<> mark_data_folder(const fs::path& folder, NodeId node) {
+  TH_TRY(add_mark(folder, mark_of(node)));
+  return add_mark(folder, TH_TRY(home_here(folder)));
+}
+
+Result<> release_data_folder(const fs::path& folder) {
+  TH_TRY(check_is_used(folder));
+  const Descriptor lock = TH_TRY(lock_data_folder(folder));
+  PosixFiles files(folder);
+  const std::string home = TH_TRY(home_of(files));
+  if (home.empty()) return add_mark(folder, kReleased);
+  TH_TRY(files.rename(home, kReleased));
+  return files.sync_folder("");
+}
+
+Result<> adopt_data_folder(const fs::path& folder, bool original_is_gone) {
+  TH_TRY(check_is_used(folder));
+  const Descriptor lock = TH_TRY(lock_data_folder(folder));
+  PosixFiles files(folder);
+  const std::string home = TH_TRY(home_of(files));
+  if (home.empty()) return {};
+  if (home != kReleased && !original_is_gone) {
+    return fail(Code::conflict, "not_released",
+                "{} was not released, so its node could still start on the original. Run `tallyhost folder release` on "
+                "the original, or make sure that it is gone for good, and then add --original-is-gone",
+                folder.string());
+  }
+  TH_TRY(files.remove(home));
+  return files.sync_folder("");
+}
+
+Result<> vouch_for_data_folder(const fs::path& folder) {
+  TH_TRY(check_is_used(folder));
+  return add_mark(folder, kWord);
+}
+
+bool take_word(const fs::path& folder) {
+  std::error_code ignored;
+  return fs::remove(folder / kWord, ignored) && PosixFiles(folder).sync_folder("");
 }
 
 }  // namespace th

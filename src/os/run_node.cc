@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/secret_hash.h"
+#include "cluster/cluster.h"
 #include "node/node.h"
 #include "node/unreadable_log.h"
 #include "os/boot_memory.h"
@@ -30,6 +31,7 @@ namespace {
 // If the hand-over has not finished by then, stopping is no worse than a crash.
 constexpr Duration kLongestStop = 20s;
 constexpr Duration kLongestSending = kLongestStop - 3s;  // The rest is for closing the stores.
+constexpr Duration kWordPoll = 500ms;                    // An operator waits for it.
 
 // All that can be refused, gathered before any thread starts.
 struct Resources {
@@ -67,6 +69,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
                              .zone = config.zone,
                              .role = config.role};
   options.cluster.seeds = config.seeds;
+  options.cluster.standalone = config.standalone;
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
   options.open_store = open_object_store;
@@ -93,6 +96,7 @@ class Runtime {
  public:
   Runtime(EventLoop& loop, const NodeConfig& config, Resources& resources, const NodeOptions& options)
       : loop_(loop),
+        data_dir_(config.data_dir),
         listeners_{resources.peers.get(), resources.clients.get()},
         pools_(loop, config.cores),
         io_(loop, IoThreads::count_for(config.cores)),
@@ -135,7 +139,8 @@ class Runtime {
     };
     node_ = TH_TRY(Node::open(env_, options));
     // A full disk must not keep a node from starting. Its log still tells whose the folder is.
-    if (const Result<> marked = mark_data_folder(disk_, env_.self); !marked) log::warn("{}", marked.error().detail);
+    if (const Result<> marked = mark_data_folder(data_dir_, env_.self); !marked) log::warn("{}", marked.error().detail);
+    heed_word(take_word(data_dir_));
     // Only now: during recovery, a refusal sends peers and clients elsewhere at once, where a queue would hold them.
     for (Listener* const listener : listeners_) TH_TRY(listener->listen());
     server_.start(node_->http());
@@ -159,6 +164,16 @@ class Runtime {
   }
 
  private:
+  void heed_word(bool given) {
+    if (given) {
+      log::info("the operator vouches for this data folder");
+      node_->cluster().vouch();
+    }
+    loop_.start_timer(kWordPoll, [this] {
+      offload(env_, Pool::storage, [this] { return take_word(data_dir_); }, [this](bool taken) { heed_word(taken); });
+    });
+  }
+
   void stop() {
     log::info("stopping");
     watchdog_.start(kLongestStop);
@@ -169,6 +184,7 @@ class Runtime {
 
   StopWatchdog watchdog_;  // It outlasts the threads that it waits for.
   EventLoop& loop_;
+  const std::filesystem::path data_dir_;
   std::array<Listener*, 2> listeners_;
   Metrics metrics_;
   ThreadPools pools_;

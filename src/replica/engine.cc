@@ -68,7 +68,7 @@ Replica& Replicas::Parts::create(GroupId group) {
 }
 
 raft::Roster Replicas::Parts::roster_of(GroupId group) {
-  return {.heard = directory.heard,
+  return {.heard = directory.heard && !awaits_word(group),
           .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
           .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
           .lost = lost,
@@ -86,9 +86,13 @@ void Replicas::Parts::hand_out_rosters() {
   }
 }
 
-bool Replicas::Parts::admit(Member from, Generation generation) {
-  forfeits.hear(from, env.loop.now());
+void Replicas::Parts::note_alive(Member member) {
+  forfeits.hear(member, env.loop.now());
   if (forfeits.take_change()) hand_out_rosters();
+}
+
+bool Replicas::Parts::admit(Member from, Generation generation) {
+  note_alive(from);
   const Generation known = store.generation(from);
   if (generation > known) learn(from, generation);
   if (generation < known) bus.send(from.node, Outdated{from.incarnation, known});

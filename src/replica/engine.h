@@ -22,8 +22,10 @@ struct Replicas::Parts {
   replica::Room room(std::uint64_t more_result_bytes = 0) const {
     return store.waiting_for_room() ? replica::Room::no_catch_up : gauge.room(more_result_bytes);
   }
+  bool awaits_word(GroupId group) { return directory.awaits_word && directory.awaits_word(group); }
   void announce_condition();
   void hand_out_rosters();
+  void note_alive(Member member);
 
   Env& env;
   replica::Groups groups;

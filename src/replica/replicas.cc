@@ -29,6 +29,11 @@ std::unexpected<Error> folder_of_another(NodeId owner, NodeId self) {
               "the data folder belongs to node {}, not to node {}; correct id or data_dir", owner, self);
 }
 
+std::unexpected<Error> ousted_disk() {
+  return fail(Code::conflict, kWrongFolder,
+              "this disk was declared lost, and the cluster has gone on without it; start the node on an empty folder");
+}
+
 Replicas::Replicas(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Replicas::~Replicas() = default;
 
@@ -124,11 +129,13 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   for (const Member voter : raft.awaited()) status.awaited.push_back(voter.node);
   for (const Member disk : raft.undeclared()) status.undeclared.push_back(disk.node);
   status.set_aside = raft.state().set_aside;
-  status.awaits_seeds = raft.state().in_doubt && !raft.roster().heard;
+  status.awaits_seeds = raft.state().in_doubt && !parts_->directory.heard;
+  status.awaits_word = raft.state().in_doubt && !status.set_aside && parts_->awaits_word(group);
   status.committed = raft.commit();
   status.has_backlog = parts_->machines.has_backlog(*replica);
   status.members_committed = raft.may_change_members();
   status.logged = raft.log().last_index();
+  status.given_up = replica->base.given_up;
   status.damaged = replica->health == Health::damaged;
   return status;
 }
@@ -175,6 +182,8 @@ void Replicas::set_given_up(std::vector<Member> recorded, std::vector<std::vecto
   parts_->forfeits.set_word(std::move(recorded), std::move(declarations), std::move(named), parts_->env.loop.now());
   if (parts_->forfeits.take_change()) parts_->hand_out_rosters();
 }
+
+void Replicas::note_alive(Member member) { parts_->note_alive(member); }
 
 bool Replicas::is_ousted(Member member) const { return parts_->store.generation(member) == replica::kOusted; }
 

@@ -15,6 +15,8 @@ namespace th {
 // The reason of an error that no restart on the same data folder can mend.
 inline constexpr const char* kWrongFolder = "wrong_folder";
 std::unexpected<Error> folder_of_another(NodeId owner, NodeId self);
+// Why a node may not run on a disk that some group has gone on without.
+std::unexpected<Error> ousted_disk();
 
 struct GroupStatus {
   GroupId group;
@@ -35,6 +37,8 @@ struct GroupStatus {
   bool awaits_seeds = false;   // In doubt, and no other node's copy of the catalog has been seen yet.
   std::vector<Member> silent;  // On a leader: members that it has not heard for seconds.
   std::vector<NodeId> undeclared;  // Without a quorum: those whose lost disks one command must name together.
+  bool awaits_word = false;        // In doubt, and the group has so few disks that all may be old ones.
+  bool given_up = false;           // Damaged on purpose, for want of room.
 };
 
 // What the cluster's catalog says of the groups. Their own logs may be old ones.
@@ -45,6 +49,7 @@ struct Directory {
   std::vector<Member> everyone;              // The nodes that are neither removed nor dead.
   std::map<NodeId, std::string> zones;
   Fn<std::vector<Member>(GroupId)> replaced;  // The earlier disks of the holders' nodes, oldest first. May be null.
+  Fn<bool(GroupId)> awaits_word;              // For such a group it counts as not heard. May be null.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
@@ -135,6 +140,8 @@ class Replicas {
   // all that one open request declares lost. A member that any node has heard lately is never given up.
   void set_given_up(std::vector<Member> recorded, std::vector<std::vector<Member>> declarations,
                     std::vector<Member> named);
+  // This member has been heard, so no group here gives it up for the next seconds.
+  void note_alive(Member member);
   bool is_lost(Member member) const;
   // Whether some group has gone on without this lost disk, which may so have a history of its own.
   bool is_ousted(Member member) const;

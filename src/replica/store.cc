@@ -17,11 +17,6 @@ Run copy_run(const Replica& replica, LogIndex first, LogIndex last) {
   return run;
 }
 
-std::unexpected<Error> ousted_disk() {
-  return fail(Code::conflict, kWrongFolder,
-              "this disk was declared lost, and the cluster has gone on without it; start the node on an empty folder");
-}
-
 Result<> Store::open() {
   Replay replay;
   wal_ = TH_TRY(Wal::open(

@@ -18,9 +18,6 @@ struct Run {
 
 Run copy_run(const Replica& replica, LogIndex first, LogIndex last);
 
-// Why a node may not run on a disk whose generation is kOusted.
-std::unexpected<Error> ousted_disk();
-
 // Keeps every group's Raft state in the node's one log, with one sync a turn. Loop thread only, but for load().
 class Store {
  public:

@@ -55,6 +55,7 @@ class Node:
         self.log = folder / f"node-{number}.log"
         self.boot_memory = boot_folder / str(number)
         self._other_boot_memory = boot_folder / f"{number}.other"
+        self.has_moved = False  # Its folder may have run at another path.
         self.process: subprocess.Popen[bytes] | None = None
 
     def signal(self, number: int) -> None:
@@ -74,12 +75,14 @@ class Node:
 
     def swap_folders(self, machines_too: bool) -> None:
         self.data, self.copy = self.copy, self.data
+        self.has_moved = True
         if machines_too:
             self.boot_memory, self._other_boot_memory = self._other_boot_memory, self.boot_memory
 
     def restore_copy(self) -> None:
         self.wipe()
         shutil.copytree(self.copy, self.data)
+        self.has_moved = True
 
 
 class LocalCluster:
@@ -130,6 +133,11 @@ class LocalCluster:
         return node
 
     def start(self, node: Node) -> None:
+        if node.has_moved:
+            subprocess.run(
+                [self._program, "folder", "adopt", node.data, "--original-is-gone"], capture_output=True, check=False
+            )
+            node.has_moved = False
         seeds = ",".join(f"{seed.host}:{RELAY_PORT}" for seed in list(self.nodes.values())[:3])
         command = [str(self._program), "node", f"--id={node.id}", f"--data-dir={node.data}", "--cores=1"]
         command += [f"--listen={node.host}:{CLIENT_PORT}", f"--peer-listen={node.host}:{PEER_PORT}"]
