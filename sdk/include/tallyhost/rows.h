@@ -15,6 +15,8 @@
 namespace tallyhost {
 namespace detail {
 
+inline std::uint64_t next_text_id = 0;
+
 // Pulls the chunks of one input into one buffer.
 template <auto... Columns>
 class ChunkReader {
@@ -27,6 +29,7 @@ class ChunkReader {
       ColumnState& column = buffer_->columns[i];
       column.chunk = buffer_->bytes.data();
       column.layout = array_at<abi::ChunkColumn>(column.chunk, 0) + i;
+      column.is_partition = std::array{Columns.kPartition...}[i];
     }
   }
 
@@ -47,10 +50,9 @@ class ChunkReader {
   std::uint32_t next() {
     const std::uint32_t rows = host::next_chunk(input_, buffer_->bytes.data(), sizeof buffer_->bytes);
     if (rows == 0) return 0;
-    ++chunks_;
     for (ColumnState& column : buffer_->columns) {
       column.rows = rows;
-      column.id = ChunkId{chunks_};
+      column.id = ChunkId{next_text_id += kIdsPerColumn};
     }
     return rows;
   }
@@ -63,6 +65,7 @@ class ChunkReader {
   }
 
  private:
+  static constexpr std::uint64_t kIdsPerColumn = 1 << 16;  // A code has 16 bits.
   struct alignas(abi::kChunkAlignment) Buffer {
     std::array<char, abi::chunk_buffer_bytes(sizeof...(Columns))> bytes;
     std::array<ColumnState, sizeof...(Columns)> columns;
@@ -70,7 +73,6 @@ class ChunkReader {
 
   std::uint32_t input_;
   std::unique_ptr<Buffer> buffer_;
-  std::uint64_t chunks_ = 0;
   bool started_ = false;
   std::uint64_t passes_ = 0;
 };

@@ -26,6 +26,11 @@ struct SliceAccess {
   static const char* chunk(const Slice<T>& slice) {
     return slice.column_ != nullptr ? slice.column_->chunk : nullptr;
   }
+
+  template <class T>
+  static bool is_partition_column(const Slice<T>& slice) {
+    return slice.column_ != nullptr && slice.column_->is_partition;
+  }
 };
 
 }  // namespace detail

@@ -46,11 +46,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     if (detail::SliceAccess::chunk(keys) != detail::SliceAccess::chunk(values)) {
       fail("add() takes two slices of one chunk of rows");
     }
-    const auto key_cells = detail::SliceAccess::cells(keys);
-    const auto value_cells = detail::SliceAccess::cells(values);
-    for (std::size_t row = 0; row < key_cells.size(); ++row) {
-      detail::feed(Base::operator[](key_cells[row]), value_cells[row]);
-    }
+    add_cells(detail::SliceAccess::cells(keys), detail::SliceAccess::cells(values));
   }
 
   // The rest is for the SDK.
@@ -124,6 +120,21 @@ class Tally : protected detail::KeyedValues<Key, Value> {
       ascending_ = first_rows(SIZE_MAX, [this](auto a, auto b) { return this->index_.key(a) < this->index_.key(b); });
     }
     return ascending_;
+  }
+
+  template <class K, class V>
+  void add_cells(const detail::Cells<K> keys, const detail::Cells<V> values) {
+    if constexpr (Base::kIntegerKey) {
+      std::array<std::uint32_t, abi::kChunkRows> rows;
+      std::string room;
+      this->index_.insert_all(
+          keys.size(), [keys, &room](std::size_t i) { return Base::encode(keys[i], room); }, rows.data());
+      this->values_.grow_to(this->index_.size());
+      const auto targets = this->values_.view();
+      for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(targets[rows[i]], values[i]);
+    } else {
+      for (std::size_t i = 0; i < keys.size(); ++i) detail::feed(Base::operator[](keys[i]), values[i]);
+    }
   }
 
   template <class Given>

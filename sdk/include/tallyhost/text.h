@@ -34,8 +34,8 @@ struct TextAccess;
 // it later ends the call.
 class Text {
  public:
-  Text(std::string_view view, detail::ColumnState& column, detail::ChunkId chunk)
-      : view_(view), made_at_(static_cast<std::uint64_t>(chunk)), column_(&column) {}
+  Text(std::string_view view, detail::ColumnState& column, std::uint64_t id)
+      : view_(view), made_at_(id), column_(&column) {}
   explicit Text(detail::TurnCell& cell) : made_at_(cell.row), cell_(&cell) {}
 
   // A view lasts until the function returns, and its characters stay in memory as long.
@@ -86,14 +86,14 @@ class Text {
       }
       return copy_to(cell_->copy);
     }
-    if (detail::ChunkId{made_at_} != column_->id) [[unlikely]] {
+    if (detail::ChunkId{made_at_} < column_->id) [[unlikely]] {
       fail("a Text was kept past its chunk of rows: keep its str() or view() instead");
     }
     return view_;
   }
 
   std::string_view view_;                  // In partition().
-  std::uint64_t made_at_;                  // Its chunk or its row.
+  std::uint64_t made_at_;                  // Its id in partition(), and otherwise its row.
   detail::ColumnState* column_ = nullptr;  // In partition().
   detail::TurnCell* cell_ = nullptr;       // In row() and key().
 };
@@ -103,6 +103,8 @@ namespace detail {
 // The SDK's way into a Text.
 struct TextAccess {
   static std::string_view borrow(const Text& text) { return text.borrow(); }
+  // Only in partition(). Never zero, and equal only for equal strings. Lets a map skip hashing.
+  static std::uint64_t id(const Text& text) { return text.made_at_; }
   // Only in row() and key().
   [[gnu::always_inline]] static const TurnCell& cell(const Text& text) { return text.cell(); }
 };

@@ -137,18 +137,35 @@ class LocalTop : public detail::Ranked<detail::TypeOf<Column>, Value, abi::Ranki
     if (detail::is_remote(this) && !detail::is_key_of_turn<PartitionKey>(detail::key_input(), key)) {
       detail::fail_in_function("is wrong: a LocalTop got a key that is not the partition key of its rows. Use Top");
     }
+    if (!detail::is_remote(this)) has_unchecked_keys_ = true;
     return Tally<PartitionKey, Value>::operator[](key);
+  }
+
+  template <class K, class V>
+  void add(const Slice<K>& keys, const Slice<V>& values) {
+    if (!std::is_same_v<K, PartitionKey> || !detail::SliceAccess::is_partition_column(keys)) has_unchecked_keys_ = true;
+    Tally<PartitionKey, Value>::add(keys, values);
   }
 
   // For the SDK, once partition() has returned. `input` reads a partition column of this type.
   void end_partition(std::uint32_t input) {
+    if (has_unchecked_keys_) check_keys(input);
+    if (this->index_.size() > this->keep_) this->trim(this->keep_);
+    // Asking about every key costs more than adding it up, so slices of the partition column are taken on trust, and
+    // only the winners are checked.
+    if (!has_unchecked_keys_) check_keys(input);
+  }
+
+ private:
+  void check_keys(std::uint32_t input) const {
     for (std::size_t row = 0; row < this->index_.size(); ++row) {
       if (!detail::owns_key(input, this->index_.key(row))) {
         detail::fail_in_function("is wrong: a LocalTop got a key that belongs to another partition. Use Top");
       }
     }
-    if (this->index_.size() > this->keep_) this->trim(this->keep_);
   }
+
+  bool has_unchecked_keys_ = false;
 };
 
 }  // namespace tallyhost

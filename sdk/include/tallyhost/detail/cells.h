@@ -41,7 +41,7 @@ class Cells<std::string> {
   std::size_t size() const { return rows_; }
   Text operator[](std::size_t row) const {
     const std::uint32_t* const bounds = bounds_ + codes_[row];
-    return {{chunk_ + bounds[0], bounds[1] - bounds[0]}, *column_, id_};
+    return {{chunk_ + bounds[0], bounds[1] - bounds[0]}, *column_, static_cast<std::uint64_t>(id_) + codes_[row]};
   }
 
  private:

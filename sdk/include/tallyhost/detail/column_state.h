@@ -10,7 +10,7 @@
 
 namespace tallyhost::detail {
 
-// Rises from chunk to chunk of an input.
+// Numbers a column of a chunk, and rises from chunk to chunk. The ids of the column's strings count up from it.
 // As a type of its own it aliases no cell or measure, so a loop over rows need not load it again.
 enum class ChunkId : std::uint64_t {};
 
@@ -25,6 +25,7 @@ class ColumnState {
  public:
   const char* chunk = nullptr;
   const abi::ChunkColumn* layout = nullptr;
+  bool is_partition = false;
   std::uint32_t rows = 0;
   ChunkId id{};
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <iterator>
 #include <memory>
 #include <string>
@@ -11,6 +12,21 @@
 #include "tallyhost/values.h"
 
 namespace tallyhost::detail {
+
+template <class T>
+concept AnyText = std::is_same_v<T, Text> || std::is_same_v<T, std::optional<Text>>;
+
+// Equal only for values that give the same Part of a key, and never zero for a string.
+template <class Part, class Given>
+std::uint64_t id_of(const Given& value) {
+  if constexpr (std::is_same_v<Given, Text>) {
+    return TextAccess::id(value);
+  } else if constexpr (AnyText<Given>) {
+    return value ? TextAccess::id(*value) : UINT64_MAX;
+  } else {
+    return static_cast<std::uint64_t>(to_ordered(widen<typename NotNull<Part>::type>(value)));
+  }
+}
 
 // The hash map under Map, Lookup and the tallies. It keeps the order of insertion. As in a std::map, references to its
 // keys, values and entries last until it is cleared or destroyed, and go with it when it is moved.
@@ -35,7 +51,7 @@ class KeyedValues {
   // For a tuple, write `map[std::tuple(currency, country)]`.
   template <class Given>
   Value& operator[](const Given& key) {
-    const std::uint32_t row = index_.insert(encode(key, scratch_));
+    const std::uint32_t row = row_of(key);
     if (row == values_.size()) values_.emplace_back();
     return values_[row];
   }
@@ -51,6 +67,7 @@ class KeyedValues {
     index_.clear();
     entries_.clear();
     values_.clear();
+    recent_.clear();
   }
 
   // Rows in the order in which they are to be listed. Null stands for the order of insertion.
@@ -111,6 +128,37 @@ class KeyedValues {
     }
   }
 
+  // In partition(), a key with cells of string columns is encoded and hashed about once a chunk, not once a row.
+  template <class Given>
+  std::uint32_t row_of(const Given& key) {
+    if constexpr (Tuple<Given> && Tuple<Key>) {
+      static_assert(std::tuple_size_v<Key> == std::tuple_size_v<Given>, "this key has another number of parts");
+      return [&]<std::size_t... I>(std::index_sequence<I...>) {
+        return this->template row_of_parts<std::tuple_element_t<I, Key>...>(key, std::get<I>(key)...);
+      }(std::make_index_sequence<kKeyParts<Key>>{});
+    } else {
+      return row_of_parts<Key>(key, key);
+    }
+  }
+
+  template <class... KeyParts, class Given, class... Parts>
+  std::uint32_t row_of_parts(const Given& key, const Parts&... parts) {
+    if constexpr ((AnyText<Parts> || ...) && ((AnyText<Parts> || Countable<Parts>) && ...)) {
+      if (TurnHeap::current() != nullptr) return index_.insert(encode(key, scratch_));
+      if (recent_.empty()) recent_.resize(kRecentKeys);
+      const Ids ids{id_of<KeyParts>(parts)...};
+      std::uint64_t hash = 0;
+      for (const std::uint64_t id : ids) hash = (hash + id) * QuickHash::kOdd;
+      Recent& recent = recent_[hash >> (64 - std::countr_zero(kRecentKeys))];
+      std::uint64_t difference = 0;
+      for (std::size_t i = 0; i < ids.size(); ++i) difference |= ids[i] ^ recent.ids[i];
+      if (difference != 0) recent = {ids, index_.insert(encode(key, scratch_))};
+      return recent.row;
+    } else {
+      return index_.insert(encode(key, scratch_));
+    }
+  }
+
   std::conditional_t<kIntegerKey, IntIndex<>, BytesIndex<>> index_;
   StableVector<Value> values_;
 
@@ -126,8 +174,16 @@ class KeyedValues {
     std::swap(index_, other.index_);
     values_.swap(other.values_);
     entries_.swap(other.entries_);
+    recent_.swap(other.recent_);
   }
 
+  using Ids = std::array<std::uint64_t, kKeyParts<Key>>;
+  static constexpr std::size_t kRecentKeys = Tuple<Key> ? 1024 : 128;
+  struct Recent {
+    Ids ids{};
+    std::uint32_t row = 0;
+  };
+  std::vector<Recent> recent_;
   mutable StableVector<value_type> entries_;  // Those of the first rows, decoded when an iterator first needs them.
   mutable std::string scratch_;
 };
