@@ -1,5 +1,7 @@
 # A developer's slips
 
+The checks of joins and the list of partition keys that this describes ended with 0.6.0. [The shapes](shapes.md) replace them.
+
 Five mistakes gave a wrong answer with status 200, and the only guard against four of them was a sentence in the SDK's page. Each had to
 stop compiling, be refused by name, or become right, while services that follow the docs kept their source and their speed.
 

@@ -6,7 +6,6 @@ models, and none had written the code that it tested. A tester is named by the p
 ## Open
 
 - [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
-- [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
@@ -17,10 +16,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
-- [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
-- [The join trial refuses the first rows of a table that is read twice, if the sort is not stable](trial-refuses-an-unstable-sort-of-one-table.md)
-- [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 
 ## Fixed in part
 
@@ -34,23 +29,15 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
-- [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
-- [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
 - [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
-- [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [New checks of the SDK refused right services](right-services-refused.md)
-- [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
-- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
-- [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
-- [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 
 ## Fixed
 
@@ -96,6 +83,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
+- [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
@@ -199,6 +187,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The trial took a sum of doubles in a plan for a wrong join](join-trial-refuses-a-double-in-a-plan.md)
 - [The trial took a tie between two tables for a wrong join](join-trial-refuses-a-tie.md)
 - [A retry that joined a deposed coordinator's call got an erased result](joined-retry-gets-an-erased-result.md)
+- [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
+- [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [`space_rows=keep` stored a file of an earlier release again](kept-row-of-spaces-doubles-a-file.md)
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
@@ -283,6 +273,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
+- [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
 - [A `partition` that took its `Partial` by value answered zero](partial-by-value.md)
@@ -392,6 +383,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a machine came back under a new id at its old address, every purge failed](reused-address-stops-purges.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
 - [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
+- [New checks of the SDK refused right services](right-services-refused.md)
 - [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
@@ -412,6 +404,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`tallyhost test` dropped a table's second sample file](second-sample-file-is-dropped.md)
 - [A right list of two tables with a large `cpu_ms` always got `504`](second-search-passes-the-deadline.md)
 - [The nodes' secret gave the admin's token, and no line was logged](secret-gives-the-admins-token.md)
+- [A table's join with itself, and one under a string argument, escaped the trial](self-join-escapes-the-trial.md)
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
@@ -470,12 +463,18 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
+- [The join trial misses a join of one table whose first pass marks keys by a rare value](trial-misses-a-self-join-by-a-mark.md)
 - [A wrong join is published if it counts only nulls, or amounts in some ratio](trial-misses-joins-on-nulls-and-shares.md)
 - [A wrong join with an everyday condition on times is published](trial-misses-joins-on-times.md)
+- [A wrong join that compares the partition keys of its two sides is published](trial-misses-joins-that-compare-keys.md)
+- [A wrong join by equal values that compares its keys is published](trial-misses-ordered-joins-of-equal-values.md)
+- [A wrong join by a code is missed beside a sum of doubles, or in a slow function](trial-misses-slow-joins-and-large-codes.md)
 - [The join trial of a stage with a tie takes the call's whole deadline](trial-of-a-tie-passes-the-deadline.md)
 - [The join trial refuses a difference of doubles if an argument is a long id](trial-refuses-a-difference-of-doubles.md)
 - [The join trial refuses a right join by `card << 32 | txn`](trial-refuses-a-packed-key.md)
 - [The join trial still refuses a difference of doubles if the reducer divides or rounds it](trial-refuses-a-ratio-of-doubles.md)
+- [The join trial refuses the first rows of a table that is read twice, if the sort is not stable](trial-refuses-an-unstable-sort-of-one-table.md)
+- [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
@@ -513,6 +512,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
 - [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
+- [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
 
 ## No bug

@@ -1,6 +1,6 @@
 # Two passes are taken for a join if the answer counts their candidates
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the second tester of the SDK fixes, at 2bfea36. From reading, 794e7fc caused it: d0bcc98 and 0.4.0 answer the call. It is small.
 
@@ -10,6 +10,8 @@
 
 **Fix:** None was built, since no trial can tell this stage from a wrong one. One that publishes "the number of shops with over a tenth of the total", from the same `partition` and the same count, is a wrong join of each shop with the total. The two differ only in what the number means to the reader, and a refusal is the lesser harm.
 
-**Test:** `tests/test_count_of_candidates.py`, whose case `True` is expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `tests/joins/test_count_of_candidates.py`.
 
 **Cost:** None.

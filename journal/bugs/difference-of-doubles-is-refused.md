@@ -10,6 +10,6 @@
 
 **Fix:** [That change](../join-trial.md#an-attempt-to-tell-ties-from-joins) was undone.
 
-**Test:** `test_a_difference_of_doubles_is_answered` in `tests/test_stages_that_cut_lists.py`.
+**Test:** `test_a_difference_of_doubles_is_answered` in `tests/joins/test_stages_that_cut_lists.py`.
 
 **Cost:** The bugs that it had fixed are open again.

@@ -11,6 +11,6 @@ The same goes for `ts >= args.since` on the payments. f1ed709 refuses all of the
 
 **Fix:** [The trial's values](../join-trial.md) now come from the arguments, which are decoded, and from the code. They include each time in the arguments with its two neighbours, the times that the code compares with, and the year 2100.
 
-**Test:** `test_a_wrong_join_of_recent_rows_is_refused` in `tests/test_joins_that_the_trial_misses.py`
+**Test:** `test_a_wrong_join_of_recent_rows_is_refused` in `tests/joins/test_joins_under_arguments.py`
 
 **Cost:** The trial runs on up to four sets of rows in place of one; [its page](../join-trial.md) has the cost.

@@ -12,6 +12,6 @@ And `strings_of` cuts the encoded arguments at bytes below 32, so a number's las
 
 **Fix:** [The trial's values](../join-trial.md) now come from the arguments, which are decoded, and from the code. No text stands beside the zeros, and one from the arguments may have 256 bytes, so a UUID is met too.
 
-**Test:** `test_a_wrong_join_under_a_text_argument_is_refused`, and `test_a_wrong_join_of_the_rows_that_its_arguments_name_is_refused` in `tests/test_trial_values.py`.
+**Test:** `test_a_wrong_join_under_a_text_argument_is_refused`, and `test_a_wrong_join_of_the_rows_that_its_arguments_name_is_refused` in `tests/joins/test_joins_of_rare_values.py`.
 
 **Cost:** The trial runs on up to four sets of rows in place of one; [its page](../join-trial.md) has the cost.

@@ -1,6 +1,6 @@
 # A wrong `additive` mark passed its check through a pair of rare rows
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the calls fix tester
 
@@ -12,6 +12,8 @@
 
 If other rows rightly add to that member, the answer is still wrong. Finer pieces would not end that, since a slice can end between any two rows. Nor would comparing the first use of each slice with a plain run, since each slice is right by itself, and only their sum is wrong. [No rule short of a plain run of each window does](../rare-rows.md#why-no-rule-ends-it).
 
-**Test:** `test_a_member_that_only_slices_add_to_is_never_used`. `test_two_rare_rows_close_together_never_give_a_wrong_answer` is expected to fail.
+**Since 0.7.0:** The marks are not read, and only [a `row`](../shapes.md), which can keep no state, is cut.
+
+**Test:** `test_a_member_that_only_slices_add_to_is_never_used`; `test_two_rare_rows_close_together_never_give_a_wrong_answer`.
 
 **Cost:** The stage is not demoted, so such a window costs the shortcut and the plain run.

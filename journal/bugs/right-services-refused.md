@@ -1,6 +1,6 @@
 # New checks of the SDK refused right services
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the SDK fix tester
 
@@ -10,7 +10,9 @@
 
 **Fix:** A null makes only optionals of its family of types suspect. A cleared `Map` that each input fills is no join. Other members may stand beside the tallies. A loop is refused only once rows have been passed. A `long double` is rounded. Values are allocated four at a time, not sixteen. [A mark](../absent-arguments.md) tells a copy of an absent argument from a null key. Two sums over unlike tables are still refused.
 
-**Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/test_right_services.py`; `test_the_right_service_is_answered` in `tests/test_unseen_slips.py`. `test_two_sums_over_unlike_tables_are_answered` is expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/test_right_services.py`; `test_the_right_service_is_answered` in `tests/test_unseen_slips.py`; `test_two_sums_over_unlike_tables_are_answered`.
 
 **Cost:** The speed of the smaller blocks was not measured.
 

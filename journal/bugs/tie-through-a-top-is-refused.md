@@ -10,6 +10,6 @@
 
 **Fix:** [That change](../join-trial.md#an-attempt-to-tell-ties-from-joins) was undone.
 
-**Test:** `test_the_best_cards_through_a_top_are_answered` in `tests/test_stages_that_cut_lists.py`.
+**Test:** `test_the_best_cards_through_a_top_are_answered` in `tests/joins/test_stages_that_cut_lists.py`.
 
 **Cost:** The bugs that it had fixed are open again.

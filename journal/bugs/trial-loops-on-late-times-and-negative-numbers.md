@@ -11,6 +11,6 @@ With the default `cpu_ms` the first took 114 ms where 0.4.0 took 4 ms, and with 
 
 **Fix:** A run on any set of rows but the first gets 10 ms, whatever the stage's `cpu_ms`. The first set has no such values.
 
-**Test:** `test_a_stage_that_loops_on_late_times_or_negative_numbers_keeps_its_deadline` in `tests/test_right_stages_in_the_trial.py`
+**Test:** `test_a_stage_that_loops_on_late_times_or_negative_numbers_keeps_its_deadline` in `tests/joins/test_two_passes.py`
 
 **Cost:** Such a stage still loses that time on each of up to three sets, at every call. A wrong join that only those sets show [is missed](trial-misses-slow-joins-and-large-codes.md) if a run takes longer.

@@ -1,6 +1,6 @@
 # The join trial misses a join of one table whose first pass marks keys by a rare value
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the SDK fixer, while trying wrong joins against [another fix](trial-refuses-two-passes-with-a-huge-sum.md). 0.4.0 has it too.
 
@@ -12,6 +12,8 @@
 
 **What failed:** [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone. It gave the constants to one half alone and caught these joins, but refused right joins by a packed key.
 
-**Test:** `test_a_wrong_join_of_one_table_by_a_rare_mark_is_refused` in `tests/test_joins_by_a_mark.py`, which is expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `test_a_wrong_join_of_one_table_by_a_rare_mark_is_refused` in `tests/joins/test_joins_under_arguments.py`.
 
 **Cost:** None.

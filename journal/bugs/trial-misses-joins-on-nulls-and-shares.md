@@ -12,6 +12,6 @@ No rare value or code from a list is needed, so the known issues do not cover th
 
 **Fix:** There are two more sets of rows. In one, the numbers of a matching pair differ by steps that double, up to most of their size. In the other, which only a stage with a nullable column gets, all such cells are null but for the matching key.
 
-**Test:** `test_a_wrong_join_of_nulls_or_shares_is_refused` in `tests/test_joins_on_nulls_and_shares.py`. The cases `any` and `not_null` are its controls.
+**Test:** `test_a_wrong_join_of_nulls_or_shares_is_refused` in `tests/joins/test_joins_of_rare_values.py`. The cases `any` and `not_null` are its controls.
 
 **Cost:** Up to two more small sets of rows at each call. A join that needs a null in one column and a value in another nullable one, or a narrower ratio, can still be missed.

@@ -21,6 +21,6 @@ In 0.4.0 their join cells were below 64, so half of them also met the many rows 
 
 **Fix:** A stage that reads a time is tried on one more set of rows. They lie at every hour of the week and in every month, and their matches lie from a second to 194 days before or after them, each gap twice the last.
 
-**Test:** `test_a_wrong_join_with_a_condition_on_times_is_refused` in `tests/test_joins_on_times.py`. The cases `any`, `later` and `after_a_month` are its controls.
+**Test:** `test_a_wrong_join_with_a_condition_on_times_is_refused` in `tests/joins/test_joins_on_times.py`. The cases `any`, `later` and `after_a_month` are its controls.
 
 **Cost:** One more set of rows at each call of such a stage. A join that needs a narrower range of gaps, or a time together with a rare code, can still be missed.

@@ -1,6 +1,6 @@
 # A wrong join that compares the partition keys of its two sides is published
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the tester of the SDK fixes, at 57feff9. The fix 64c4e15 caused it: 0.4.0 refuses these calls with `wrong_join`.
 
@@ -13,6 +13,8 @@
 **What failed:** 794e7fc tried all deals again with a second copy of those rows, whose keys lay in the opposite order. It caught these joins, but [refused the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 and [took a call's whole deadline](trial-of-a-tie-passes-the-deadline.md), so it was undone. [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone.
 
-**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/test_joins_that_order_their_keys.py`, whose cases with a code are expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `test_a_wrong_join_that_compares_the_keys_of_both_sides_is_refused` in `tests/joins/test_joins_of_rare_values.py`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # A wrong join by equal values that compares its keys is published
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the join trial, at e23e0e2. 0.5.0 caused it: 0.4.0 refuses most of these calls.
 
@@ -12,6 +12,8 @@
 
 **What failed:** [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone.
 
-**Test:** Three cases of `test_a_wrong_join_of_rows_that_tie_is_refused`, and `test_a_wrong_join_that_only_drops_rows_is_refused`, in `tests/test_ties_and_joins.py` are expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** Three cases of `test_a_wrong_join_of_rows_that_tie_is_refused`, and `test_a_wrong_join_that_only_drops_rows_is_refused`, in `tests/joins/test_ties_and_joins.py`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # A wrong join by a code is missed beside a sum of doubles, or in a slow function
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** reading the costs of two fixes, for [a difference of doubles](trial-refuses-a-difference-of-doubles.md) and for [long loops](trial-loops-on-late-times-and-negative-numbers.md). 0.4.0 misses these joins too.
 
@@ -10,7 +10,9 @@
 
 **Fix:** If a difference was excused, the set is tried again without its numbers beyond 100,000, and is then judged as the first set is. The random rows of every set hold larger numbers than that, so these add no worse rounding.
 
-**Test:** The case `code_beside_doubles` in `tests/test_trial_values.py`. `test_a_wrong_join_by_a_large_code_beside_a_sum_of_doubles_is_refused` and `test_a_wrong_join_that_is_slow_on_its_code_is_refused` are expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** The case `code_beside_doubles` in `tests/joins/test_joins_of_rare_values.py`; `test_a_wrong_join_by_a_large_code_beside_a_sum_of_doubles_is_refused` and `test_a_wrong_join_that_is_slow_on_its_code_is_refused`.
 
 **Cost:** One more trial for each further set on which a stage's answer rightly depends on the partitions.
 

@@ -19,6 +19,6 @@ Without scratch, the 3 smallest rows of two tables take 36 to 39 ms, where they 
 
 **Fix:** The mirrored rows were taken out again, so the trial stops at the first deal that agrees.
 
-**Test:** `tests/test_deadline_of_a_tie.py`
+**Test:** `tests/joins/test_least_of_two_tables.py`
 
 **Cost:** [A join by a code that compares its keys](trial-misses-joins-that-compare-keys.md) is missed again.

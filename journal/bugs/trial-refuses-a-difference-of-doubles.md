@@ -11,6 +11,6 @@ A module that 0.4.0 had built, deployed and answered was refused right after the
 
 **Fix:** In every set of rows but the first, the controls' partials are compared byte for byte. Any rounding within one table then shows that the stage sums doubles itself, and that set proves nothing.
 
-**Test:** `test_a_difference_of_doubles_is_answered_whichever_id_it_is_given` in `tests/test_right_stages_in_the_trial.py`
+**Test:** `test_a_difference_of_doubles_is_answered_whichever_id_it_is_given` in `tests/joins/test_two_passes.py`
 
 **Cost:** [A wrong join that needs a large number](trial-misses-slow-joins-and-large-codes.md) is missed if the stage also sums one table's values in a `double` of its own.

@@ -11,6 +11,6 @@ A module that 0.4.0 built and answered is refused by the new nodes too, without 
 
 **Fix:** A join that shows on a set with negative numbers, or ones above 100,000, must show again when only one side has them. The other sides then hold the matching key in their place. Packed keys are equal only if both sides have such a number, while a wrong join with a condition on one side still finds its matches.
 
-**Test:** `test_a_join_by_a_packed_key_is_answered` in `tests/test_packed_keys.py`. The case `added` is its control.
+**Test:** `test_a_join_by_a_packed_key_is_answered` in `tests/joins/test_packed_keys.py`. The case `added` is its control.
 
 **Cost:** A wrong join that needs such a number on both sides at once is missed, as in 0.4.0. The further runs are made only after a join has shown.

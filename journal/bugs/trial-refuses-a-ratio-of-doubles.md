@@ -13,6 +13,6 @@ A fixed fee, `net += 0.3` for each payment and `net -= 0.3` for each refund, is 
 
 **Fix:** On the further sets the controls compare the merged partials, which no reducer can hide. A difference must also show [with the large numbers on one side alone](trial-refuses-a-packed-key.md), where they cannot cancel out, and with unequal counts of rows on the sides.
 
-**Test:** `test_a_margin_is_answered_whichever_id_it_is_given` and `test_a_fixed_fee_net_of_refunds_is_answered` in `tests/test_ratios_in_the_trial.py`. The short id is the control.
+**Test:** `test_a_margin_is_answered_whichever_id_it_is_given` and `test_a_fixed_fee_net_of_refunds_is_answered` in `tests/joins/test_ratios_of_two_tables.py`. The short id is the control.
 
 **Cost:** More runs, only where the first two placements differ. A wrong join by a number above 100,000 is missed if one table's partial depends on its partitions in any way.

@@ -1,6 +1,6 @@
 # The join trial refuses the first rows of a table that is read twice, if the sort is not stable
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the author of the trial's last change, in a corpus of right stages. 0.5.0 has it too.
 
@@ -10,6 +10,8 @@
 
 **Fix:** None was tried. With one table there are no other table's rows by which to [tell a tie from a join](../join-trial.md).
 
-**Test:** `test_the_first_rows_of_a_table_that_is_read_twice_are_answered` in `tests/test_ties_and_joins.py` is expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `test_the_first_rows_of_a_table_that_is_read_twice_are_answered` in `tests/joins/test_ties_and_joins.py`.
 
 **Cost:** None.

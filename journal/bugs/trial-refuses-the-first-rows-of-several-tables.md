@@ -1,6 +1,6 @@
 # The join trial refuses the first k rows of several tables for many k
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the tester of the join trial, at e23e0e2. 0.4.0 did it for fewer and other values of `k`.
 
@@ -12,6 +12,8 @@
 
 **What failed:** [A second search](../join-trial.md#an-attempt-to-tell-ties-from-joins) was built, and undone.
 
-**Test:** `test_the_first_rows_of_several_tables_are_answered` in `tests/test_ties_and_joins.py` is expected to fail.
+**Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
+
+**Test:** `test_the_first_rows_of_several_tables_are_answered` in `tests/joins/test_ties_and_joins.py`.
 
 **Cost:** None.

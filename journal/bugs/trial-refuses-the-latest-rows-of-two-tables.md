@@ -12,6 +12,6 @@ The `k` earliest rows, and the `k` smallest amounts, are refused for some `k` to
 
 **Fix:** The mirrored rows were taken out again. They refused a common right stage, also of deployed services, in order to catch a rare wrong one.
 
-**Test:** `tests/test_latest_of_two_tables.py`
+**Test:** `tests/joins/test_latest_of_two_tables.py`
 
 **Cost:** [A join by a code that compares its keys](trial-misses-joins-that-compare-keys.md) is missed again.

@@ -10,7 +10,7 @@
 
 **Fix:** In the trial of one table on extreme values, two whole numbers that are both exactly doubles may differ by 1e-13 of their size. Such a difference is excused, and looked for again without the large numbers.
 
-**Test:** `test_two_passes_that_sum_in_a_double_are_answered_for_ids_of_18_digits` in `tests/test_ratios_in_the_trial.py`.
+**Test:** `test_two_passes_that_sum_in_a_double_are_answered_for_ids_of_18_digits` in `tests/joins/test_ratios_of_two_tables.py`.
 
 **Cost:** Two more runs, only where the first placements differ. A wrong join of a table with itself is now missed if only a huge number shows it, and it changes a sum of such numbers by less than 1e-13. A join that was written to do so was refused for 47 of 60 arguments with 13 to 15 digits before, and is for 4 now.
 

@@ -10,6 +10,6 @@
 
 **Fix:** In the trial of one table, plans that differ are [followed to their answers](self-join-escapes-the-trial.md), and only those are compared. Where they cannot be followed, the stage passes.
 
-**Test:** `test_candidates_that_two_passes_choose_for_the_next_round_are_answered` in `tests/test_right_stages_in_the_trial.py`
+**Test:** `test_candidates_that_two_passes_choose_for_the_next_round_are_answered` in `tests/joins/test_two_passes.py`
 
 **Cost:** A wrong join of a table with itself whose later rounds cannot be followed is published, as in 0.4.0.

@@ -10,6 +10,6 @@
 
 **Fix:** [That change](../join-trial.md#an-attempt-to-tell-ties-from-joins) was undone.
 
-**Test:** `test_a_wrong_count_of_pairs_is_refused` in `tests/test_stages_that_cut_lists.py`.
+**Test:** `test_a_wrong_count_of_pairs_is_refused` in `tests/joins/test_stages_that_cut_lists.py`.
 
 **Cost:** The bugs that it had fixed are open again.

@@ -1,6 +1,6 @@
 # A wrong `additive` mark that showed only on rare rows was never caught
 
-**Status:** Fixed in part. [The design](../rare-rows.md) says what is left, why [no rule short of ignoring the mark](../rare-rows.md#why-no-rule-ends-it) ends it, and that ignoring it made long windows about 1,000 times as dear.
+**Status:** Fixed
 
 **Found by:** the `answers` and `known` testers, at b4b186c.
 
@@ -12,7 +12,9 @@ and a restart forgot it.
 **Fix:** An order reuses partials only once a check of a whole window vouches for it, and runs plainly until then. Trust is also kept for each member, and whole partitions are checked beside the
 orders. Proof refuses the order, which makes the coordinator start the plan again plainly on every host, and it goes into the catalog.
 
-**Test:** `tests/test_wrong_marks.py`. `test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer` is the expected failure.
+**Since 0.7.0:** The marks are not read, and only [a `row`](../shapes.md), which can keep no state, is cut.
+
+**Test:** `tests/test_wrong_marks.py`; `test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer`.
 
 **Cost:** After each deploy and restart, a host checks each additive stage up to 64 times, or on about 33 million rows or its longest window, at four scans each. Calls that no habit has
 prepared run plainly meanwhile, so a long window is refused for about five times as long as before. Checks beside the orders take up to 1% of a core for each busy stage.
