@@ -95,7 +95,7 @@ def test_s2_a_join_by_another_column_is_refused(cluster: Cluster) -> None:
 
 def test_s2_a_join_through_a_standard_container_sees_one_key(tmp_path: Path) -> None:
     shutil.copytree(ROOT / "examples" / "payments" / "tables", tmp_path / "tables")
-    source = (SLIPS / "standard_join.cc").read_text()
+    source = (SLIPS / "standard_join.txt").read_text()
     assert refused_routes(source) == {"pairs"}
     (tmp_path / "service.cc").write_text(as_key(source))
     for partitions in ("--partitions=1", "--partitions=4"):

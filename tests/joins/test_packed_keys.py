@@ -20,12 +20,12 @@ template <bool Ored>
 struct Kept {
   using Args = NoArgs;
   struct Partial { Sum<> kept; TH_FIELDS(kept) };
-  static int64_t both(int64_t c, int64_t t) { return Ored ? c << 32 | t : (c << 32) + t; }
+  static int64_t id(int64_t c, int64_t t) { return Ored ? c << 32 | t : (c << 32) + t; }
   static Plan handle(const Request&, const Args&) { return scan(); }
   static void partition(Rows<card, txn, amount> pay, Rows<back_card, back_txn, back_amount> back, Partial& out) {
     std::unordered_map<int64_t, int64_t> refunded;
-    for (auto [c, t, a] : back) refunded[both(c, t)] += a;
-    for (auto [c, t, a] : pay) if (auto at = refunded.find(both(c, t)); at != refunded.end()) out.kept += a - at->second;
+    for (auto [c, t, a] : back) refunded[id(c, t)] += a;
+    for (auto [c, t, a] : pay) if (auto at = refunded.find(id(c, t)); at != refunded.end()) out.kept += a - at->second;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.kept); }
 };
