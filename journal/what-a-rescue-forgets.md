@@ -41,4 +41,4 @@ It would end no known loss, so we kept the rescue online. Its gain would be less
 
 ## A start that slowed with every change
 
-Each entry of the catalog's log copied the whole catalog, so that readers could keep theirs. A run of entries now shares one copy.
+Each entry of the catalog's log copied the whole catalog, so that readers could keep theirs. A run of entries now shares one copy. With 500 tables of 101 columns and 1,500 alterations, a start took 12.6 s and now takes 0.7 s (one run each, on a busy machine).

@@ -31,6 +31,15 @@ class FaultyRun {
     world_.run_for(1s);
   }
 
+  // One node then stays below its reserve, and partitions grow too fast for it to take a copy.
+  FaultyRun& with_overdue_replicas() {
+    world_.limits().scrub_interval = 0s;
+    world_.limits().disk_reserve_bytes = 64_MiB;
+    large_bytes_ = 12'000;
+    short_node_ = random_.pick(all_);
+    return *this;
+  }
+
   void run() {
     const Duration mean_gap = random_.one_of({100ms, 400ms, 1500ms});
     Duration next_fault = world_.elapsed();
@@ -39,6 +48,7 @@ class FaultyRun {
         inject_fault();
         next_fault = world_.elapsed() + random_.between(0us, 2 * mean_gap);
       }
+      if (short_node_) world_.host(short_node_).disk().set_free_bytes(56_MiB);
       write();
       read();
       if (random_.chance(0.1)) steer();
@@ -70,7 +80,7 @@ class FaultyRun {
 
   void write() {
     const GroupId group = random_.pick(groups_);
-    Bytes command = fmt::format("{}:{}", ++commands_, Bytes(random_.chance(0.05) ? 3000 : 0, 'x'));
+    Bytes command = fmt::format("{}:{}", ++commands_, Bytes(random_.chance(0.05) ? large_bytes_ : 0, 'x'));
     for (const NodeId node : all_) {
       if (!running(node) || !nodes_[node].leads(group)) continue;
       command += '+';
@@ -272,6 +282,8 @@ class FaultyRun {
   std::uint64_t commands_ = 0;
   std::map<NodeId, fake::Disk::Image> copies_;
   std::vector<Member> lost_;
+  std::size_t large_bytes_ = 3000;
+  NodeId short_node_;
   bool harmed_ = false;
   std::map<GroupId, LogIndex> applied_when_harmed_;
 
@@ -294,6 +306,18 @@ TEST(Faults, NothingAcknowledgedIsLostOrReadStaleAndEveryGroupRecovers) {
         "replica.removed", "replica.resigned", "replica.snapshot_installed"}) {
     EXPECT_TRUE(probe_counts()[probe] > 0 || setting("TH_SEEDS", 200) < 200) << probe;
   }
+}
+
+TEST(Faults, ReplicasThatGiveUpTheirFilesLoseNothing) {
+  const std::uint64_t first = setting("TH_FIRST_SEED", 1);
+  const std::uint64_t before = probe_counts()["replica.files_given_up"];
+  for (std::uint64_t seed = first; seed < first + setting("TH_SEEDS", 40); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FaultyRun(seed).with_overdue_replicas().run();
+    if (HasFailure()) return;
+  }
+  const std::uint64_t given_up = probe_counts()["replica.files_given_up"] - before;
+  EXPECT_TRUE(given_up > 0 || setting("TH_SEEDS", 40) < 40);
 }
 
 #ifdef TH_PLANTED

@@ -358,6 +358,7 @@ void SnapshotFetcher::install(const FetchPtr& fetch) {
   Replica& replica = *fetch->replica;
   OpenSnapshot::Reply& snapshot = fetch->snapshot;
   if (fetch->gives_up) {
+    TH_PROBE("replica.files_given_up");
     log::warn("group {} has no room to catch up here, so it gives up its files, which may hold deleted rows",
               replica.id);
   } else {
