@@ -4,7 +4,10 @@ set(staged ${CMAKE_BINARY_DIR}/sdk)
 find_path(TH_BOOST_INCLUDE boost/pfr/core.hpp REQUIRED)
 file(COPY ${TH_BOOST_INCLUDE}/boost/pfr DESTINATION ${staged}/include/boost)
 foreach(part IN ITEMS include/tallyhost flags.txt template)
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${part} ${staged}/${part} SYMBOLIC)
+  # Only once, since tests may be reading through it while CMake runs again.
+  if(NOT IS_SYMLINK ${staged}/${part})
+    file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${part} ${staged}/${part} SYMBOLIC)
+  endif()
 endforeach()
 
 find_program(TH_GUEST_COMPILER clang++-19 REQUIRED)

@@ -1,0 +1,85 @@
+# Quick tests
+
+`./dev test` took 52 minutes on 32 cores, so commits went out without a full run. The goal was 20 minutes with warm caches and 30 with none,
+with every check kept. b837c4a is the last release with stages that ran in turn.
+
+All figures below are from a 32-core AMD EPYC that other builds and tests kept at a load of 30 to 150. So they are CPU-seconds
+where possible, and each is from one run. Whole runs on an idle machine are not among them.
+
+## Where the time goes
+
+| Work | CPU-seconds | From |
+|---|---|---|
+| The release build, with tests | about 4,000 | 680 files, at 5 to 6 s each in a sample |
+| The build under ASan and UBSan | about 7,500 | 1.9 times the release build, in four files |
+| The builds for TSan and the fuzzers | about 7,000 | a guess, from their numbers of files |
+| clang-tidy | about 5,000 | 705 files, at 7.2 s each in four files |
+| 2,000 seeds of the simulator | about 4,100 | 2.04 s each in 12 seeds |
+| The system tests, with few guests cached | 4,955, and their nodes' | one run; most of what was seen running was clang |
+| The tests of modules, and the simulator's scenarios | 215 and 211 | one run |
+
+That is about 33,000, and the nodes and the sanitized tests come on top. So 32 cores need at least 17 minutes with no caches, however the
+work is ordered. With warm caches the first four rows go, and the longest chain is probably that of the timed tests, which took 630 s under load. The old run took three times the
+bound, since stages that wait and stages that compute never overlapped.
+
+## What each change gains
+
+| Change | Before | After |
+|---|---|---|
+| Objects kept by content: `tallyhost test` on the template, in a new folder | 16.6 s of CPU | 0.35 s |
+| ccache for the services that CMake builds: `risk.wasm`, in each of four build folders | a whole compile | 0.2 s |
+| Native code kept for tests: a test that deploys `risk` | 15.2 s | 5.2 s |
+| The SDK's header precompiled: parsing and instantiating the template | 4.7 s of CPU | 1.0 s, after 5 s once |
+| TSan builds only the two test programs that it runs | about 730 commands | 511 |
+| A service's files compile side by side, up to eight | | not measured |
+| One graph; 20 workers instead of 8; the longest first | | not measured apart |
+
+## Decisions
+
+**Priorities, not a count of cores.** A cluster uses 2% of a core and then wants three at once, so no fixed share suits it.
+Builds and sweeps run in the kernel's idle class and take what is left. Niceness 19 was not tried: a node's own scans run at 10, and some threads lower still.
+The price showed on the busy machine, where the linters took 232 s for 15 s of CPU. Hence `--nice`.
+
+**Timed tests get eight cores,** and the other steps are moved off them and back. Idle-class work would barely delay them, but it would share their caches.
+
+**The tests' data stay on disk.** In memory a sync would cost nothing, which would change the timing of every fault test.
+Beside 28 clusters and the builds, a sync took 1 to 3 ms in the median and 70 ms at worst.
+
+**Nodes get no cache of native code.** Whoever could write to its folder could run code outside the sandbox. Tests put a stand-in for clang
+on the nodes' `PATH`, keyed by the generated C. So the module's validation and translation still run in every test.
+
+**Objects are kept, not modules.** Linking takes 0.08 s, and then no library can be stale. The compiler lists a source's files anew each time
+(0.14 s; preprocessing takes 0.29 s), so a header that appears is seen. ccache does the same, but the bundle would have to carry it.
+
+**No precompiled header for the runtime.** It saved 0.1 to 1.0 s of the 2 to 9 s of a file, and about as little in clang-tidy, and it would hide missing
+includes. `-O1` under ASan saved 0 to 17% of the compile, and would check other code than is shipped.
+
+## What went wrong
+
+- The first cache kept no build that warned, so that the warning would be shown again. Tests with one unused variable then compiled for
+  10 to 30 s in each case. Now the messages are kept with the object.
+- Files that share a fixture were split into batches of a minute. Each batch compiled the same service at the same moment, and one file took
+  3,558 s of workers' time. Now a file's shared tests are one batch.
+- The tests' own `tallyhost build` ran at normal priority, above the nodes' compilers. At a load above 100, a deploy of differential seed 7 got no answer in 90 s.
+  That is the likely cause, and not a proved one. The harness now runs those commands at the priority of a node's scans.
+- Two tests with the same secret and node ids ran at once, and each node took the other for its own earlier copy and removed its boot memory.
+  Each worker now has its own folder for that.
+- With eight jobs on four busy cores and the simulations at niceness 5, another deploy got no answer in 90 s, probably for the same reason.
+  So `--nice` is for warming caches, more than for a verdict. In that run the tests of `quick` (966 system tests among them) took 340 s and
+  1,116 s of CPU without their nodes', which would be 140 s of eight cores.
+
+## Missed: an edit to a passing `tallyhost test` in 4 s
+
+It takes about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end, 4.3 s in its optimiser and back end, and 3.3 s for native code.
+
+| Option | C++ to Wasm | Wasm to native | Sum, with 0.5 s |
+|---|---|---|---|
+| As built, `-O3` | 6.4 s | 3.3 s | 10.2 s |
+| Eight partitions of native code, not four | 6.4 s | 2.9 s | 9.8 s |
+| Native code at `-O0` | 6.4 s | 1.9 s | 8.8 s |
+| `-fpch-codegen`, which compiles the SDK's inline functions once, in 8.5 s | 4.8 s | not measured; 9% more code | |
+| That, `-Oz`, and native code at `-O0` | 4.2 s | 2.9 s | 7.6 s |
+| That, and both at `-O0` | 1.4 s | 3.9 s | 5.8 s |
+
+None reaches 4 s, and the quickest would test other code than a node runs, with other uses of the stack and of `cpu_ms`. So none was taken.
+Only 30 of the 187 KB of the template's symbols name its own types. The way to 4 s is to make the rest a library that is compiled once, to Wasm and to native code.
