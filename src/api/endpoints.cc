@@ -16,7 +16,7 @@ std::span<const Endpoint> endpoints() {
       {"DELETE", "/v1/tables/{name}/rows", Need::write, delete_key, Query::taken},
       {"GET", "/v1/tables/{name}/rows", Need::read, read_key, Query::taken},
       {"GET", "/v1/tables/{name}/sources", Need::any_token, list_sources, Query::taken},
-      {"POST", "/v1/tables/{name}/sources", Need::write, post_sources, Query::refused, &Limits::body_bytes},
+      {"POST", "/v1/tables/{name}/sources", Need::write, post_sources},
       {"POST", "/v1/tables/{name}/sweeps", Need::write, sweep_source},
       {"GET", "/v1/tables", Need::any_token, list_tables},
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},

@@ -35,10 +35,15 @@ Result<WriteId> write_id_of(const ApiParts& parts, const Exchange& exchange, Tab
   return write;
 }
 
+std::unexpected<Error> foreign_body() {
+  return fail(Code::bad_request, "bad_source", "this body is not one that `tallyhost` sends");
+}
+
 template <class Request>
 Result<Request> parse(const Exchange& exchange) {
+  if (exchange.request.body.size() > kMostSourceRequestBytes) return foreign_body();
   Result<Request> request = decode<Request>(exchange.request.body);
-  if (!request) return fail(Code::bad_request, "bad_source", "this body is not one that `tallyhost` sends");
+  if (!request) return foreign_body();
   return request;
 }
 
@@ -84,8 +89,10 @@ Result<> post_sources(ApiParts& parts, Exchange& exchange) {
   SourceRequest request = TH_TRY(parse<SourceRequest>(exchange));
   const Instant deadline = TH_TRY(deadline_of(parts, exchange));
   const WriteId write = TH_TRY(write_id_of(parts, exchange, table));
-  // A table that has always kept its sources has nothing to adopt.
   const auto* find = std::get_if<FindSources>(&request);
+  if (find != nullptr && std::max(find->names.size(), find->first_rows.size()) > kMostSoughtSources)
+    return foreign_body();
+  // A table that has always kept its sources has nothing to adopt.
   const bool adds_mark = find != nullptr && contains(find->names, kAdoptionMark) &&
                          exchange.caller.catalog->tables.at(exchange.parameters[0]).keeps_sources;
   const auto render = [adds_mark](SourceRecords records) {

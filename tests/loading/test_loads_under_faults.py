@@ -1,7 +1,8 @@
 """Loads are killed, paused and repeated while their files grow and rotate, rows are erased and nodes crash.
 
 Every row has a serial number, and the table is read again and again. No row may be there twice, be lost, or be there
-again after it was erased. TALLYHOST_LOAD_SEEDS=100-199 runs other seeds."""
+again after it was erased. A backup from the midst of it is restored, and
+loading the files once more must complete it. TALLYHOST_LOAD_SEEDS=100-199 runs other seeds."""
 
 import itertools
 import os
@@ -9,6 +10,7 @@ import random
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -101,16 +103,24 @@ class Story:
     def run(self) -> None:
         steps = {self.grow: 25, self.rotate: 5, self.start_load: 35, self.resume_load: 14}
         steps |= {self.erase_key: 8, self.erase_rows: 12, self.crash_node: 1}
-        for step in self.chance.choices(list(steps), list(steps.values()), k=STEPS):
-            step()
+        drawn = self.chance.choices(list(steps), list(steps.values()), k=STEPS)
+        with ThreadPoolExecutor(1) as pool:
+            for number, step in enumerate(drawn):
+                if number == STEPS // 2:
+                    backup = pool.submit(self.cluster.cli, "backup", self.folder.parent / "backup")
+                step()
+        backup.result()
         self.cluster.await_healthy()
         for process in self.loads:
             process.send_signal(signal.SIGCONT)
             said = process.communicate()[1]
             assert process.returncode in (0, -signal.SIGKILL) or any(race in said for race in LOST_RACES), said
+        self.finish()
+
+    def finish(self) -> None:
         self.cluster.cli("load", self.table, *sorted(self.folder.glob("*.csv")), *FLAGS)
         there = {serial for key in KEYS for serial in self.read(key)}
-        assert self.gone and there <= set(self.written)
+        assert (self.gone or self.excused) and there <= set(self.written)
         assert not set(self.written) - there - self.gone - self.excused, "a row is lost"
         assert all(position == rows for position, rows in sources(self.cluster, self.table).values())
 
@@ -124,5 +134,9 @@ def test_no_row_is_lost_doubled_or_brought_back(start_cluster: StartCluster, tmp
         for process in story.loads:
             with process:
                 process.kill()
+    story.cluster = start_cluster(nodes=1)
+    story.cluster.cli("restore", tmp_path / "backup")
+    story.gone, story.excused = set(), story.excused | story.gone  # Each erasure may be before the cut or after it.
+    story.finish()
     for file in story.folder.iterdir():
         file.unlink()

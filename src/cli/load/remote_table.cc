@@ -12,13 +12,16 @@
 namespace th::load {
 namespace {
 
-// Takes what one request may hold off the front. With the longest names, that is still a few MiB.
+// Takes what half of a request may hold off the front.
 template <class T>
 std::vector<T> take_some(std::span<const T>& all) {
-  constexpr std::size_t kMost = 256;
-  const std::span<const T> some = all.first(std::min(all.size(), kMost));
-  all = all.subspan(some.size());
-  return {some.begin(), some.end()};
+  std::vector<T> some;
+  for (std::size_t size_bytes = 0; !all.empty() && some.size() < kMostSoughtSources; all = all.subspan(1)) {
+    size_bytes += encode(all.front()).size();
+    if (size_bytes > kMostSourceRequestBytes / 2 && !some.empty()) break;
+    some.push_back(all.front());
+  }
+  return some;
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/load/source_plan.h"
 
+#include "cli/load/progress.h"
 #include "os/secret.h"
 
 namespace th::load {
@@ -107,6 +108,10 @@ Result<> SourcePlan::add_known(const NamedFile& named, SourceRecord known) {
         "--if-changed=rotated, which keeps those rows and adds all of these. If it corrects them, give "
         "--if-changed=edited, which replaces them",
         known.rows, shell_word(known.name));
+  }
+  if (known.position < known.rows && std::ranges::count(of_files_, known.name) == 0) {
+    print_note(fmt::format("{}: the last load of the file that had this name did not end; load it with --if-alike=copy",
+                           title_of(file.path())));
   }
   // The old file may yet come under another name, so its record stays.
   by_first_row_[known.first_row].erase(known.name);

@@ -5,6 +5,11 @@
 
 namespace th {
 
+// Of one encoded SourceRequest. The loop decodes it, and a byte can become some hundred.
+inline constexpr std::size_t kMostSourceRequestBytes = 128_KiB;
+// Of the names, and of the first rows, in one FindSources. That bounds its answer.
+inline constexpr std::size_t kMostSoughtSources = 256;
+
 // For the partition that keeps the records of the table's sources.
 Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
