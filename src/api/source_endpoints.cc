@@ -62,6 +62,7 @@ HttpResponse render_list(const SourceRecords& records) {
                                {"generation", record.ticket.generation},
                                {"deleting", record.deleting},
                                {"options", record.options}});
+    if (record.copy_of) body["sources"].back()["copy_of"] = *record.copy_of;
   }
   if (records.size() == ListSources::kPage) body["next"] = std::to_string(hash_of_source_name(records.back().name) + 1);
   return json_response(body);

@@ -94,6 +94,12 @@ Result<> run_load(const LoadOptions& options) {
   TH_TRY(close_sources(client, table, sources));
   fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
              std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+  if (totals.counts.contains("stale")) {
+    std::fflush(stdout);
+    fmt::print(stderr,
+               "A stale row was not stored, as its key has the same or a greater version, or had when it was "
+               "deleted. Give it a greater one.\n");
+  }
   return {};
 }
 

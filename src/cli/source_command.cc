@@ -30,9 +30,10 @@ Result<> list(const SourceOptions& options) {
     const bool whole = source.at("position") == source.at("rows");
     const auto read_with = source.at("options").get<load::Query>();
     rows.push_back({name, source.at("position").dump(), source.at("rows").dump(),
-                    source.at("deleting") == true ? "deleting"
-                    : whole                       ? "loaded"
-                                                  : "unfinished",
+                    source.contains("copy_of")      ? "copy"
+                    : source.at("deleting") == true ? "deleting"
+                    : whole                         ? "loaded"
+                                                    : "unfinished",
                     read_with.empty() ? "-" : load::spell_options(read_with)});
   }
   if (!options.json) print_table(rows);
@@ -47,7 +48,9 @@ Result<> forget(const SourceOptions& options) {
   for (const SourceRecord& source : sources) {
     TH_TRY(table.change_sources(client, std::array{SourceChange{.expected = source}}));
     fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
-               source.numbers_rows() ? ", and another load of that file would store them a second time" : "");
+               source.numbers_rows() && !source.copy_of
+                   ? ", and another load of that file would store them a second time"
+                   : "");
   }
   return {};
 }

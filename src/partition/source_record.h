@@ -33,6 +33,9 @@ struct SourceRecord {
   std::uint64_t adopted_rows = 0;              // The first ones, which an earlier release stored under other numbers.
   bool deleting = false;
   bool half_numbered = false;  // Some row brought its own `_row` or `_digest`, so only its file can find it.
+  // If set, this is no source. It only says which rows a file of this name had when it was last taken for a copy of
+  // the source with this ticket's id, whose first name this is.
+  std::optional<std::string> copy_of;
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0; }

@@ -69,9 +69,8 @@ def test_of_many_files_at_once_one_is_stored_and_nothing_of_the_others(
             codes = list(pool.map(send, files))
         assert sorted(codes) == [0] + [1] * 5 and list(map(send, files)) == codes
         rows = start.count("\n") + 10
-        [(name, counts)] = sources(cluster, table).items()
-        assert counts == (rows, rows)
-        assert unload(cluster, table, files[codes.index(0)], f"--source={tmp_path / name}") == rows
+        assert max(sources(cluster, table).values()) == (rows, rows)
+        assert unload(cluster, table, files[codes.index(0)]) == rows
         assert not any(stored(cluster, table, key) for key in (1, 5, 11))
 
 

@@ -73,7 +73,67 @@ def test_a_copy_in_any_format_adds_only_what_it_has_more(cluster: Cluster, tmp_p
     assert COPY in message and OTHER in message and len(stored(cluster, table)) == 3
     assert load(cluster, table, copy, COPY) == (1, 3)
     assert load(cluster, table, write(tmp_path / "a.csv", TILL_A + "1,bun\n")) == (0, 4)
-    assert load(cluster, table, copy, OTHER) == (4, 0)
+    assert load(cluster, table, copy) == (0, 4)
+    assert load(cluster, table, copy.rename(tmp_path / "other.ndjson.gz"), OTHER) == (4, 0)
+
+
+@pytest.mark.parametrize("if_changed", [ROTATED, EDITED])
+@pytest.mark.parametrize("together", [False, True])
+def test_a_file_that_its_copy_has_outgrown_has_not_changed(
+    cluster: Cluster, tmp_path: Path, if_changed: str, together: bool
+) -> None:
+    table, job = create(cluster, schema()), (if_changed, COPY)
+    days = [write(tmp_path / f"day{day}.csv", TILL_A + "1,bun\n" * 2 * day) for day in range(3)]
+    for files in [days] * 2 if together else [[day] for day in days * 2]:
+        load(cluster, table, *files, *job)
+    assert numbers(cluster, table) == list(range(1, 8))
+    for more in ("1,bun\n", "1,jam\n"):
+        assert "it has grown, but not to" in refusal(cluster, table, write(days[0], TILL_A + more), *job)
+    assert "correct that one" in refusal(cluster, table, write(days[0], TILL_B), EDITED)
+    assert "Nothing was deleted" in refused_deletion(cluster, table, days[1])
+    assert load(cluster, table, write(days[0], days[2].read_text() + "1,jam\n")) == (1, 7)
+    assert unload(cluster, table, days[0]) == 8
+    assert "source forget" in refusal(cluster, table, days[1], *job)
+    assert load(cluster, table, days[0]) == (8, 0)
+
+
+@pytest.mark.parametrize("more", ["", "1,bun\n"])
+def test_a_file_that_has_moved_can_be_edited(cluster: Cluster, tmp_path: Path, more: str) -> None:
+    table, first, moved = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A), tmp_path / "moved.csv"
+    load(cluster, table, first)
+    load(cluster, table, write(moved, TILL_A + more), COPY)
+    assert EDITED in refusal(cluster, table, write(moved, "k,item\n1,latte\n1,tea\n"))
+    assert load(cluster, table, moved, EDITED) == (2, 0)
+    assert "source forget" in refusal(cluster, table, first, COPY)
+    assert items(cluster, table) == ["latte", "tea"]
+
+
+def test_a_file_may_be_edited_down_to_its_header(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    load(cluster, table, file)
+    assert load(cluster, table, write(file, "k,item\n"), EDITED) == (0, 0)
+    assert not stored(cluster, table) and not sources(cluster, table)
+
+
+def test_versions_keep_out_a_deleted_key_but_no_corrected_file_without_one(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [*schema()["columns"], {"name": "n", "type": "int64"}]
+    table, file = create(cluster, {**schema(), "columns": columns, "version_by": "n"}), tmp_path / "a.csv"
+    for item in ("tea", "bun"):
+        assert load(cluster, table, write(file, f"k,item,n\n1,{item},1\n"), EDITED) == (1, 0)
+    for words in (
+        ["table", "delete", table, "--rows"],
+        ["table", "delete", table, "--source"],
+        ["source", "forget", table],
+    ):
+        change(cluster, table, 1, "update", n=2)
+        cluster.cli(*words, file)
+        assert load(cluster, table, file) == (1, 0) and len(stored(cluster, table)) == 1 + ("forget" in words)
+    keyed = create(
+        cluster, {"columns": [*columns[:2], columns[-1]], "partition_by": "k", "primary_key": ["k"], "version_by": "n"}
+    )
+    load(cluster, keyed, file)
+    unload(cluster, keyed, file)
+    assert "had when it was deleted" in cluster.cli("load", keyed, file).stderr
 
 
 def test_one_file_has_one_name(cluster: Cluster, tmp_path: Path) -> None:
@@ -116,7 +176,7 @@ def test_names_that_shift_with_each_rotation_keep_one_record_of_each_file(cluste
         texts = [f"k,item\n1,{day}a\n", *(f"k,item\n1,{day - age}a\n1,{day - age}b\n" for age in (1, 2))]
         load(cluster, table, *(write(tmp_path / f"log.{age}", text) for age, text in enumerate(texts)), ROTATED, COPY)
     assert items(cluster, table) == [f"{day}{part}" for day in range(6) for part in "ab"][:-1]
-    assert len(sources(cluster, table)) == 6
+    assert cluster.cli("source", "list", table).stdout.count(" loaded ") == 6
 
 
 def test_a_rotated_file_may_start_like_the_last(cluster: Cluster, tmp_path: Path) -> None:

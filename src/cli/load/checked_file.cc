@@ -144,7 +144,8 @@ Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t
   std::size_t at = 0;
   const Result<> read = cut_again([&](Piece piece) -> Result<> {
     const Surveyed surveyed = survey_piece(std::move(piece), columns, rows - run.rows);
-    if (is_checked && (at == pieces_.size() || surveyed.checksum != pieces_[at++].checksum)) return changed();
+    if (is_checked && (at == pieces_.size() || surveyed.checksum != pieces_[at].checksum)) return changed();
+    ++at;
     run.append(surveyed.run);
     std::ignore = TH_TRY(surveyed.survey);
     return run.rows < rows ? Result<>() : fail(Code::failed, "enough", "the rest is not needed");

@@ -12,7 +12,15 @@ namespace {
 // Nothing if no record has its name or its first row. Equal rows may be another till's, so only the name proves it.
 Result<std::optional<SourceRecord>> source_of(const NamedFile& named, const SourceRecords& related) {
   const std::string title = title_of(named.file.path());
-  if (const auto own = std::ranges::find(related, named.name, &SourceRecord::name); own != related.end()) {
+  auto own = std::ranges::find(related, named.name, &SourceRecord::name);
+  if (own != related.end() && own->copy_of) {
+    own = std::ranges::find_if(
+        related, [id = own->ticket.id](const auto& other) { return !other.copy_of && other.ticket.id == id; });
+    if (own == related.end())
+      return fail(Code::not_found, "rows_missing",
+                  "{}: it is a copy of a source that has been deleted, replaced or forgotten", title);
+  }
+  if (own != related.end()) {
     if (TH_TRY(named.file.begins_with(*own))) return *own;
     return fail(
         Code::conflict, "ambiguous_source",
@@ -44,8 +52,8 @@ Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, c
   }
   return fail(Code::not_found, "rows_missing",
               "{}: its {} rows are not stored under the source {}, or a release before 0.7.0 loaded them. `tallyhost "
-              "source list {}` shows the names that "
-              "--source takes. Any rows can be deleted as `tallyhost table rows` prints them",
+              "source list {}` shows the names that --source takes. Any rows can be deleted as `tallyhost table rows` "
+              "prints them",
               title_of(named.file.path()), named.file.rows(), shell_word(named.name), table.name());
 }
 
@@ -76,7 +84,8 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
     if (!source) return Deleted{TH_TRY(delete_as_body(client, table, options, named))};
     if (source->adopted_rows > 0 && !source->deleting) deleted = TH_TRY(delete_as_body(client, table, options, named));
     TH_TRY(table.begin_deletion(client, *source));
-    related = {*source};
+    std::erase_if(related, [&](const SourceRecord& other) { return !other.copy_of || other.name != named.name; });
+    related.push_back(*source);
   } else {
     if (named.earlier && !named.earlier->numbers_rows() && TH_TRY(named.file.needs_options_of(*named.earlier))) {
       return fail(
@@ -102,6 +111,10 @@ Result<Deleted> delete_source(const ClientOptions& cluster, const std::string& t
   Client client = TH_TRY(Client::open(cluster));
   const RemoteTable table = TH_TRY(RemoteTable::open(client, table_name));
   SourceRecord source = TH_TRY(find_named(client, table, name));
+  if (source.copy_of)
+    return fail(Code::bad_request, "usage",
+                "{} is a copy; name its source, which `tallyhost source list` shows as {} or {}", shell_word(name),
+                shell_word(*source.copy_of), shell_word(retired_name(*source.copy_of, source.ticket.id)));
   if (!source.numbers_rows() || source.half_numbered)
     return fail(Code::bad_request, "usage", "the rows of {} bring keys or numbers, so name them with --rows",
                 shell_word(name));

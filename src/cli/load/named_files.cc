@@ -73,7 +73,18 @@ Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std
     first_rows.merge(table.may_have_gained_columns() ? one.file.first_rows()
                                                      : std::set{one.file.first_row(kMaxColumns)});
   }
-  return table.find_sources(client, names, std::vector(first_rows.begin(), first_rows.end()));
+  SourceRecords related = TH_TRY(table.find_sources(client, names, std::vector(first_rows.begin(), first_rows.end())));
+  names.clear();
+  for (const SourceRecord& record : related) {
+    if (record.copy_of) names.insert(names.end(), {*record.copy_of, retired_name(*record.copy_of, record.ticket.id)});
+  }
+  std::ranges::move(TH_TRY(table.find_sources(client, names)), std::back_inserter(related));
+  return related;
+}
+
+std::string retired_name(const std::string& first_name, std::uint64_t id) {
+  const std::string suffix = fmt::format("@{:016x}", id);
+  return first_name.ends_with(suffix) ? first_name : first_name + suffix;
 }
 
 Result<SourceRecord> find_named(Client& client, const RemoteTable& table, const std::string& name) {

@@ -21,8 +21,11 @@ enum class UnknownFiles : std::uint8_t { refuse, allow };
 Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
                                            std::span<const std::string> paths, UnknownFiles unknown_files);
 
-// The records that have these files' names or first rows.
+// The records that have these files' names or first rows, and the sources of the copies among them.
 Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files);
+
+// What a source is called once the file of its first name no longer has all of its rows.
+std::string retired_name(const std::string& first_name, std::uint64_t id);
 
 // The record of this name, or else of the file with this path.
 Result<SourceRecord> find_named(Client& client, const RemoteTable& table, const std::string& name);

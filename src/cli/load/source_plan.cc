@@ -16,6 +16,18 @@ bool has_moved_on(const NamedFile& named, const SourceRecord& now) {
   return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
 }
 
+// It has no first row, so that only sources are found by theirs.
+SourceRecord as_copy(SourceRecord source, std::string name) {
+  return {.name = std::move(name),
+          .ticket = {source.ticket.id},
+          .options = std::move(source.options),
+          .columns = source.columns,
+          .rows = source.rows,
+          .hash = source.hash,
+          .position = source.rows,
+          .copy_of = std::move(source.name)};
+}
+
 }  // namespace
 
 SourceTicket new_ticket() { return {strong_hash(make_secret()) | 1U, 1}; }
@@ -43,11 +55,13 @@ void SourcePlan::want(const SourceRecord& record) {
 
 Result<> SourcePlan::add(const NamedFile& named) {
   of_files_.emplace_back();
-  if (named.file.rows() == 0) return {};
-  if (!named.file.numbered()) return add_keyed(named);
   const auto known = wanted_.find(named.name);
-  if (known == wanted_.end() || !known->second.numbers_rows()) return add_unknown(named, 0);
-  return add_known(named, known->second);
+  const bool is_known = known != wanted_.end() && known->second.numbers_rows();
+  // A log has no rows just after its rotation, and nothing is in doubt then.
+  if (named.file.rows() == 0)
+    return is_known && choices_.if_changed == IfChanged::edited ? add_changed(named, auto(known->second)) : Result<>();
+  if (!named.file.numbered()) return add_keyed(named);
+  return is_known ? add_known(named, auto(known->second)) : add_unknown(named, 0);
 }
 
 Result<> SourcePlan::add_keyed(const NamedFile& named) {
@@ -73,26 +87,47 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   return {};
 }
 
-Result<> SourcePlan::add_known(const NamedFile& named, SourceRecord known) {
-  const CheckedFile& file = named.file;
-  if (!known.deleting && TH_TRY(file.begins_with(known))) {
-    go_on_with(file, std::move(known));
-    return {};
+Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known) {
+  const std::optional<SourceRecord> source = source_of(known);
+  if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
+  if (!source) {
+    return refuse(named,
+                  "it is a copy of a source that has been deleted, replaced or forgotten. To load it as a new one, "
+                  "first run `tallyhost source forget` for {}",
+                  shell_word(known.name));
   }
+  if (known.copy_of && named.file.rows() > known.rows && !TH_TRY(named.file.begins_with(*source))) {
+    return refuse(
+        named,
+        "its first {} rows are those of the source {}, and it has grown, but not to that source's {} rows. "
+        "If it only lags behind, it needs no load. If its new rows are others, load them from a file of their own",
+        known.rows, shell_word(source->name), source->rows);
+  }
+  go_on_with(named, *source);
+  return {};
+}
+
+Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& known) {
+  const CheckedFile& file = named.file;
   const auto stored = stored_.find(known.name);
   if (stored == stored_.end() || has_moved_on(named, stored->second))
     return refuse(named, "another command has changed its source while it was being read; load it again");
+  std::optional<SourceRecord> source = source_of(known);
   if (choices_.if_changed == IfChanged::edited) {
-    if (std::ranges::count(of_files_, known.name) > 0)
-      return refuse(named, "another file of this load is a copy of the rows that it would replace; load it by itself");
-    replaced_.insert(known.name);
-    return add_unknown(named, known.ticket.id);
+    if (!source || source->rows != known.rows || !stored_.contains(source->name) ||
+        std::ranges::count(of_files_, source->name) > 0)
+      return refuse(
+          named, "another file goes on from the rows that it would replace; correct that one, and load it by itself");
+    replaced_.insert(source->name);
+    want(as_copy(*source, source->name));
+    add_new(named);
+    return {};
   }
-  if (known.deleting) {
+  if (source && source->deleting) {
     return refuse(named,
                   "the deletion of its source has begun and not ended. Let it end, or finish it with `tallyhost table "
                   "delete TABLE --source={}`",
-                  shell_word(known.name));
+                  shell_word(source->name));
   }
   if (TH_TRY(file.needs_options_of(known))) {
     return refuse(
@@ -114,12 +149,8 @@ Result<> SourcePlan::add_known(const NamedFile& named, SourceRecord known) {
                            title_of(file.path())));
   }
   // The old file may yet come under another name, so its record stays.
-  by_first_row_[known.first_row].erase(known.name);
-  wanted_.erase(known.name);
-  known.name = fmt::format("{}@{:016x}", named.name, known.ticket.id);
-  std::ranges::replace(of_files_, std::optional(named.name), std::optional(known.name));
-  retired_.insert(known.name);
-  want(known);
+  if (source && !known.copy_of) retire(*source);
+  forget(named.name);
   return add_unknown(named, known.ticket.id);
 }
 
@@ -128,8 +159,7 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
   const SourceRecord* alike = nullptr;
   const SourceRecord* original = nullptr;
   std::set<std::string> rivals;
-  // The user has said what an edited file is.
-  if (choices_.if_alike != IfAlike::other && !replaced_.contains(named.name)) {
+  if (choices_.if_alike != IfAlike::other) {
     for (const std::uint64_t first_row : file.first_rows()) rivals.merge(std::set(by_first_row_[first_row]));
   }
   for (const std::string& name : rivals) {
@@ -140,7 +170,7 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
       original = &other;
   }
   if (original != nullptr && choices_.if_alike == IfAlike::copy) {
-    go_on_with(file, *original);
+    go_on_with(named, *original);
     return {};
   }
   if (original != nullptr) {
@@ -160,21 +190,61 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
   }
   if (choices_.if_alike != IfAlike::other && by_first_row_[file.first_row(kMaxColumns)].empty())
     unrivalled_.insert(named.name);
-  SourceRecord record{named.name, new_ticket()};
-  file.describe(record);
-  want(record);
-  of_files_.back() = named.name;
+  add_new(named);
   return {};
 }
 
-void SourcePlan::go_on_with(const CheckedFile& file, SourceRecord source) {
-  file.describe(source);
+void SourcePlan::add_new(const NamedFile& named) {
+  if (named.file.rows() == 0) return forget(named.name);
+  SourceRecord record{named.name, new_ticket()};
+  named.file.describe(record);
+  want(record);
+  of_files_.back() = named.name;
+}
+
+void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
+  const bool is_copy = named.name != source.name;
+  if (is_copy && named.file.rows() > source.rows && source.name != retired_name(source.name, source.ticket.id)) {
+    const SourceRecord left_behind = as_copy(source, source.name);
+    retire(source);
+    want(left_behind);
+  }
+  if (is_copy && !named.made_up_name) {
+    SourceRecord seen = source;
+    named.file.describe(seen);
+    want(as_copy(std::move(seen), named.name));
+  }
+  if (!is_copy || named.file.rows() > source.rows) named.file.describe(source);
   if (choices_.resend) {
     ++source.ticket.generation;
     source.position = source.adopted_rows;
   }
   want(source);
   of_files_.back() = source.name;
+}
+
+std::optional<SourceRecord> SourcePlan::source_of(const SourceRecord& record) const {
+  if (!record.copy_of) return record;
+  for (const std::string& name : {retired_name(*record.copy_of, record.ticket.id), *record.copy_of}) {
+    const auto found = wanted_.find(name);
+    if (found != wanted_.end() && !found->second.copy_of && found->second.ticket.id == record.ticket.id)
+      return found->second;
+  }
+  return std::nullopt;
+}
+
+void SourcePlan::retire(SourceRecord& source) {
+  const std::optional first_name = std::exchange(source.name, retired_name(source.name, source.ticket.id));
+  if (unrivalled_.contains(*first_name)) unrivalled_.insert(source.name);
+  forget(*first_name);
+  std::ranges::replace(of_files_, first_name, std::optional(source.name));
+  retired_.insert(source.name);
+  want(source);
+}
+
+void SourcePlan::forget(const std::string& name) {
+  if (const auto gone = wanted_.extract(name)) by_first_row_[gone.mapped().first_row].erase(name);
+  unrivalled_.erase(name);
 }
 
 std::vector<std::optional<SourceRecord>> SourcePlan::sources() const {

@@ -23,6 +23,9 @@ struct Choices {
 //   a new name     has the first row of some source      a copy or another source: IfAlike says which
 //   a new name     has not                               new
 //
+// A copy's name gets a record too, so that each file is compared with what that very name last held. A source that a
+// copy has outgrown leaves its name, where such a record stays.
+//
 // That is for rows without a key. A file whose rows have one is refused only if new options would change their keys.
 class SourcePlan {
  public:
@@ -42,10 +45,16 @@ class SourcePlan {
 
  private:
   Result<> add_keyed(const NamedFile& named);
-  Result<> add_known(const NamedFile& named, SourceRecord known);
+  Result<> add_known(const NamedFile& named, const SourceRecord& known);
+  Result<> add_changed(const NamedFile& named, const SourceRecord& known);
   // `predecessor` is the id of the source that had its name.
   Result<> add_unknown(const NamedFile& named, std::uint64_t predecessor);
-  void go_on_with(const CheckedFile& file, SourceRecord source);
+  void add_new(const NamedFile& named);
+  void go_on_with(const NamedFile& named, SourceRecord source);
+  // Itself, or what it is a copy of, unless that has gone.
+  std::optional<SourceRecord> source_of(const SourceRecord& record) const;
+  void retire(SourceRecord& source);
+  void forget(const std::string& name);
   void want(const SourceRecord& record);
 
   Choices choices_;
