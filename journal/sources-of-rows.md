@@ -1,5 +1,7 @@
 # Telling sources apart in a table without a key
 
+This was the design up to release 0.6.0. [Sources](sources.md) replaced it.
+
 A row's `_digest` is a hash of the rows of its file up to it. So the stored rows of all files form a tree, and two files that start
 alike share its trunk. The aim was that two sources are two sets of rows, that a file which has grown still adds only its new rows, and
 that no stored digest changes.

@@ -5,10 +5,6 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
-- [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
-- [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
-- [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
@@ -19,24 +15,18 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Fixed in part
 
-- [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
-- [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
-- [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
 - [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
-- [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 
 ## Fixed
@@ -44,6 +34,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
+- [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
@@ -72,6 +63,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Guests were handed the node's heap, and the strings of deleted rows](chunks-hold-bytes-of-other-rows.md)
 - [The churn test judged a cluster in the middle of a drain](churn-test-judges-half-a-drain.md)
 - [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
+- [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
@@ -99,6 +91,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Requests were refused long after their deadline, or never](deadlines-are-overrun-at-the-door.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
+- [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [Python's `delete_rows` passed over the rows that `insert` had stored](deletion-by-content-passes-over-keyed-rows.md)
 - [Deleting one file took another's rows if they agreed for 8,192 rows](deletion-misses-a-late-fork.md)
 - [`table delete --rows` misses the rows that the same file loaded](deletion-misses-numbered-rows.md)
@@ -106,6 +99,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A deletion by content that races the load of the grown file takes that file's first rows](deletion-races-a-grown-file.md)
 - [A deletion took a line of totals or a blank line for the empty key](deletion-takes-a-total-for-a-key.md)
 - [`table delete --rows` took half a line for a key](deletion-takes-half-a-line.md)
+- [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
@@ -145,6 +139,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`TH_FIELDS` could miss a member if the struct or its base had a constructor](fields-miss-a-member-beside-a-constructor.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
+- [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
@@ -152,6 +147,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
+- [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
 - [A lone fork serves for good, through sound nodes too and without an alarm, if they cannot elect a leader](fork-serves-beside-one-sound-disk.md)
 - [An old copy of an only node takes the partitions that have left it](fork-takes-moved-partitions.md)
@@ -163,6 +159,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A full node that has missed a move keeps a dropped table for good](full-node-keeps-a-dropped-table-after-a-move.md)
 - [A full node asks the voters that it last knew, so after a move it keeps deleted rows, or deletes its replica while another is down](full-node-polls-voters-that-have-left.md)
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
+- [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
@@ -247,6 +244,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
+- [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
 - [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)
@@ -263,6 +261,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
 - [Parquet that b4b186c had loaded with `--null=nan` was stored again](old-parquet-text-nan-doubles.md)
+- [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
@@ -411,6 +410,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
+- [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)

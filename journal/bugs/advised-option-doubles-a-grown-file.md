@@ -1,6 +1,6 @@
 # The option that a grown file's new row needed stored its old rows again
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_readings.py`. The rest of this page is from before that.
 
 **Found by:** the connectors tester, at eff5589.
 

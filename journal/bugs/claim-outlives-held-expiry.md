@@ -1,6 +1,6 @@
 # A file that followed a shorter retention is refused when it is sent again
 
-**Status:** Open.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_bodies.py`. The rest of this page is from before that.
 
 **Found by:** the tester of the fixes to rescues and restores, at a4a0f8e. [The hold on all expiry](backfill-is-lost-by-the-steps-of-a-restore.md) caused it.
 

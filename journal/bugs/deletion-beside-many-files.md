@@ -1,6 +1,6 @@
 # A large file cannot be deleted from a table without a key that holds many such files
 
-**Status:** Open.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_file_deletions.py`. The rest of this page is from before that.
 
 **Found by:** the connectors tester, at eff5589.
 

@@ -1,6 +1,6 @@
 # A large file's deletion times out under three options at once
 
-**Status:** Open.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_file_deletions.py`. The rest of this page is from before that.
 
 **Found by:** the tester of the last fixes, at f7a5004. [The further readings](advised-option-doubles-a-grown-file.md) caused it.
 

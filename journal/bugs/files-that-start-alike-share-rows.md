@@ -1,6 +1,6 @@
 # A table without a key drops the rows that two files start with
 
-**Status:** Fixed in part
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_sources.py`. The rest of this page is from before that.
 
 **Found by:** the `usage` tester and the `known` tester, at b4b186c
 

@@ -1,6 +1,6 @@
 # A file passes for a grown one if the stored row at which it parts from another was updated or deleted
 
-**Status:** Fixed in part
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_sources.py`. The rest of this page is from before that.
 
 **Found by:** the author of [the check of sources](../sources-of-rows.md)
 

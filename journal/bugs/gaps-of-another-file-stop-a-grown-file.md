@@ -1,6 +1,6 @@
 # A grown file without a claim is refused because another file has lost a row
 
-**Status:** Open.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_sources.py`. The rest of this page is from before that.
 
 **Found by:** the tester of the loading fixes, at 098f4d9.
 

@@ -14,6 +14,8 @@ A writer may also close the file there and append later. So in a table without a
 **What is left:** A closed file that ends in its first pair, as `1,"{"`, has the bytes of a finished file with the value `{`. Nothing tells them apart, and to ask would refuse every fresh export that quotes all fields
 and has no last line end. In a table with a key, [no closed file is doubted](half-a-line-becomes-a-row.md) for being fresh.
 
-**Test:** `tests/test_half_a_quoted_value.py`, whose case of the first pair is expected to fail.
+**Since 0.7.0:** The exception has gone. In a table without a key, any fresh file without a last line end needs `--last-line`.
+
+**Test:** `tests/loading/test_unfinished_files.py`.
 
 **Cost:** A fresh, finished file with doubled quotes and no last line end needs `--last-line=whole` for a table without a key, as one that ends unquoted does.

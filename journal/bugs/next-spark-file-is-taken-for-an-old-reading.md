@@ -1,6 +1,6 @@
 # The next day's Parquet file from Spark was refused as an old reading
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_readings.py`. The rest of this page is from before that.
 
 **Found by:** the tester of the loading fixes, at 098f4d9.
 

@@ -1,6 +1,6 @@
 # A file that an earlier release read otherwise doubled once its first rows had gone
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_readings.py`. The rest of this page is from before that.
 
 **Found by:** the loading fix tester.
 

@@ -1,6 +1,6 @@
 # A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed
 
-**Status:** Fixed in part.
+**Status:** Fixed in part. Since 0.7.0 nothing looks for old readings, and [such a file is an upgrade step](../sources.md#what-is-left).
 
 **Found by:** the operator tester, at d0bcc98.
 

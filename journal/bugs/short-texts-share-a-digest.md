@@ -1,6 +1,6 @@
 # Rows with a short text in neighbouring columns can get one `_digest`
 
-**Status:** Fixed in part
+**Status:** Fixed in 0.7.0 by [sources](../sources.md), and tested in `tests/loading/test_bodies.py`. The rest of this page is from before that.
 
 **Found by:** the `outside` tester, at b4b186c
 

@@ -8,8 +8,8 @@
 
 **Cause:** The names of a second header may stand in any order. The check of folders does not know the table. And that first row is stored as it reads without the zone.
 
-**Fix:** None was tried. Each refusal stores nothing, and the bugs that the checks ended were silent.
+**Fix:** The check of folders now knows the table, and the third went with [the other readings](../sources.md). The first stays, since two joined exports have the same bytes; its refusal names `--headers=keep`.
 
-**Test:** `test_a_row_that_has_the_names_in_another_order_is_stored` in `tests/test_years_and_folders.py` is expected to fail. The other two have none.
+**Test:** `test_a_row_that_has_the_names_in_another_order_is_stored_on_request` and `test_a_load_may_run_inside_a_folder_that_names_no_column`.
 
 **Cost:** None.

@@ -1,0 +1,60 @@
+# A row without a key is known by its source and position
+
+Up to release 0.6.0 a row's `_digest` was a hash of its file's rows up to it, and the stored rows were the only memory of a file ([that design](sources-of-rows.md)).
+So `load` had to guess from what was left in the table whether it had seen a file. Eleven known issues came from that guess, and six of them lost or doubled rows. One more was not listed: after
+a key's rows were erased, one new line in the file stored them all again. Claims, holds, searches for forks and probes for old readings each closed some cases and refused some right files.
+The last commit that has them is the parent of f6cd625.
+
+Now each source has a record that outlives its rows, and where a file could be two things the user says which. [The format](../docs/formats/sources.md) has the steps.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where records lie | in one partition for each table, as rows of a hidden table | The catalog is copied to every node. A map in the manifest is written again at each checkpoint. Spread by name, two files with one first row could not be told apart in one entry |
+| A file's id | random | With a hash of the name, a rotated file's rows would meet the old ones. With a hash of the content, two days with equal sales would be one |
+| A body's id | a hash of its bytes | A hash of its rows needs a second pass, and changes with options and new columns, which would double a retry |
+| A file's hash | a polynomial over the rows as read, modulo 2^61 - 1 | Modulo 2^64, the Thue-Morse sequence of 4,096 rows and its opposite collide. A hash of the bytes would spare the parsing, but a file that is packed or saved again would be another |
+| In a table with a key | only the key is hashed | With all values, a correction by `--timezone` and `replace` would be refused |
+| An edited file | its old rows are found by a scan and deleted. It is refused if some have gone | To keep them and send only the rest corrects nothing, and an inserted line doubles a row. To replace without the count brings erased rows back |
+
+**The record alone is not enough.** It moves after the rows and lies in another partition. A loader that dies between the two leaves rows beyond the position, and a node can pause between reading the record and
+sending the shares. In both cases a row that is erased meanwhile would return. Ids for pieces do not help, as a grown file is cut at other places. So each partition notes the ranges of a source that it has taken, and the generation.
+The note lies among the keyed writes and ends with them, after a day. A permanent one would cost a row for each source in each partition, and a broadcast to forget it.
+
+**The record is read before the file is opened.** Otherwise a slow load of a growing file can meet the record of a later load, find its own file shorter, and take it for rotated.
+
+## Measured
+
+Three nodes and the command shared four cores, on a machine that was busy with builds. There were 24 partitions, and the CSV file had 6 million rows and 263 MiB, with uneven keys. The releases ran in turn, three times each.
+
+| Case | 0.6.0, s | Now, s | CPU of the nodes, s |
+|---|---|---|---|
+| First load, without a key | 6.9, 9.0, 7.4 | 6.3, 7.0, 5.9 | 16.6-18.8, now 15.9-16.7 |
+| The same, grown by 1% | 33.2, 34.7, 31.9 | 1.2, 1.4, 1.4 | 40.4-42.1, now 0.2-0.3 |
+| First load, with a key | 4.8, 5.0, 5.3 | 5.7, 4.3, 5.1 | 10.4-12.8, now 9.7-12.4 |
+| 500 files of 20 rows, without a key | 12.5, 11.5, 12.3 | 4.0, 3.2, 3.0 | 4.9-5.5, now 1.8-2.0 |
+| The same with a key | 3.0, 2.9, 1.7 | 2.9, 2.1, 2.0 | 0.9-1.0, now 0.9-1.1 |
+| Deleting the grown file; by its name | too large | 7.2, 5.5; 7.8 | 12.1-13.2 |
+
+The grown load is all parsing in the command. Hashing the keys costs it about 0.3 s of CPU for 6 million rows.
+
+## Wrong guesses
+
+- A swap that names the record which it expects seemed harmless to repeat. A late copy of the one that creates a record made it again after its deletion, and the next load stored nothing. Swaps now apply once under their key.
+- One hash of the first row seemed enough. After the table had gained a column that the file has, a copy had another first row and was stored again. The loader now asks for that row under each set of columns that the table can have had.
+- A copy seemed to need no record. The tester, a model, showed that a file whose copy had outgrown it then looked rotated or edited, which doubled or deleted rows, and that a moved file was doubled by an edit of its first row. Every name now has a record of what it last held.
+- The claims could not all go. Whether an old log entry stored its rows rests on them, so `partition/old_claims` stays. They also tell the repeat of a body from 0.4.0 to 0.6.0, which keeps its old numbers.
+
+## What is left
+
+| Case | Why |
+|---|---|
+| A file with a new name and a new first row is new, even if it repeats stored rows or is a copy that is read under other options | Another till's export can have the same bytes |
+| A load that was cut short and is finished over a day later stores again those rows beyond its position that were erased meanwhile | The partitions' notes have ended |
+| In a table with a key, a file has no record until this release loads it. If that first load reads its keys otherwise than an earlier release did, it stores them again | The table is the same as if the old rows had come from another file |
+| A body without a key that a release before 0.4.0 stored, or whose first row has gone, is stored again if it is sent after the upgrade | It has no claim |
+| If the partition with the records goes on from an older disk, the files that it forgot are new | Their records were acknowledged writes, and went with the others |
+| A CSV file whose writer has closed it in the middle of its last value is taken whole in a table with a key, and in any table after ten minutes | A finished file has the same bytes, and waiting does not tell them apart. The next load is refused as a conflict or an edit, unless the value is in the key |
+| A row with the header's names in another order needs `--headers=keep` | Two exports that were joined have the same bytes |
+| Each load reads two columns of all of its table's records | It was not timed beyond 1,010 records |
