@@ -174,7 +174,7 @@ struct Joining {
   };
   using Body = std::function<void(Sales, Owners, Partial&)>;
   static inline Body body;
-  static void key(Sales sales, const Owners& owners, Partial& out) { body(sales, owners, out); }
+  static void key(Sales& sales, const Owners& owners, Partial& out) { body(sales, owners, out); }
   static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.sums); }
 };
 

@@ -14,6 +14,12 @@ namespace tallyhost::detail {
 
 using Turn = void (*)();
 
+// Lets a function take its input by any kind of reference.
+template <class Input>
+[[gnu::always_inline]] inline Input& named(Input&& input [[clang::lifetimebound]]) {
+  return static_cast<Input&>(input);
+}
+
 // Numbers the members of a Partial, and their measures, as the runtime does.
 template <class Partial, class Members = MembersOf<Partial>>
 class RemotePartial;
@@ -121,9 +127,9 @@ class TurnStage<Stage, Types<Functions...>, Types<Inputs...>> {
     if constexpr (sizeof...(Inputs) > 1) TurnHeap::current()->key_mark = Input::kKeyMark;
     typename Input::Reader reader;
     if constexpr (Function::kHasArgs) {
-      [[clang::always_inline]] Stage::row(pass_args<Function>(args), reader.read(), Out::open());
+      [[clang::always_inline]] Stage::row(pass_args<Function>(args), named(reader.read()), Out::open());
     } else {
-      [[clang::always_inline]] Stage::row(reader.read(), Out::open());
+      [[clang::always_inline]] Stage::row(named(reader.read()), Out::open());
     }
   }
 
@@ -139,9 +145,9 @@ class TurnStage<Stage, Types<Functions...>, Types<Inputs...>> {
   template <class Function>
   [[gnu::always_inline]] static void call_key(typename Inputs::Reader&&... readers) {
     if constexpr (Function::kHasArgs) {
-      [[clang::always_inline]] Stage::key(pass_args<Function>(args), Inputs(readers)..., Out::open());
+      [[clang::always_inline]] Stage::key(pass_args<Function>(args), named(Inputs(readers))..., Out::open());
     } else {
-      [[clang::always_inline]] Stage::key(Inputs(readers)..., Out::open());
+      [[clang::always_inline]] Stage::key(named(Inputs(readers))..., Out::open());
     }
   }
 
