@@ -44,6 +44,7 @@ The grown load is all parsing in the command. Hashing the keys costs it about 0.
 - A swap that names the record which it expects seemed harmless to repeat. A late copy of the one that creates a record made it again after its deletion, and the next load stored nothing. Swaps now apply once under their key.
 - One hash of the first row seemed enough. After the table had gained a column that the file has, a copy had another first row and was stored again. The loader now asks for that row under each set of columns that the table can have had.
 - A copy seemed to need no record. The tester, a model, showed that a file whose copy had outgrown it then looked rotated or edited, which doubled or deleted rows, and that a moved file was doubled by an edit of its first row. Every name now has a record of what it last held.
+- A path seemed to name one file for the length of a load. The seeded test rotated it in between, in 4 seeds of 24, and the new file was read up to the old one's size. The check now reads the file that was measured, and later passes must meet its checksums.
 - The claims could not all go. Whether an old log entry stored its rows rests on them, so `partition/old_claims` stays. They also tell the repeat of a body from 0.4.0 to 0.6.0, which keeps its old numbers.
 
 ## What is left

@@ -95,6 +95,13 @@ def test_a_slow_load_does_not_take_a_file_that_has_grown_for_a_rotated_one(clust
     assert numbers(cluster, table) == [1, 2, 3, 4]
 
 
+def test_a_file_that_takes_the_name_of_a_checked_one_is_not_read_in_its_place(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    rotation = before("/sources", 2, lambda: write(tmp_path / "next", "k,item\n1," + "x" * 99 + "\n").rename(file))
+    assert "has changed since it was checked" in load_through(cluster, rotation, table, file)
+    assert not stored(cluster, table)
+
+
 def test_a_load_that_stopped_between_pieces_keeps_its_start(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), long_file(tmp_path / "a.csv", 2200)
     assert load_through(cluster, lambda path: "/rows" not in path or "skipped_lines=0" in path, table, file)

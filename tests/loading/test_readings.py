@@ -202,6 +202,12 @@ def test_a_grown_file_is_seen_without_a_new_column(
     assert notes == [None] * (rows - gone) + ["hot"] * 20 and not stored(cluster, table, 2)
 
 
+def test_a_table_that_was_never_altered_takes_a_file_with_one_more_column(cluster: Cluster, tmp_path: Path) -> None:
+    table, text = create(cluster, schema("till", "note")), "k,item,note,till\n" + f"1,{'x' * 3991},hot,a\n" * 2200
+    load(cluster, table, write(tmp_path / "b.csv", text.replace(",hot,", ",,")))
+    assert load(cluster, table, write(tmp_path / "a.csv", text)) == (2200, 0)
+
+
 def test_a_column_that_the_table_gains_during_a_load_doubles_no_row(cluster: Cluster, tmp_path: Path) -> None:
     def add_column(_method: str, path: str, _body: bytes) -> bool:
         if "/rows" in path and "skipped_lines=0" not in path:

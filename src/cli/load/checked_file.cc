@@ -47,8 +47,10 @@ Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& read
                                        std::uint64_t likely_rows) {
   Result<Snapshot> snapshot = Snapshot::take(path);
   if (!snapshot) return load::explain(path, false, snapshot.error());
-  CheckedFile file(schema, reading, std::make_shared<const Snapshot>(*std::move(snapshot)));
+  const auto shared = std::make_shared<Snapshot>(*std::move(snapshot));
+  CheckedFile file(schema, reading, shared);
   if (const Result<> surveyed = file.survey(likely_rows); !surveyed) return file.explain(surveyed.error());
+  shared->let_go();
   return file;
 }
 
@@ -203,10 +205,14 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) c
   return take(std::move(last));
 }
 
+// A text that has passed the check can be refused only if it is no longer the same.
 Result<> CheckedFile::cut_again(Fn<Result<>(Piece)> take) const {
-  Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
-  Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
-  return cut(input, std::move(start), std::move(take));
+  const Result<> was_cut = [&]() -> Result<> {
+    Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
+    Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
+    return cut(input, std::move(start), std::move(take));
+  }();
+  return !was_cut && was_cut.error().code == Code::bad_request && !pieces_.empty() ? changed() : was_cut;
 }
 
 // Where rows are numbered, no key would let the whole row replace half of it.

@@ -67,7 +67,8 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
   if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
     taken.unfinished_ = has_writer(file).value_or(has_changed_lately(status));
-    if (path == "-") taken.kept_ = std::move(file);
+    taken.kept_ = std::move(file);
+    taken.has_path_ = path != "-";
   } else {
     taken.kept_ = TH_TRY(spool(file));
     if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);

@@ -11,6 +11,11 @@ class Snapshot {
   static Result<Snapshot> take(const std::string& path);
 
   Result<Input> open(const Schema* table, ParquetOptions parquet) const;
+  // Closes the file if its path can be opened again, since a load may have more files than descriptors. From then on,
+  // open() may give another file that has taken the name, which the caller must notice.
+  void let_go() {
+    if (has_path_) kept_ = Descriptor();
+  }
   const std::string& path() const { return path_; }
 
   // Whether its writer seems not to have finished: it has the file open, may have it open, or has stopped at the end of
@@ -20,7 +25,8 @@ class Snapshot {
 
  private:
   std::string path_;
-  Descriptor kept_;  // Unless the path can be opened again.
+  Descriptor kept_;
+  bool has_path_ = false;
   std::int64_t size_bytes_ = 0;
   bool unfinished_ = false;
   bool changed_lately_ = false;

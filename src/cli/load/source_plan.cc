@@ -12,6 +12,13 @@ std::unexpected<Error> refuse(const NamedFile& named, fmt::format_string<Argumen
               fmt::format(why, std::forward<Arguments>(arguments)...));
 }
 
+std::unexpected<Error> orphaned(const NamedFile& named) {
+  return refuse(named,
+                "it was a copy of a source that has been deleted, replaced or forgotten. To load it as a new one, "
+                "first run `tallyhost source forget` for {}",
+                shell_word(named.name));
+}
+
 bool has_moved_on(const NamedFile& named, const SourceRecord& now) {
   return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
 }
@@ -90,12 +97,7 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
 Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known) {
   const std::optional<SourceRecord> source = source_of(known);
   if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
-  if (!source) {
-    return refuse(named,
-                  "it is a copy of a source that has been deleted, replaced or forgotten. To load it as a new one, "
-                  "first run `tallyhost source forget` for {}",
-                  shell_word(known.name));
-  }
+  if (!source) return orphaned(named);
   if (known.copy_of && named.file.rows() > known.rows && !TH_TRY(named.file.begins_with(*source))) {
     return refuse(
         named,
@@ -114,7 +116,8 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
     return refuse(named, "another command has changed its source while it was being read; load it again");
   std::optional<SourceRecord> source = source_of(known);
   if (choices_.if_changed == IfChanged::edited) {
-    if (!source || source->rows != known.rows || !stored_.contains(source->name) ||
+    if (!source) return orphaned(named);
+    if (source->rows != known.rows || !stored_.contains(source->name) ||
         std::ranges::count(of_files_, source->name) > 0)
       return refuse(
           named, "another file goes on from the rows that it would replace; correct that one, and load it by itself");
