@@ -68,7 +68,8 @@ def test_a_route_takes_only_those_with_its_right(cluster, tokens, method, patter
     if needs != "any_token":
         assert status(tokens["any_token"]) == 403
         assert status(tokens[f"all but {needs}"]) == 403
-    allowed = tokens["read" if (method, pattern) == ("GET", "/v1/tables/{name}") else needs]
+    needs_either_right = method == "GET" and pattern in ("/v1/tables/{name}", "/v1/tables/{name}/sources")
+    allowed = tokens["read" if needs_either_right else needs]
     assert status(allowed) not in (401, 403)
 
 

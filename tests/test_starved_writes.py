@@ -69,6 +69,9 @@ def test_a_client_tries_a_large_body_twice_at_an_overloaded_node(tmp_path: Path,
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path.endswith("/sources"):
+                self.answer(200, {"encoded": "AA=="})  # No records.
+                return
             tries.append(self.connection.getsockname()[1])
             refusal = {"status": 503, "code": "unavailable", "reason": "overloaded", "detail": "", "retryable": True}
             self.answer(*((503, refusal) if len(tries) < 4 else (200, {"inserted": 2000, "duplicates": 0})))
