@@ -116,7 +116,7 @@ def test_routes_show_before_their_first_call_and_refusals_stay_counted(start_clu
     stranger = make_token(cluster, "stranger")["token"]
     sign_in(browser, cluster.url(1), cluster.token)
     reuse = {route: reuses for _, route, reuses, *_ in cells(browser, "#routes")}
-    assert [reuse[route] for route in ("POST /summary", "POST /velocity", "GET /sites")] == ["yes", "no", "no"]
+    assert [reuse[route] for route in ("POST /summary", "POST /velocity", "GET /balance")] == ["yes", "no", "no"]
 
     for number in range(30):
         node = number % 3 + 1
