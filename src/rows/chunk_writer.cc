@@ -174,10 +174,16 @@ void ChunkWriter::write_shared_texts(Output& output) {
   static_assert(SharedDictionary::kMaxCodes == UINT8_MAX + 1);
   const std::span codes(array_at<std::uint16_t>(buffer_, output.values), rows_);
   std::array<bool, SharedDictionary::kMaxCodes> used{true};  // A null has code 0.
-  for (const std::uint16_t code : codes) used[static_cast<std::uint8_t>(code)] = true;
-
   const SharedDictionary& dictionary = *output.dictionary;
   const std::uint32_t known = dictionary.codes();
+  // A few strings have usually all come within the first rows.
+  constexpr std::size_t kRowsBetweenLooks = 64;
+  for (std::size_t first = 0; first < rows_ && std::memchr(used.data(), 0, known) != nullptr;
+       first += kRowsBetweenLooks) {
+    for (const std::uint16_t code : codes.subspan(first, std::min(kRowsBetweenLooks, rows_ - first)))
+      used[static_cast<std::uint8_t>(code)] = true;
+  }
+
   auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
   auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
   *bounds++ = end;

@@ -239,6 +239,25 @@ class Host {
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
+  Env& env() { return env_; }
+  Scheduler& scheduler() { return scheduler_; }
+  OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
+    OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
+    setup.expected = random().one_of<Duration>({1ms, 5ms});
+    for (std::uint32_t i = 0; i < versions.size(); ++i) {
+      setup.order.targets.partitions.emplace_back(i);
+      if (versions[i]) setup.shards.push_back({i, versions[i].get()});
+    }
+    setup.pinned = std::make_shared<Versions>(versions);
+    return setup;
+  }
+
+  OrderRun::Outcome run_plainly(const Job& job, const Versions& versions) {
+    OrderRun::Setup setup = setup_for(job, versions);
+    setup.plain = true;
+    return run(setup);
+  }
+
  private:
   static Env& boot(fake::World& world, unsigned cores, std::uint64_t row_cache_bytes) {
     world.limits().row_cache_bytes = row_cache_bytes;
@@ -250,17 +269,6 @@ class Host {
   OrderRunner& runner() {
     const auto version = [this](PartitionId id) { return replicas_[id.value].partition().version(); };
     return runner_ ? *runner_ : runner_.emplace(env_, scheduler_, version);
-  }
-
-  OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
-    OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
-    setup.expected = random().one_of<Duration>({1ms, 5ms});
-    for (std::uint32_t i = 0; i < versions.size(); ++i) {
-      setup.order.targets.partitions.emplace_back(i);
-      if (versions[i]) setup.shards.push_back({i, versions[i].get()});
-    }
-    setup.pinned = std::make_shared<Versions>(versions);
-    return setup;
   }
 
   std::uint32_t home(std::int64_t account) const {
@@ -285,12 +293,6 @@ class Host {
     OrderRun::start(env_, scheduler_, setup, [&](OrderRun::Outcome done) { outcome = std::move(done); });
     TH_CHECK(world_.run_until([&] { return outcome.has_value(); }));
     return *std::move(outcome);
-  }
-
-  OrderRun::Outcome run_plainly(const Job& job, const Versions& versions) {
-    OrderRun::Setup setup = setup_for(job, versions);
-    setup.plain = true;
-    return run(setup);
   }
 
   static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {

@@ -31,8 +31,8 @@ constexpr std::string_view kLinkFlags =
     "-shared -nostdlib -fuse-ld=lld guest.o memory.c switch.s -o guest.so "
     "-Wl,-z,defs,--gc-sections,-z,nostart-stop-gc,--lto-partitions=4,--threads=1,-mllvm,-x86-cmov-converter=false "
     "-Xlinker --lto-newpm-passes=function(lower-expect,sroa,simplifycfg),cgscc(inline),globaldce,"
-    "function(sroa,early-cse<memssa>,simplifycfg,instcombine<no-verify-fixpoint>,loop-mssa(loop-rotate,licm),"
-    "loop-vectorize,simplifycfg)";
+    "function(sroa,early-cse<memssa>,simplifycfg,instcombine<no-verify-fixpoint>,lower-constant-intrinsics,"
+    "simplifycfg,early-cse<memssa>,simplifycfg,loop-mssa(loop-rotate,licm),loop-vectorize,simplifycfg)";
 
 struct Toolchain {
   std::string clang = "clang-19";

@@ -68,6 +68,7 @@ Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view 
   barred.erase(barred.begin(), barred.lower_bound(module.num_func_imports));
 
   BarredCode code(source, graph.reaching(imports_that_need_turn(module)));
+  const Functions logging = graph.reaching(graph.imports_named("log"));
   TurnLoops loops;
   std::string text;
   for (const wabt::Index function : barred) text += code.declaration(function) + ";\n";
@@ -79,9 +80,16 @@ Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view 
   for (const wabt::Index function : turns) {
     text += TH_TRY(code.turn_definition(function));
     const bool tries_lockstep = code.size(function) <= kMostLockstepInstructions;
-    text += by_key.contains(function)
-                ? fmt::format("TH_KEY_LOOP(th_loop_f{0}, th_turn_f{0})\n", function)
-                : fmt::format("TH_ROW_LOOP(th_loop_f{0}, th_turn_f{0}, {1})\n", function, tries_lockstep);
+    // The straight loop may take a row only to abandon it, which would repeat that row's lines in the log.
+    const bool may_be_straight = !by_key.contains(function) && tries_lockstep && !logging.contains(function);
+    const std::string straight = may_be_straight ? fmt::format("th_straight_f{}", function) : "th_no_straight_loop";
+    if (may_be_straight) {
+      text += fmt::format("TH_STRAIGHT_LOOP({}, th_turn_f{})\n", straight, function);
+      loops.symbols.push_back({straight, function});
+    }
+    text += by_key.contains(function) ? fmt::format("TH_KEY_LOOP(th_loop_f{0}, th_turn_f{0})\n", function)
+                                      : fmt::format("TH_ROW_LOOP(th_loop_f{0}, th_turn_f{0}, {1}, {2})\n", function,
+                                                    tries_lockstep, straight);
     loops.symbols.push_back({fmt::format("th_loop_f{}", function), function});
   }
   loops.source = fmt::format("{}#pragma clang section text = \"th_guest\"\n{}#pragma clang section text = \"\"\n{}",

@@ -150,6 +150,10 @@ TEST_P(EitherShape, EveryTurnStartsFromTheSameState) {
   const auto in_scratch = [&](int offset) {
     return count_at(fmt::format("(i32.add (call $scratch) (i32.const {}))", offset));
   };
+  const auto in_second_turn = [](const std::string& change) {
+    return first_row() + "(if (i64.eq (call $cell_i64 (i32.const 0) (i32.const 0)) (i64.const 2)) (then " + change +
+           "))";
+  };
   const std::vector<std::pair<std::string, std::int64_t>> cases{
       {in_scratch(0), 0},
       {in_scratch(62), 0},
@@ -172,12 +176,17 @@ TEST_P(EitherShape, EveryTurnStartsFromTheSameState) {
       {"(call $note (v128.any_true (global.get $wide))) (global.set $wide (v128.const i64x2 1 1))", 0},
       {"(call $note (ref.is_null (global.get $function))) (global.set $function (ref.func $increment))", 1},
       {"(call $note (ref.is_null (global.get $function))) (global.set $function (table.get 0 (i32.const 0)))", 1},
+      {"(call $note (i32.reinterpret_f32 (global.get $real))) (global.set $real (f32.const -0))", 0},
+      {"(call $note (global.get $count))" + in_second_turn("(call $increment)"), 5},
+      {"(call $note (i32.load (call $scratch)))" + in_second_turn("(i32.store (call $scratch) (i32.const 1))"), 0},
+      {"(call $note (i32.load (i32.const 64)))" + in_second_turn("(i32.store (i32.const 64) (i32.const 1))"), 7},
       {"(call $note (call $entry_int (i32.const 1) (i64.const 1)))", 0},
       {"(call $note (i32.add (call $two_slots)))", 1}};
   std::vector<std::string> bodies;
   std::ranges::copy(std::views::keys(cases), std::back_inserter(bodies));
   const auto program = load_bodies(GetParam(), bodies, R"(
       (global $count (mut i32) (i32.const 4))
+      (global $real (mut f32) (f32.const 0))
       (global $wide (mut v128) (v128.const i64x2 0 0))
       (global $function (mut funcref) (ref.null func))
       (func $two_slots (result i32 i32)

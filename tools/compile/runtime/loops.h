@@ -95,6 +95,10 @@ TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) 
 
 #define TH_FREEZE_GLOBAL(name) const __typeof__(instance->name) frozen_##name = instance->name;
 #define TH_RESTORE_GLOBAL(name) instance->name = frozen_##name;
+// By its bytes, since the two zeros of a float are equal. Only the test of four, as of the stack pointer, folds away.
+#define TH_OR_HAS_CHANGED(name)                                                               \
+  || (sizeof frozen_##name == 4 ? *(const u32*)&instance->name != *(const u32*)&frozen_##name \
+                                : memcmp(&instance->name, &frozen_##name, sizeof frozen_##name) != 0)
 
 #define TH_BEGIN_LOOP                                                                         \
   struct ThTurns* const all = TH_CONTROL_OF(instance)->turns;                                 \
@@ -110,34 +114,86 @@ TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) 
   th_undo_writes(instance);          \
   TH_EACH_SET_GLOBAL(TH_RESTORE_GLOBAL)
 
+// The arrays of lockstep.h. Only as parameters can they tell the compiler that nothing else overlaps them.
+// clang-format off
+#define TH_STEP_KEYS(X) X(0) X(1) X(2) X(3) X(4) X(5) X(6) X(7)
+#define TH_STEP_VALUES(X) TH_STEP_KEYS(X) X(8) X(9) X(10) X(11)
+// clang-format on
+_Static_assert(TH_STEP_TALLIES == 8 && TH_STEP_MEASURES == 12, "");
+#define TH_KEYS_PARAMETER(n) , s64* restrict keys##n
+#define TH_KEYS_ARGUMENT(n) , all->tallies[n].keys
+#define TH_KEYS_TALLY(n) {.keys = keys##n},
+#define TH_VALUES_PARAMETER(n) , s64* restrict values##n
+#define TH_VALUES_ARGUMENT(n) , all->measures[n].values
+#define TH_VALUES_MEASURE(n) {.values = values##n},
+
+typedef struct {
+  u64 rows;
+  u64 pattern;
+} ThSteps;
+
+// Lockstep for a *straight* function: one whose pattern is a constant, and which changes no memory and no global. All
+// the tests below then fold away, so the loop has one exit and takes several rows at once in vectors. It abandons the
+// first turn that is not so, and returns how many rows are done. The caller then undoes that turn's writes.
+#define TH_STRAIGHT_LOOP(name, function)                                                             \
+  __attribute__((noinline)) static ThSteps name(w2c_g* instance TH_STEP_KEYS(TH_KEYS_PARAMETER)      \
+                                                    TH_STEP_VALUES(TH_VALUES_PARAMETER)) {           \
+    struct ThControl* const control = TH_CONTROL_OF(instance);                                       \
+    struct ThTurns* const all = control->turns;                                                      \
+    struct ThTally tallies[] = {TH_STEP_KEYS(TH_KEYS_TALLY)};                                        \
+    struct ThMeasure measures[] = {TH_STEP_VALUES(TH_VALUES_MEASURE)};                               \
+    const ThTurn fresh = {all, tallies, measures, .columns = all->inputs[0].columns};                \
+    const u64 rows = all->inputs[0].rows;                                                            \
+    TH_EACH_SET_GLOBAL(TH_FREEZE_GLOBAL)                                                             \
+    th_close_window(control);                                                                        \
+    u64 in_any = 0;                                                                                  \
+    u64 in_all = UINT64_MAX;                                                                         \
+    u64 row = 0;                                                                                     \
+    for (; row < rows; ++row) {                                                                      \
+      ThTurn turn = fresh;                                                                           \
+      turn.row = turn.steps = row;                                                                   \
+      function(instance, &turn, TH_LOCKSTEP);                                                        \
+      if (turn.out_of_step || !__builtin_constant_p(turn.pattern)) break;                            \
+      if (control->window_begin != control->window_end TH_EACH_SET_GLOBAL(TH_OR_HAS_CHANGED)) break; \
+      in_any |= turn.pattern;                                                                        \
+      in_all &= turn.pattern;                                                                        \
+    }                                                                                                \
+    TH_EACH_SET_GLOBAL(TH_RESTORE_GLOBAL)                                                            \
+    return in_any == in_all ? (ThSteps){row, in_all} : (ThSteps){0};                                 \
+  }
+
+#define th_no_straight_loop(...) ((ThSteps){0})
+
 // Over one chunk. The emitted columns start empty.
-#define TH_ROW_LOOP(name, function, tries_lockstep)                 \
-  static void name(w2c_g* instance) {                               \
-    TH_BEGIN_LOOP                                                   \
-    const u64 rows = all->inputs[0].rows;                           \
-    u64 row = 0;                                                    \
-    if (tries_lockstep && rows <= all->measures[0].capacity) {      \
-      u64 steps = 0;                                                \
-      u64 pattern = 0;                                              \
-      for (; row < rows; ++row) {                                   \
-        ThTurn turn = fresh;                                        \
-        turn.row = row;                                             \
-        turn.steps = steps;                                         \
-        TH_TAKE_TURN(function, TH_LOCKSTEP)                         \
-        if (turn.out_of_step) break;                                \
-        if (turn.pattern == 0) continue;                            \
-        if (UNLIKELY(turn.pattern != pattern) && steps != 0) break; \
-        pattern = turn.pattern;                                     \
-        ++steps;                                                    \
-      }                                                             \
-      th_end_lockstep(all, pattern, steps);                         \
-    }                                                               \
-    for (; row < rows; ++row) {                                     \
-      ThTurn turn = fresh;                                          \
-      turn.row = row;                                               \
-      turn.emits_left = TH_MAX_ROW_EMITS;                           \
-      TH_TAKE_TURN(function, TH_ROWS)                               \
-    }                                                               \
+#define TH_ROW_LOOP(name, function, tries_lockstep, straight_loop)                                                    \
+  static void name(w2c_g* instance) {                                                                                 \
+    TH_BEGIN_LOOP                                                                                                     \
+    const u64 rows = all->inputs[0].rows;                                                                             \
+    u64 row = 0;                                                                                                      \
+    if (tries_lockstep && rows <= all->measures[0].capacity) {                                                        \
+      const ThSteps done = straight_loop(instance TH_STEP_KEYS(TH_KEYS_ARGUMENT) TH_STEP_VALUES(TH_VALUES_ARGUMENT)); \
+      th_undo_writes(instance);                                                                                       \
+      u64 steps = row = done.rows;                                                                                    \
+      u64 pattern = done.pattern;                                                                                     \
+      for (; row < rows; ++row) {                                                                                     \
+        ThTurn turn = fresh;                                                                                          \
+        turn.row = row;                                                                                               \
+        turn.steps = steps;                                                                                           \
+        TH_TAKE_TURN(function, TH_LOCKSTEP)                                                                           \
+        if (turn.out_of_step) break;                                                                                  \
+        if (turn.pattern == 0) continue;                                                                              \
+        if (UNLIKELY(turn.pattern != pattern) && steps != 0) break;                                                   \
+        pattern = turn.pattern;                                                                                       \
+        ++steps;                                                                                                      \
+      }                                                                                                               \
+      th_end_lockstep(all, pattern, steps);                                                                           \
+    }                                                                                                                 \
+    for (; row < rows; ++row) {                                                                                       \
+      ThTurn turn = fresh;                                                                                            \
+      turn.row = row;                                                                                                 \
+      turn.emits_left = TH_MAX_ROW_EMITS;                                                                             \
+      TH_TAKE_TURN(function, TH_ROWS)                                                                                 \
+    }                                                                                                                 \
   }
 
 // Over one partition, of which each input has its first chunk.
