@@ -166,3 +166,20 @@ def test_a_stage_of_partition_may_use_the_other_names_for_its_own(tmp_path: Path
     stage = f'struct S : Base {{ {own} static void partition(Rows<x>, Partial&) {{}} }}; TH_ROUTE("GET /s", S);'
     (tmp_path / "service.cc").write_text(PRELUDE + stage)
     assert tallyhost("build", tmp_path).stderr == ""
+
+
+def test_the_test_command_answers_though_a_partial_is_too_large_to_show(tmp_path: Path) -> None:
+    stage = """struct S : Base {
+      static constexpr Budget budget{.cpu_ms = 10'000, .memory_bytes = 4 << 20};
+      static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+      static void row(Row<id> row, Partial& out) { out.top[std::get<0>(row)] += std::get<0>(row); }
+      static Response reduce(const Args&, const Partial& all) { return json(all.top); }
+    };
+    TH_ROUTE("GET /s", S);"""
+    (tmp_path / "service.cc").write_text(PRELUDE + stage)
+    (tmp_path / "tables").mkdir()
+    (tmp_path / "tables" / "a.json").write_text(json.dumps(schema("id", ["id"], id="int64")))
+    (tmp_path / "tables" / "a.csv").write_text("id\n" + "".join(f"{4 * n}\n" for n in range(58_001)))
+    done = tallyhost("test", tmp_path, "s?k=1", "--partitions=1")
+    assert done.stdout == '{"232000":232000}\n'
+    assert "too large to show" in done.stderr

@@ -75,9 +75,11 @@ Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::s
 }
 
 Result<std::string> Rehearsal::show(std::uint32_t stage, Bytes partial) const {
-  const abi::Decision shown =
-      TH_TRY(scope_.program->reduce(stage, {Bytes(abi::kShowPartial), std::move(partial)}, allowance()));
-  const auto* const response = std::get_if<abi::Response>(&shown);
+  const auto shown = scope_.program->reduce(stage, {Bytes(abi::kShowPartial), std::move(partial)}, allowance());
+  // No cluster gives the guest all keys of a top, so this may pass a cap that the call does not.
+  if (!shown && shown.error().code == Code::budget) return "(too large to show)";
+  if (!shown) return std::unexpected(shown.error());
+  const auto* const response = std::get_if<abi::Response>(&*shown);
   return response != nullptr ? printable(response->body) : "";
 }
 
