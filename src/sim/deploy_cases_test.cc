@@ -1,3 +1,4 @@
+#include "catalog/commands.h"
 #include "sim/test_script.h"
 
 namespace th::sim {
@@ -40,6 +41,21 @@ class Deploying : public Script {
     for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) move_leader(result_group(ordinal), node);
   }
 };
+
+TEST_P(Deploying, ADisputedServiceTakesNoCallsUntilItIsDeployedAgain) {
+  Node& leader = *bed.node(bed.leader(kCatalogGroup));
+  ReplaceCatalog dispute{leader.cluster().catalog()->version, *leader.cluster().catalog()};
+  ++dispute.catalog.version;
+  dispute.catalog.lineage = {1};
+  dispute.catalog.disputed_services = {"audit"};
+  leader.replicas().propose(kCatalogGroup, encode(CatalogCommand(dispute)), [](const Result<Bytes>& /*outcome*/) {});
+  world.run_for(5s);
+  const HttpResponse refusal = await(send(stage.callers.prepare({}), kEntry));
+  EXPECT_THAT(refusal, HasStatus(503));
+  EXPECT_THAT(refusal.body, HasSubstr("disputed"));
+  ASSERT_THAT(redeploy(kEntry), HasStatus(200));
+  EXPECT_THAT(await(send(stage.callers.prepare({}), kEntry)), HasStatus(200));
+}
 
 TEST_P(Deploying, ACoordinatorThatMissedADeployRunsNothingUntilItHasHeard) {
   const NodeId dark = gateway_without_catalog_lead();
