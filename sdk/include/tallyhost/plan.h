@@ -87,7 +87,9 @@ class [[nodiscard]] Plan {
                    std::move(call_->state),
                    key_type_,
                    std::move(key_columns_),
-                   std::move(call_->ranks)};
+                   std::move(call_->ranks),
+                   {},
+                   {}};
     plan.filters.resize(call_->tables.size());
     for (const auto& [table, condition] : filter_.conditions) {
       if (std::ranges::count(call_->tables, table) == 0) {

@@ -15,6 +15,8 @@
 //   next_chunk(input, address, size) -> rows writes one chunk (chunk.h) of the current partition; 0 at its end
 //   owns_int_key(input, key: i64) -> 0 or 1  whether that value of the input's partition column is of this partition
 //   owns_text_key(input, address, size)      the same for a string
+//   zone_offset(address, size, time)         the seconds by which a named zone is ahead of UTC, or kNoZone, at the i64
+//                                            of Unix seconds at the address `time`; only in th_handle and th_reduce
 //   log(address, size)                       one line for the node's log
 //   fail(Failure, address, size)             ends the invocation, with a message; does not return
 // shapes.h has the export and the imports of `row` and `key`. Every parameter and result is an i32 unless it is marked.
@@ -34,6 +36,8 @@ inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
 inline constexpr std::uint32_t kSdkRevision = 5;
+
+inline constexpr std::int32_t kNoZone = INT32_MIN;
 
 enum class Failure : std::uint8_t { trap, memory, overflow, keys };
 
@@ -152,6 +156,42 @@ struct KeyType {
   bool operator==(const KeyType&) const = default;
 };
 
+// What a key's score is, given the columns `first` and `second` of its tally.
+enum class Formula : std::uint8_t { first, difference, ratio };
+
+// Compares one column of a key with a value. A minimum or maximum of no values passes nothing.
+struct Condition {
+  std::uint32_t column = 0;
+  Compare compare = Compare::ge;  // Up to `ge`.
+  std::int64_t value = 0;
+  bool operator==(const Condition&) const = default;
+};
+
+// One part of a key that is a tuple, as detail/sortable.h writes it.
+enum class KeyPart : std::uint8_t { number, text, optional_number, optional_text };
+
+// Which keys of a tally the reducer wants, where a Rank cannot say it. rank.h has the rules. It applies to the totals
+// over all partitions, so functions and their partials know nothing of it. Its columns are dense, and those of a
+// difference or ratio are sums.
+struct Ordering {
+  std::uint32_t tally = 0;
+  std::uint32_t keep = kKeepAll;  // Of each group.
+  Formula formula = Formula::first;
+  std::uint32_t first = 0;
+  std::uint32_t second = 0;
+  bool ascending = false;
+  std::vector<Condition> conditions;
+  std::vector<KeyPart> group;  // Keys compete only with those that are equal in these first parts.
+  bool local = false;          // No key occurs in two partitions.
+  // Unless it is empty, a key's score is the cell of this column in each of its rows, and all keys are of one group.
+  std::string cell_column;
+  bool operator==(const Ordering&) const = default;
+};
+
+// For each input of a stage, filters that a row must pass beside those of the plan.
+using Window = std::vector<std::vector<Filter>>;
+inline constexpr std::uint32_t kMaxWindows = 16;
+
 struct Plan {
   std::uint32_t stage = 0;
   std::optional<Values> keys;                // Values of the partition column. Absent means all rows.
@@ -161,6 +201,10 @@ struct Plan {
   std::optional<KeyType> key_type;           // Of the keys.
   std::vector<KeyColumn> key_columns;        // If there are any, the keys are values of these columns and no others.
   std::vector<Rank> ranks;                   // For each of Stage::tallies, or none to keep every key of all.
+  std::vector<Ordering> orderings;           // In order of their tallies, whose ranks keep every key.
+  // If there are any, the stage runs once for each, on one snapshot of each partition. A tally then has
+  // the keys of all windows, and the columns of one window after those of another.
+  std::vector<Window> windows;
 };
 
 using Decision = std::variant<Response, Plan>;
