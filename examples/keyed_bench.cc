@@ -11,7 +11,7 @@
 
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
-#include "shard/order_run.h"
+#include "shard/run/order_run.h"
 
 namespace th {
 namespace {

@@ -12,7 +12,7 @@
 #include "partial/settle.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
-#include "shard/order_runner.h"
+#include "shard/host/order_runner.h"
 
 namespace th {
 namespace {

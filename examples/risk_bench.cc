@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "partial/test_tallies.h"
-#include "shard/stage_run.h"
+#include "shard/run/stage_run.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {

@@ -49,7 +49,13 @@ def test_only_the_sandbox_and_the_top_tiers_touch_the_system():
 
 
 # Within these modules, a room includes only the rooms before it, and no file that lies beside the rooms.
-ROOMS = {"ingest": ["formats", "proposal", "read", "write", "sources"]}
+ROOMS = {
+    "rows": ["column", "block", "version", "index", "table", "scan"],
+    "shard": ["run", "tree", "host"],
+    "os": ["disk", "loop", "net", "http", "process"],
+    "cluster": ["routing", "membership", "placement", "status"],
+    "ingest": ["formats", "proposal", "read", "write", "sources"],
+}
 
 
 def test_a_room_includes_only_earlier_rooms() -> None:

@@ -7,7 +7,7 @@
 #include "api/activity.h"
 #include "base/metrics.h"
 #include "call/call.h"
-#include "cluster/report.h"
+#include "cluster/routing/report.h"
 
 namespace th {
 

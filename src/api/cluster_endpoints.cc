@@ -2,7 +2,7 @@
 #include "api/first_token.h"
 #include "api/json.h"
 #include "archive/archiver.h"
-#include "cluster/diagnosis.h"
+#include "cluster/status/diagnosis.h"
 #include "deploy/service_problems.h"
 #include "ingest/formats/timestamps.h"
 

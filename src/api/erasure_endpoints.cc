@@ -4,9 +4,9 @@
 #include "api/endpoints.h"
 #include "archive/archiver.h"
 #include "base/contains.h"
-#include "cluster/ask_all.h"
-#include "cluster/proposer.h"
-#include "shard/slices/habit.h"
+#include "cluster/routing/ask_all.h"
+#include "cluster/routing/proposer.h"
+#include "shard/tree/habit.h"
 
 namespace th {
 namespace {

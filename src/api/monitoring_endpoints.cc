@@ -3,7 +3,7 @@
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "base/contains.h"
-#include "cluster/ask_all.h"
+#include "cluster/routing/ask_all.h"
 
 namespace th {
 namespace {

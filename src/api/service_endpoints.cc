@@ -2,7 +2,7 @@
 
 #include "api/endpoints.h"
 #include "api/json.h"
-#include "shard/stage_run.h"
+#include "shard/run/stage_run.h"
 
 namespace th {
 namespace {

@@ -3,7 +3,7 @@
 #include "archive/writer.h"
 #include "base/log.h"
 #include "base/metrics.h"
-#include "cluster/ask_all.h"
+#include "cluster/routing/ask_all.h"
 
 namespace th::archive {
 namespace {

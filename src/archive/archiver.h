@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/log_reading.h"
-#include "cluster/diagnosis.h"
+#include "cluster/status/diagnosis.h"
 #include "deploy/blobs.h"
 
 namespace th::archive {

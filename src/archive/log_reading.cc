@@ -1,7 +1,7 @@
 #include "archive/log_reading.h"
 
 #include "base/limits.h"
-#include "cluster/ask_all.h"
+#include "cluster/routing/ask_all.h"
 
 namespace th::archive {
 namespace {

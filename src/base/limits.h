@@ -146,7 +146,7 @@ struct Limits {
   OrZero<std::uint64_t> forecast_bytes = 2_MiB;       // Of recent top-K leaders on a coordinator. Zero: no forecasts.
   OrZero<std::uint64_t> partial_cache_bytes = 1_GiB;  // Of slices. Zero turns all reuse off.
   Duration slicing_patience = 45s;    // How long a deploy or a change of leader waits for slices to be made ahead.
-  std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/slices/sizes.h.
+  std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/tree/sizes.h.
   OrZero<std::uint64_t> table_copy_bytes = 256_MiB;  // Zero turns them off.
   std::uint32_t table_copy_partitions = 9;           // A host with fewer reads their edges as quickly without a copy.
   std::uint32_t table_copy_price = 8;                // A copy is made once scans have read its rows this many times.

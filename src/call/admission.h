@@ -5,7 +5,7 @@
 #include <map>
 
 #include "call/window.h"
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace prometheus {
 class Counter;

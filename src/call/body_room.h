@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 

@@ -5,7 +5,7 @@
 #include "base/limits.h"
 #include "catalog/catalog.h"
 #include "sandbox/program.h"
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 

@@ -8,7 +8,7 @@
 #include "call/gather.h"
 #include "call/protocol.h"
 #include "deploy/deployer.h"
-#include "shard/scheduler.h"
+#include "shard/run/scheduler.h"
 
 namespace th {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "deploy/manifest_check.h"
-#include "rows/scan_spec.h"
+#include "rows/column/scan_spec.h"
 
 namespace th {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/limits.h"
 #include "catalog/catalog.h"
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 

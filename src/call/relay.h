@@ -1,7 +1,7 @@
 #pragma once
 
 #include "call/waves.h"
-#include "shard/shard_host.h"
+#include "shard/host/shard_host.h"
 
 namespace th {
 

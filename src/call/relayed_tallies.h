@@ -2,7 +2,7 @@
 
 #include "call/waves.h"
 #include "partial/merger.h"
-#include "shard/kept_store.h"
+#include "shard/host/kept_store.h"
 
 namespace th {
 

@@ -9,7 +9,7 @@
 #include "call/paths.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
-#include "shard/reply_stream.h"
+#include "shard/host/reply_stream.h"
 
 namespace prometheus {
 class Counter;

@@ -3,7 +3,7 @@
 #include <list>
 #include <vector>
 
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

@@ -1,6 +1,6 @@
 #include <jemalloc/jemalloc.h>
 
 // jemalloc's settings, which MALLOC_CONF overrides. A thread of its own returns freed memory, so that an idle node
-// shrinks and the loop does not do it. os/process.h says when huge pages are used. Large blocks are kept
+// shrinks and the loop does not do it. os/process/process.h says when huge pages are used. Large blocks are kept
 // for reuse like any others, since a virtual machine is slow to get fresh pages.
 const char* malloc_conf = "background_thread:true,max_background_threads:1,thp:always,oversize_threshold:0";

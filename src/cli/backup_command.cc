@@ -8,8 +8,8 @@
 #include "cli/backup_holds.h"
 #include "cli/commands.h"
 #include "cli/group_copy.h"
-#include "os/posix_files.h"
-#include "os/secret.h"
+#include "os/disk/posix_files.h"
+#include "os/net/secret.h"
 #include "results/dump.h"
 
 namespace th {

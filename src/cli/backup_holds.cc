@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "cli/backup_folder.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th::backup {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/hash.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

@@ -3,9 +3,9 @@
 #include <filesystem>
 
 #include "cli/commands.h"
-#include "os/certificates.h"
-#include "os/local_files.h"
-#include "os/secret.h"
+#include "os/disk/local_files.h"
+#include "os/net/certificates.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

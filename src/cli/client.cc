@@ -12,8 +12,8 @@
 
 #include "cli/cluster_file.h"
 #include "cli/node_process.h"
-#include "os/local_files.h"
-#include "os/secret.h"
+#include "os/disk/local_files.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

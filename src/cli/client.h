@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "os/http_client.h"
+#include "os/http/http_client.h"
 
 namespace th {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "os/http_server.h"
-#include "os/test_support.h"
+#include "os/http/http_server.h"
+#include "os/loop/test_support.h"
 
 namespace th {
 namespace {

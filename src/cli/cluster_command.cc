@@ -6,7 +6,7 @@
 #include "cli/formation.h"
 #include "cli/local_cluster.h"
 #include "cli/node_process.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "os/local_files.h"
+#include "os/disk/local_files.h"
 
 namespace th {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cli/client.h"
-#include "cluster/diagnosis.h"
+#include "cluster/status/diagnosis.h"
 
 namespace th {
 

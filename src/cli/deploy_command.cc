@@ -2,7 +2,7 @@
 
 #include "cli/client.h"
 #include "cli/commands.h"
-#include "os/local_files.h"
+#include "os/disk/local_files.h"
 
 namespace th {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "os/data_folder.h"
+#include "os/process/data_folder.h"
 
 namespace th {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/formation.h"
 
 #include "cli/json_client.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th {
 

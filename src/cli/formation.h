@@ -3,7 +3,7 @@
 #include <string>
 
 #include "cli/client.h"
-#include "cluster/options.h"
+#include "cluster/routing/options.h"
 
 namespace th {
 

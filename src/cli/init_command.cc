@@ -1,6 +1,6 @@
 #include "cli/commands.h"
 #include "cli/formation.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

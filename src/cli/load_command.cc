@@ -8,8 +8,8 @@
 #include "cli/load/progress.h"
 #include "ingest/formats/schema_json.h"
 #include "ingest/proposal/propose_schema.h"
-#include "os/posix_files.h"
-#include "os/time_zones.h"
+#include "os/disk/posix_files.h"
+#include "os/process/time_zones.h"
 
 namespace th {
 namespace {

@@ -9,14 +9,14 @@
 #include "base/contains.h"
 #include "cli/node_process.h"
 #include "cli/settling.h"
-#include "os/certificates.h"
-#include "os/control_group.h"
-#include "os/data_folder.h"
-#include "os/limit_table.h"
-#include "os/local_files.h"
-#include "os/posix_files.h"
-#include "os/secret.h"
-#include "os/tls.h"
+#include "os/disk/local_files.h"
+#include "os/disk/posix_files.h"
+#include "os/net/certificates.h"
+#include "os/net/secret.h"
+#include "os/net/tls.h"
+#include "os/process/control_group.h"
+#include "os/process/data_folder.h"
+#include "os/process/limit_table.h"
 
 namespace th {
 

@@ -1,9 +1,9 @@
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "os/control_group.h"
-#include "os/limit_table.h"
-#include "os/run_node.h"
+#include "os/process/control_group.h"
+#include "os/process/limit_table.h"
+#include "os/process/run_node.h"
 
 namespace th {
 namespace {

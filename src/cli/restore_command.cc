@@ -6,8 +6,8 @@
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
 #include "ingest/formats/timestamps.h"
-#include "os/posix_files.h"
-#include "os/secret.h"
+#include "os/disk/posix_files.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "catalog/changes.h"
-#include "cluster/load_meter.h"
-#include "cluster/options.h"
-#include "cluster/report.h"
-#include "cluster/router.h"
+#include "cluster/placement/load_meter.h"
+#include "cluster/routing/options.h"
+#include "cluster/routing/report.h"
+#include "cluster/routing/router.h"
 #include "replica/replicas.h"
 
 namespace th {

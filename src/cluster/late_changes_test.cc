@@ -1,5 +1,5 @@
 #include "catalog/commands.h"
-#include "cluster/protocol.h"
+#include "cluster/routing/protocol.h"
 #include "cluster/testing/test_bed.h"
 #include "partition/commands.h"
 #include "wire/test_packets.h"

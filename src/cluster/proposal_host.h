@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "cluster/catalog_copy.h"
-#include "cluster/detour.h"
-#include "cluster/governor.h"
+#include "cluster/placement/governor.h"
+#include "cluster/routing/catalog_copy.h"
+#include "cluster/routing/detour.h"
 
 namespace th::cluster {
 

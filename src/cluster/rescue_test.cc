@@ -1,7 +1,7 @@
 // Going on from a minority of disks, on the operator's word.
 
 #include "catalog/commands.h"
-#include "cluster/catalog_copy.h"
+#include "cluster/routing/catalog_copy.h"
 #include "cluster/testing/test_bed.h"
 #include "replica/protocol.h"
 

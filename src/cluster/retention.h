@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/steward.h"
+#include "cluster/placement/steward.h"
 
 namespace th::cluster {
 

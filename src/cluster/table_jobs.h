@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/router.h"
+#include "cluster/routing/router.h"
 
 namespace th::cluster {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "rows/scan_spec.h"
+#include "rows/column/scan_spec.h"
 
 namespace th::deploy {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/diagnosis.h"
+#include "cluster/status/diagnosis.h"
 #include "deploy/artifacts.h"
 
 namespace th::deploy {

@@ -5,7 +5,7 @@
 namespace th::fake {
 namespace {
 
-// Linux's weights for the niceness that os/threads.cc gives these pools.
+// Linux's weights for the niceness that os/loop/threads.cc gives these pools.
 constexpr double kRequestWeight = 215;
 constexpr double kScanWeight = 110;
 constexpr double kSpareWeight = 36;

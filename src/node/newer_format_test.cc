@@ -9,7 +9,7 @@
 #include "partition/write_memory.h"
 #include "replica/records.h"
 #include "results/records.h"
-#include "rows/block_cache.h"
+#include "rows/block/block_cache.h"
 #include "wal/wal.h"
 
 namespace th {

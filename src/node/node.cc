@@ -12,7 +12,7 @@
 #include "results/earlier_ranges.h"
 #include "results/eraser.h"
 #include "results/result_clock.h"
-#include "shard/shard_host.h"
+#include "shard/host/shard_host.h"
 
 namespace th {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/catalog_copy.h"
+#include "cluster/routing/catalog_copy.h"
 
 namespace th {
 

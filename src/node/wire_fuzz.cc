@@ -2,13 +2,13 @@
 
 #include "base/check.h"
 #include "call/protocol.h"
-#include "cluster/protocol.h"
+#include "cluster/routing/protocol.h"
 #include "deploy/protocol.h"
 #include "fake/world.h"
 #include "ingest/key_reader.h"
 #include "ingest/sources/sources.h"
 #include "replica/protocol.h"
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 namespace {

@@ -3,10 +3,10 @@
 #include <benchmark/benchmark.h>
 
 #include "base/check.h"
-#include "os/certificates.h"
-#include "os/peer_network.h"
-#include "os/rocks_store.h"
-#include "os/test_support.h"
+#include "os/disk/rocks_store.h"
+#include "os/loop/test_support.h"
+#include "os/net/certificates.h"
+#include "os/net/peer_network.h"
 #include "results/result_store.h"
 
 namespace th {

@@ -7,9 +7,9 @@
 #include "partition/old_claim.h"
 #include "partition/source_record.h"
 #include "replica/restore_step.h"
-#include "rows/row_batch.h"
-#include "rows/schema.h"
-#include "rows/write_outcome.h"
+#include "rows/column/row_batch.h"
+#include "rows/column/schema.h"
+#include "rows/table/write_outcome.h"
 
 namespace th {
 

@@ -5,8 +5,8 @@
 #include "partition/manifest.h"
 #include "partition/restore.h"
 #include "partition/taken_rows.h"
-#include "rows/loose_name.h"
-#include "rows/scan_spec.h"
+#include "rows/block/loose_name.h"
+#include "rows/column/scan_spec.h"
 
 namespace th {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rows/table.h"
+#include "rows/table/table.h"
 
 namespace th {
 

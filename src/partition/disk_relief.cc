@@ -1,6 +1,6 @@
 #include "partition/disk_relief.h"
 
-#include "rows/derived_room.h"
+#include "rows/index/derived_room.h"
 
 namespace th {
 namespace {

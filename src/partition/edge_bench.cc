@@ -3,10 +3,10 @@
 //
 //   edge_bench NEW_FOLDER [days=180] [stragglers in 1,000 rows=0]
 
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
-#include "rows/column_codec.h"
+#include "rows/column/column_codec.h"
 
 namespace th::rig {
 namespace {

@@ -4,7 +4,7 @@
 //   find_bench NEW_FOLDER ascending|random|write-ids [millions of rows=32] [MiB of row cache=1024]
 
 #include "base/metrics.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
 

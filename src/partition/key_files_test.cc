@@ -6,7 +6,7 @@
 
 #include "base/metrics.h"
 #include "partition/test_model.h"
-#include "rows/key_files.h"
+#include "rows/index/key_files.h"
 
 namespace th::rig {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 // Releases 0.4.0 to 0.6.0 knew a file by its content, and kept a claim beside its first row. No claim is made any more.
 namespace th {

@@ -10,8 +10,8 @@
 #include "partition/manifest.h"
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
-#include "rows/cached_block.h"
-#include "rows/key_files.h"
+#include "rows/block/cached_block.h"
+#include "rows/index/key_files.h"
 
 namespace th {
 namespace {

@@ -12,8 +12,8 @@
 
 #include "env/env.h"
 #include "replica/state_machine.h"
-#include "rows/merge_policy.h"
-#include "rows/scan_spec.h"
+#include "rows/column/scan_spec.h"
+#include "rows/version/merge_policy.h"
 
 namespace th {
 

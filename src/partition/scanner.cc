@@ -1,7 +1,7 @@
 #include "base/limits.h"
 #include "partition/contents.h"
 #include "partition/partition.h"
-#include "rows/table_scan.h"
+#include "rows/scan/table_scan.h"
 
 namespace th {
 

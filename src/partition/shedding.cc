@@ -2,8 +2,8 @@
 
 #include "partition/contents.h"
 #include "partition/partition.h"
-#include "rows/key_files.h"
-#include "rows/key_shelf.h"
+#include "rows/index/key_files.h"
+#include "rows/index/key_shelf.h"
 
 namespace th {
 namespace {

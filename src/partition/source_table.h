@@ -5,7 +5,7 @@
 #include <set>
 
 #include "partition/source_record.h"
-#include "rows/table.h"
+#include "rows/table/table.h"
 
 namespace th {
 

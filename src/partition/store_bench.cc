@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
 

@@ -8,7 +8,7 @@
 #include <numbers>
 
 #include "fake/random.h"
-#include "rows/row_batch.h"
+#include "rows/column/row_batch.h"
 
 namespace th::rig {
 

@@ -8,7 +8,7 @@
 #include "fake/world.h"
 #include "partition/commands.h"
 #include "partition/partition.h"
-#include "rows/row_batch.h"
+#include "rows/column/row_batch.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th::rig {

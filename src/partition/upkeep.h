@@ -3,8 +3,8 @@
 #include "base/metrics.h"
 #include "env/on_storage.h"
 #include "partition/partition.h"
-#include "rows/block_cache.h"
-#include "rows/key_shelf.h"
+#include "rows/block/block_cache.h"
+#include "rows/index/key_shelf.h"
 
 namespace th {
 

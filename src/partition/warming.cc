@@ -1,8 +1,8 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "partition/partition.h"
-#include "rows/heat.h"
-#include "rows/key_files.h"
+#include "rows/index/key_files.h"
+#include "rows/version/heat.h"
 
 namespace th {
 namespace {

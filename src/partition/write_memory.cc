@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "rows/column_codec.h"
+#include "rows/column/column_codec.h"
 
 namespace th {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "partition/commands.h"
-#include "rows/table.h"
+#include "rows/table/table.h"
 
 namespace th {
 

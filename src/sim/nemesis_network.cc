@@ -1,5 +1,5 @@
-#include "cluster/detour.h"
-#include "cluster/protocol.h"
+#include "cluster/routing/detour.h"
+#include "cluster/routing/protocol.h"
 #include "sim/nemesis.h"
 
 namespace th::sim {

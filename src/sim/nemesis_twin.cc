@@ -1,6 +1,6 @@
 // A leader freezes, a copy of its folder runs elsewhere and wins an election, and then the leader wakes.
 
-#include "shard/protocol.h"
+#include "shard/run/protocol.h"
 #include "sim/nemesis.h"
 
 namespace th::sim {

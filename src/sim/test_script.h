@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "call/protocol.h"
-#include "cluster/protocol.h"
-#include "shard/protocol.h"
+#include "cluster/routing/protocol.h"
+#include "shard/run/protocol.h"
 #include "sim/requests.h"
 #include "sim/stage.h"
 #include "wire/test_packets.h"

@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "os/process_compiler.h"
+#include "os/process/process_compiler.h"
 #include "sandbox/testdata/unruly.h"
 #include "test_modules.h"
 

@@ -9,7 +9,7 @@
 
 #include <regex>
 
-#include "os/process_compiler.h"
+#include "os/process/process_compiler.h"
 #include "sandbox/testdata/unruly.h"
 #include "test_modules.h"
 

@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <map>
 
-#include "os/process_compiler.h"
+#include "os/process/process_compiler.h"
 #include "sandbox/program.h"
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/codec.h"

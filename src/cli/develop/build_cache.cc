@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 #include "base/limits.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 
 namespace th::develop {
 namespace {

@@ -11,9 +11,9 @@
 #include <ranges>
 
 #include "base/codec.h"
-#include "os/child_process.h"
-#include "os/local_files.h"
-#include "os/posix_files.h"
+#include "os/disk/local_files.h"
+#include "os/disk/posix_files.h"
+#include "os/process/child_process.h"
 
 namespace th::develop {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "cli/printing.h"
 #include "partial/settle.h"
-#include "shard/plain_run.h"
+#include "shard/run/plain_run.h"
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/show.h"
 

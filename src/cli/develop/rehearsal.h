@@ -4,7 +4,7 @@
 
 #include "call/bound_plan.h"
 #include "cli/develop/sample_tables.h"
-#include "shard/feed.h"
+#include "shard/run/feed.h"
 
 namespace th::develop {
 

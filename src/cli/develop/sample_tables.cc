@@ -3,8 +3,8 @@
 #include "cli/load/whole_file.h"
 #include "ingest/formats/schema_json.h"
 #include "ingest/write/write.h"
-#include "os/local_files.h"
-#include "os/time_zones.h"
+#include "os/disk/local_files.h"
+#include "os/process/time_zones.h"
 
 namespace th::develop {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "cli/develop/build_cache.h"
 #include "cli/develop/toolchain.h"
-#include "os/local_files.h"
-#include "os/process_compiler.h"
+#include "os/disk/local_files.h"
+#include "os/process/process_compiler.h"
 
 namespace th::develop {
 

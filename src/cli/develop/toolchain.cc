@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cli/develop/definitions.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 
 namespace th::develop {
 namespace {

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/hash.h"
-#include "os/time_zones.h"
+#include "os/process/time_zones.h"
 
 namespace th::load {
 namespace {

@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "ingest/formats/encoding.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 
 namespace th::load {
 namespace {

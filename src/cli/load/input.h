@@ -6,7 +6,7 @@
 
 #include "ingest/formats/read_options.h"
 #include "ingest/proposal/propose_schema.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
 
 namespace th::load {
 

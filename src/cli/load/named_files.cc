@@ -6,7 +6,7 @@
 #include <absl/time/clock.h>
 
 #include "ingest/formats/encoding.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th::load {
 namespace {

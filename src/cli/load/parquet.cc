@@ -12,8 +12,8 @@
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/column_names.h"
 #include "ingest/formats/json_fields.h"
-#include "os/child_process.h"
-#include "os/posix_files.h"
+#include "os/disk/posix_files.h"
+#include "os/process/child_process.h"
 
 namespace th::load {
 namespace {

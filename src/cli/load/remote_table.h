@@ -4,7 +4,7 @@
 
 #include "cli/client.h"
 #include "partition/source_record.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th::load {
 

@@ -1,7 +1,7 @@
 #include "cli/load/source_plan.h"
 
 #include "cli/load/progress.h"
-#include "os/secret.h"
+#include "os/net/secret.h"
 
 namespace th::load {
 namespace {

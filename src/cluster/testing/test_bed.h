@@ -6,7 +6,7 @@
 
 #include "base/contains.h"
 #include "cluster/cluster.h"
-#include "cluster/diagnosis.h"
+#include "cluster/status/diagnosis.h"
 #include "fake/world.h"
 #include "partition/partition.h"
 

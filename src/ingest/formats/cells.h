@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "ingest/formats/read_options.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

@@ -2,7 +2,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/row_numbers.h"
-#include "rows/loose_name.h"
+#include "rows/block/loose_name.h"
 
 namespace th {
 

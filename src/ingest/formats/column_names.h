@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

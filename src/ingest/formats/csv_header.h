@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ingest/formats/read_options.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

@@ -2,7 +2,7 @@
 
 #include "ingest/formats/read_options.h"
 #include "ingest/formats/row_numbers.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "partition/source_record.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

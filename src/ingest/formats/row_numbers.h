@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 // A table for rows without a unique key has two more int64 columns in its primary key, which the reader fills: the
 // row's position in its source, and a hash of the source and that position. Neither rests on the row's values.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

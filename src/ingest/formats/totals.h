@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

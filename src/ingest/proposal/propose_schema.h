@@ -8,7 +8,7 @@
 #include "ingest/formats/read_options.h"
 #include "ingest/proposal/column_profile.h"
 #include "ingest/proposal/key_profile.h"
-#include "rows/schema.h"
+#include "rows/column/schema.h"
 
 namespace th {
 

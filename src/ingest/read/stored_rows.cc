@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "rows/table_version.h"
+#include "rows/version/table_version.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "catalog/catalog.h"
-#include "cluster/proposer.h"
+#include "cluster/routing/proposer.h"
 #include "partition/commands.h"
 
 namespace th {

@@ -2,7 +2,7 @@
 
 #include "ingest/formats/old_numbers.h"
 #include "ingest/formats/read_rows.h"
-#include "rows/write_outcome.h"
+#include "rows/table/write_outcome.h"
 
 namespace th {
 

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "ingest/formats/bad_input.h"
 #include "replica/shipper.h"
-#include "rows/row_batch.h"
+#include "rows/column/row_batch.h"
 
 namespace th {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/limits.h"
 #include "catalog/catalog.h"
-#include "cluster/proposer.h"
+#include "cluster/routing/proposer.h"
 #include "ingest/formats/read_rows.h"
 #include "ingest/write/key_claim.h"
 #include "ingest/write/old_shares.h"

@@ -1,0 +1,160 @@
+#include "cluster/membership/liveness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/contains.h"
+
+namespace th::cluster {
+namespace {
+
+// Time alone is not enough, as the leader itself may have been paused.
+constexpr unsigned kLeastMissedSweeps = 3;
+constexpr unsigned kSweepsToBelieveRoom = 3;  // A disk near its reserve goes back and forth.
+// A change of leader loses at most one step of a node's silence, and each step is a new catalog for every node.
+constexpr int kSilenceSteps = 20;
+constexpr Duration kLongestSilenceStep = 5s;
+
+// A lagging beat raises a node's score and a good one lowers it by one. The node is slow from the top of the scale
+// until it is back at zero: after about 4 bad sweeps, for at least 30 good ones.
+constexpr unsigned kLagPenalty = 8;
+constexpr unsigned kSlowScore = 30;
+constexpr std::int64_t kTimesTheMedian = 8;
+constexpr std::size_t kNodesPerSlowNode = 10;
+
+std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* field) {
+  std::vector<std::int64_t> values;
+  for (const Beat& beat : beats) values.push_back(beat.*field);
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now) {
+  std::set<NodeId> heard;
+  for (const Beat& beat : beats) {
+    if (catalog.names(beat.member) && !contains(catalog.lost, beat.member)) heard.insert(beat.member.node);
+  }
+  std::size_t expected = 0;
+  for (const auto& [id, node] : catalog.nodes) {
+    expected += expected_up(node.state) ? 1 : 0;
+    Record& record = records_[id];
+    // Earlier leaders have counted a part, unless the catalog has yet to hear that the node answered since.
+    if (record.missed == 0) record.silent_since = now - Duration(record.heard ? 0 : node.silent_us);
+    record.heard = record.heard || heard.contains(id);
+    record.missed = heard.contains(id) ? 0 : record.missed + 1;
+  }
+  for (const Beat& beat : beats) {
+    if (!heard.contains(beat.member.node)) continue;
+    Record& record = records_[beat.member.node];
+    record.looping = beat.looping;
+    record.sweeps_with_room = std::exchange(record.room, beat.room) == beat.room ? record.sweeps_with_room + 1 : 1;
+  }
+  judge_time(catalog, beats);
+  if (beats.size() * 2 <= expected) return;
+  // A busy gateway lags far more than a host does, and taking its calls away would only sink the other gateways.
+  std::map<NodeRole, std::vector<Beat>> by_role;
+  for (const Beat& beat : beats) {
+    const NodeInfo* node = catalog.find(beat.member.node);
+    by_role[node != nullptr ? node->profile.role : NodeRole::data].push_back(beat);
+  }
+  for (const auto& [role, alike] : by_role) judge_lag(alike);
+}
+
+void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
+  std::map<NodeId, std::int64_t> shown_us;
+  for (const Beat& beat : beats) shown_us[beat.member.node] = beat.wall_us;
+  std::vector<NodeId> nodes = catalog.current_nodes();
+  std::erase_if(nodes, [&](NodeId id) { return catalog.nodes.at(id).state == NodeState::dead; });
+  std::vector<std::int64_t> clocks_us;
+  for (const NodeId id : nodes) {
+    if (shown_us.contains(id)) clocks_us.push_back(shown_us[id]);
+  }
+  std::ranges::sort(clocks_us, std::greater());
+  wall_us_.reset();
+  if (clocks_us.size() > nodes.size() / 2) wall_us_ = clocks_us[nodes.size() / 2];
+}
+
+void Liveness::judge_lag(const std::vector<Beat>& beats) {
+  // Judged apart, because a sweeper that stalls makes everyone's trip look long.
+  const auto bar_for = [&](std::int64_t Beat::* field) {
+    return std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, field));
+  };
+  const std::int64_t lag_bar_us = bar_for(&Beat::lag_us);
+  const std::int64_t trip_bar_us = bar_for(&Beat::trip_us);
+  for (auto& [id, record] : records_) {
+    if (record.missed >= kLeastMissedSweeps) record.slow = false;
+  }
+  std::size_t room = std::max<std::size_t>(1, beats.size() / kNodesPerSlowNode);
+  room -= std::min(room, slow().size());
+  for (const Beat& beat : beats) {
+    Record& record = records_[beat.member.node];
+    if (beat.lag_us > lag_bar_us || beat.trip_us > trip_bar_us) {
+      record.lag_score = std::min(record.lag_score + kLagPenalty, kSlowScore);
+    } else if (record.lag_score > 0) {
+      --record.lag_score;
+    }
+    if (record.lag_score == 0) record.slow = false;
+    if (record.lag_score == kSlowScore && !record.slow && room > 0) {
+      record.slow = true;
+      --room;
+    }
+  }
+}
+
+void Liveness::start_over(const std::vector<NodeId>& slow) {
+  records_.clear();
+  for (const NodeId id : slow) records_[id] = {.lag_score = kSlowScore, .slow = true};
+  wall_us_.reset();
+}
+
+void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {
+  const Duration step = std::min(limits_.replace_absent_after / kSilenceSteps, kLongestSilenceStep);
+  // If most nodes keep restarting, the cause is not in their machines, and nobody could take their place.
+  // A gateway can take the place of no data node.
+  const auto holds_rows = [&](NodeId id) {
+    return catalog.find(id) != nullptr && catalog.find(id)->profile.role == NodeRole::data;
+  };
+  const auto is_steady = [&](const auto& one) {
+    return holds_rows(one.first) && one.second.missed == 0 && !one.second.looping;
+  };
+  const auto is_looping = [&](const auto& one) { return holds_rows(one.first) && one.second.looping; };
+  const bool few_loop = std::ranges::count_if(records_, is_looping) < std::ranges::count_if(records_, is_steady);
+  for (const auto& [id, record] : records_) {
+    const NodeInfo* node = catalog.find(id);
+    if (node == nullptr || node->state == NodeState::removed) continue;
+    const Duration silence = record.missed >= kLeastMissedSweeps ? now - record.silent_since : Duration::min();
+    const Duration recorded(node->silent_us);
+    const bool counting =
+        recorded == 0us || (node->state != NodeState::dead && recorded < limits_.replace_absent_after);
+    if (record.missed == 0 && recorded != 0us) govern.silences_us[id] = 0;
+    if (counting && silence > 0us && (recorded == 0us || silence >= recorded + step))
+      govern.silences_us[id] = silence.count();
+    if (record.sweeps_with_room >= kSweepsToBelieveRoom && record.room != node->room) govern.rooms[id] = record.room;
+    if (node->state == NodeState::draining) continue;
+    NodeState state = node->state;
+    if (record.missed == 0 && !contains(catalog.lost, Member{id, node->incarnation})) state = NodeState::active;
+    if (silence >= limits_.absent_after && state == NodeState::active) state = NodeState::absent;
+    if (silence >= limits_.replace_absent_after || (record.looping && few_loop)) state = NodeState::dead;
+    if (state != node->state) govern.states[id] = state;
+  }
+}
+
+std::vector<NodeId> Liveness::missed() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, record] : records_) {
+    if (record.missed > 0) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> Liveness::slow() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, record] : records_) {
+    if (record.slow) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,305 @@
+#include "cluster/placement/governor.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "catalog/placement.h"
+#include "catalog/reconcile.h"
+#include "catalog/stages.h"
+#include "cluster/membership/departures.h"
+#include "cluster/routing/detour.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kFencePatience = 1s;
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kLeastGap = 20ms;
+constexpr Duration kMovingGap = 250ms;
+constexpr Duration kReplanInterval = 10min;  // Sizes drift.
+constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
+constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
+constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
+
+// Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
+// and each move of a small replica the second. See journal/balance.md.
+constexpr int kUncountedPercent = 30;
+constexpr int kPercentForAMove = 10;
+
+std::size_t moves_for(std::uint32_t slack_percent) {
+  return std::max((static_cast<int>(slack_percent) - kUncountedPercent) / kPercentForAMove, 1);
+}
+
+Bytes roster_of(const Catalog& catalog) {
+  Bytes roster;
+  abi::Writer writer(roster);
+  for (const auto& [id, node] : catalog.nodes) {
+    writer.put(id);
+    writer.put(node.state == NodeState::absent ? NodeState::active : node.state);
+    writer.put(node.profile.zone);
+    writer.put(node.profile.role);
+    writer.put(node.room);
+    writer.put(node.state == NodeState::draining && node.up());
+  }
+  return roster;
+}
+
+}  // namespace
+
+Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward, const Lease& lease)
+    : context_(context),
+      sweeper_(sweeper),
+      steward_(steward),
+      lease_(lease),
+      liveness_(context.env.limits),
+      timekeeper_(context),
+      leader_planner_(context.env.limits),
+      timer_(context.env.loop) {
+  context.catalog.on_change([this] { wake(); });
+  context.replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
+    if (group == kCatalogGroup) wake();
+  });
+}
+
+bool Governor::may_lack_changes() const {
+  const Replicas& replicas = context_.replicas;
+  if (!replicas.leads(kCatalogGroup) || replicas.hint(kCatalogGroup).term == vetted_term_) return false;
+  const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
+  if (!group || !group->cluster) return false;
+  // Without a lost voter, the others may be on old disks.
+  const std::vector<Member> voters = replicas.status(kCatalogGroup)->members.voters;
+  return voters.size() < group->placement[kCatalogGroup.value].size() ||
+         std::ranges::any_of(voters, [&](Member voter) { return replicas.is_lost(voter); });
+}
+
+void Governor::wake() {
+  if (!context_.replicas.leads(kCatalogGroup) || std::exchange(woken_, true) || in_round_) return;
+  timer_.start(kLeastGap, [this] { start_round(); });
+}
+
+void Governor::start_round() {
+  woken_ = false;
+  if (!context_.replicas.leads(kCatalogGroup) || !context_.catalog.formed()) return;
+  in_round_ = true;
+  context_.replicas.fence({kCatalogGroup}, kFencePatience, [this](const std::vector<Fenced>& fences) {
+    if (!fences[0].passed) return end_round();
+    if (std::exchange(term_, fences[0].hint.term) != term_) {
+      liveness_.start_over(steward_.bulletin() != nullptr ? steward_.bulletin()->slow : std::vector<NodeId>());
+      leader_planner_ = LeaderPlanner(context_.env.limits);
+      notice_ = {};
+      roster_.clear();
+      intents_seen_.clear();
+      const auto group = context_.catalog.replicated();
+      // Their askers have lost a leader, and will most likely never come back. One that does starts again.
+      for (const auto& [id, intent] : group ? group->intents : context_.catalog->intents)
+        intents_seen_[id] = Instant::min();
+    }
+    const bool founded = context_.catalog.absorb_local() > 0;
+    woken_ = !founded;
+    if (!founded) return commit(FoundCatalog{*context_.catalog});
+    if (!overtake(*context_.catalog)) sweep();
+  });
+}
+
+// If this node was deposed and the copy is simply newer, the command finds another version, and does nothing.
+bool Governor::overtake(const Catalog& copy) {
+  const std::shared_ptr<const Catalog> group = context_.catalog.replicated();
+  if (!group || !overshadows(copy, *group)) return false;
+  const auto may_run = [&](NodeId id) {
+    return id != context_.env.self && !context_.replicas.is_lost({id, copy.nodes.at(id).incarnation});
+  };
+  // This replica is an old one, from before the cluster grew. The true group will have it set aside.
+  if (is_early_fork(*group, copy) && std::ranges::any_of(copy.holders(kCatalogGroup), may_run)) {
+    end_round();
+    return true;
+  }
+  log::warn("a copy of the catalog has version {}, which the catalog's replicas lack; going past it", copy.version);
+  commit(ReplaceCatalog{group->version, reconcile(*group, copy, context_.env.loop.random())});
+  return true;
+}
+
+// Returns whether the round goes on with a look at some node's copy.
+bool Governor::look_into_strangers(const std::vector<Beat>& beats) {
+  const auto stranger = std::ranges::find_if(beats, [&](const Beat& beat) {
+    return !context_.replicas.is_ousted(beat.member) && beat.version >= context_.catalog->version &&
+           !context_.catalog->includes({beat.version, beat.hash});
+  });
+  if (stranger == beats.end()) return false;
+  // Its beat may have come through a third node, so after a failure each of those is tried in turn.
+  std::vector<Way> ways{{stranger->member.node}};
+  for (const Beat& beat : beats) {
+    if (&beat != &*stranger && beat.member.node != context_.env.self) ways.push_back({ways[0].to, beat.member.node});
+  }
+  const Way way = ways[failed_looks_ % ways.size()];
+  detour::ask(context_.bus, way, FetchCatalog{}, kFetchTimeout, [this](const Result<Fetched>& fetched) {
+    failed_looks_ = fetched ? 0 : failed_looks_ + 1;
+    if (!fetched || !fetched->update.whole || !overtake(*fetched->update.whole)) end_round();
+  });
+  return true;
+}
+
+bool Governor::plan_due() {
+  const Instant now = context_.env.loop.now();
+  if (Bytes roster = roster_of(*context_.catalog); roster != roster_) {
+    roster_ = std::move(roster);
+    stages_.clear();
+    ++plan_serial_;
+    plan_at_ = now + kSweepsBeforePlan * context_.env.limits.sweep_interval;
+  }
+  return !planning_ && now >= plan_at_;
+}
+
+void Governor::sweep() {
+  const bool wants_samples = plan_due() || context_.env.loop.now() >= sample_at_;
+  const Bulletin bulletin{.leader = {context_.env.self, term_},
+                          .slow = liveness_.slow(),
+                          .wall_us = liveness_.wall_us(),
+                          .wants_samples = wants_samples,
+                          .to_lead = notice_.to_lead(),
+                          .round = ++round_,
+                          .missed = liveness_.missed(),
+                          .detoured = sweeper_.detoured()};
+  sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
+                 [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
+                   swept(*before, beats, wants_samples);
+                 });
+}
+
+void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
+  context_.catalog.absorb_local();
+  liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  if (look_into_strangers(beats)) return;
+  const bool may_have_forgotten = may_lack_changes();
+  vetted_term_ = term_;
+  if (may_have_forgotten && context_.catalog->disowns_forgotten_tables)
+    return commit(Govern{.seen_version = context_.catalog->version, .may_have_forgotten = true});
+  if (with_samples) weigh(beats);
+  if (with_samples && plan_due()) plan();
+  advance();
+  Govern govern = decide(before, beats);
+  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(),
+                    context_.env.limits.slicing_patience);
+  govern.time_us = timekeeper_.next(liveness_.wall_us());
+  if (context_.catalog->lineage.empty()) govern.lineage_seed = context_.env.loop.random() | 1U;
+  lease_.govern(govern, beats);
+  govern.abandoned = abandoned_intents();
+  if (!govern.changes_anything()) return end_round();
+  if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
+  for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
+  commit(govern);
+}
+
+void Governor::weigh(const std::vector<Beat>& beats) {
+  const Instant now = context_.env.loop.now();
+  sample_at_ = now + context_.env.limits.load_window - context_.env.limits.sweep_interval / 2;
+  Samples samples;
+  for (const Beat& beat : beats) {
+    if (beat.sample && context_.catalog->names(beat.member)) samples[beat.member.node] = *beat.sample;
+  }
+  std::optional<LeaderReview> review =
+      leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow(), now);
+  if (!review || planning_ || plan_due()) return;
+  if (stages_.size() != 1 || stages_.front() != context_.catalog->placement) return;
+  planning_ = true;
+  offload(
+      context_.env, Pool::storage, [review = *std::move(review)] { return review.run(); },
+      [this, serial = plan_serial_](const Moves& moves) {
+        planning_ = false;
+        if (serial != plan_serial_ || moves.empty()) return;
+        for (const auto& [group, members] : moves) stages_.front()[group.value] = members;
+        leader_planner_.moved(context_.env.loop.now());
+        wake();
+      });
+}
+
+void Governor::plan() {
+  PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
+  planning_ = true;
+  stages_.clear();
+  plan_at_ = context_.env.loop.now() + kReplanInterval;
+  offload(
+      context_.env, Pool::storage,
+      [catalog = context_.catalog.shared(), options = std::move(options)] {
+        return plan_stages(*catalog, plan_placement(*catalog, options), options.loads);
+      },
+      [this, serial = plan_serial_](std::deque<Placement> stages) {
+        planning_ = false;
+        if (serial == plan_serial_) stages_ = std::move(stages);
+      });
+}
+
+// Groups that cannot move, for want of a quorum or of their destination, do not hold up the next stage.
+void Governor::advance() {
+  const Catalog& catalog = *context_.catalog;
+  const Instant now = context_.env.loop.now();
+  if (stages_.size() <= 1) return;
+  if (!notice_.to_lead().empty()) stage_lasts_until_ = now + kSweepsForNewLeaders * context_.env.limits.sweep_interval;
+  if (now < stage_lasts_until_) return;
+  if (moves_under_way(catalog) && now < governed_at_ + kStalledAfter) return;
+  if (!next_moves(catalog, stages_.front(), {}, context_.env.limits.moves_per_node).empty()) return;
+  TH_PROBE("cluster.next_stage");
+  stages_.pop_front();
+}
+
+Govern Governor::decide(const Catalog& before, const std::vector<Beat>& beats) {
+  const Catalog& catalog = *context_.catalog;
+  Govern govern{.seen_version = catalog.version};
+  liveness_.govern(govern, catalog, context_.env.loop.now());
+  Moves voters;
+  for (const NodeId id : drained_nodes(catalog, before, beats)) govern.states[id] = NodeState::removed;
+  for (const Beat& beat : beats) {
+    if (beat.version < before.version) continue;
+    for (const GroupId group : beat.settled) {
+      // The catalog may have changed during the sweep. That matters only if it now wants other voters.
+      if (before.moving.contains(group) && before.voters(group) == catalog.voters(group))
+        govern.settled.push_back(group);
+    }
+    for (const auto& [group, present] : beat.voters) {
+      if (before.voters(group) == catalog.voters(group)) voters[group] = present;
+    }
+  }
+  for (const GroupId group : govern.settled) voters.erase(group);
+  // No node is removed that a group is given back to, as `moving` still names it.
+  if (govern.placed = moves_to_take_back(catalog, voters); !govern.placed.empty()) {
+    TH_PROBE("cluster.move_taken_back");
+    roster_.clear();  // The plan counted on those moves.
+    stages_.clear();
+    ++plan_serial_;
+    return govern;
+  }
+  if (govern.states.empty() && !stages_.empty() && stages_.front() != catalog.placement) {
+    std::map<NodeId, std::size_t> room;
+    for (const Beat& beat : beats) room[beat.member.node] = moves_for(beat.slack_percent);
+    govern.placed = next_moves(catalog, stages_.front(), govern.settled, context_.env.limits.moves_per_node, room);
+  }
+  return govern;
+}
+
+std::vector<std::uint64_t> Governor::abandoned_intents() {
+  const Instant now = context_.env.loop.now();
+  std::erase_if(intents_seen_, [&](const auto& seen) { return !context_.catalog->intents.contains(seen.first); });
+  std::vector<std::uint64_t> abandoned;
+  for (const auto& [id, intent] : context_.catalog->intents) {
+    if (intents_seen_.try_emplace(id, now).first->second + context_.env.limits.catalog_change_deadline <= now)
+      abandoned.push_back(id);
+  }
+  return abandoned;
+}
+
+void Governor::commit(const CatalogCommand& command) {
+  context_.replicas.propose(kCatalogGroup, encode(command), [this](const Result<Bytes>& /*outcome*/) {
+    context_.catalog.absorb_local();
+    end_round();
+  });
+}
+
+void Governor::end_round() {
+  in_round_ = false;
+  Duration gap = context_.env.limits.sweep_interval;
+  if (woken_) gap = kLeastGap;
+  // Every round of moves is a new catalog for every node to store, so they come no faster than this.
+  if (!context_.catalog->moving.empty() || !notice_.to_lead().empty())
+    gap = std::min(context_.env.limits.sweep_interval, kMovingGap);
+  timer_.start(gap, [this] { start_round(); });
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,131 @@
+#include "cluster/placement/reclaimer.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+#include "cluster/placement/mover.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kWarmAhead = 2s;
+constexpr int kMostPatience = 8;
+
+}  // namespace
+
+Reclaimer::Reclaimer(Context context, Warmer& warmer)
+    : context_(context),
+      warmer_(warmer),
+      started_at_(context.env.loop.now()),
+      next_at_(started_at_ + context.env.limits.steady_after) {
+  context.catalog.on_change([this] {
+    away_.clear();
+    for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
+      if (context_.catalog->prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
+    }
+    // Waiting for the next tick would spread the nodes' hand-overs over its length.
+    if (!coming_.empty()) reclaim_if_due();
+    for (const auto& [from, reclaim] : std::exchange(asked_, {})) hand_over(from, reclaim);
+  });
+  context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
+  context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) { hand_over(from, asked_[from] = reclaim); });
+}
+
+void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
+  for (const GroupId group : reclaim.groups) {
+    // If the asker has led the group since this node started, the two did not start together.
+    if (reclaim.newly_started && (!newly_started() || been_home_.contains(group))) continue;
+    if (!context_.catalog->prefers(group, to) || !context_.replicas.leads(group)) continue;
+    // The asker may have handed it over because it cannot reach them.
+    if (running_learners(*context_.catalog, *context_.replicas.status(group)).empty())
+      context_.replicas.transfer(group, to);
+  }
+}
+
+bool Reclaimer::newly_started() const {
+  return context_.env.loop.now() < started_at_ + context_.env.limits.steady_after;
+}
+
+// The links of a node that was cut off come back one by one, and the cut may return.
+bool Reclaimer::is_cut_off() const {
+  const auto is_led = [this](GroupId group) { return bool(context_.replicas.hint(group).leader); };
+  return !away_.empty() && !newly_started() && std::ranges::none_of(context_.replicas.groups(), is_led);
+}
+
+void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
+  if (newly_started() && context_.catalog->prefers(group, hint.leader)) been_home_.insert(group);
+  if (!context_.catalog->prefers(group, context_.env.self)) return;
+  // If it reaches no majority, each hand-over only deposes the leader. That is a mishap too.
+  const auto reclaimed = hint.leader ? reclaimed_in_.extract(group) : decltype(reclaimed_in_)::node_type();
+  const bool has_lost_election = reclaimed && hint.term > reclaimed.mapped();
+  if (hint.leader == context_.env.self) {
+    away_.erase(group);
+  } else if ((away_.insert(group).second || has_lost_election) && willing_) {
+    stumble();
+  }
+}
+
+void Reclaimer::stumble() {
+  const Instant now = context_.env.loop.now();
+  const Duration steady_after = context_.env.limits.steady_after;
+  // A longer wait spares a failover only if the next mishap falls within it. So it is of no use for a node that has led
+  // for longer than the longest wait, and would only keep the stand-ins overloaded.
+  if (!stumbled_at_ || now - *stumbled_at_ > (patience_ + kMostPatience) * steady_after) {
+    patience_ = 1;
+  } else if (now - *stumbled_at_ >= steady_after) {  // Sooner than that, it is the same mishap.
+    TH_PROBE("cluster.reclaim_backed_off");
+    patience_ = std::min(patience_ * 2, kMostPatience);
+  }
+  stumbled_at_ = now;
+  next_at_ = now + patience_ * steady_after;
+}
+
+void Reclaimer::tick(bool willing) {
+  const Instant now = context_.env.loop.now();
+  willing_ = willing;
+  if (is_cut_off()) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after);
+  asked_.clear();
+  if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
+  reclaim_if_due();
+}
+
+bool Reclaimer::prepare(std::vector<GroupId> coming) {
+  coming_ = std::move(coming);
+  warm();
+  return !coming_.empty() && (warmer_.working() || preparing_);
+}
+
+void Reclaimer::warm() {
+  if (!willing_ || context_.env.loop.now() + kWarmAhead < next_at_) return;
+  std::set<GroupId> groups = away_;
+  groups.insert(coming_.begin(), coming_.end());
+  warmer_.warm(groups, away_.empty() && !coming_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
+  std::vector<PartitionId> partitions;
+  for (const GroupId group : groups) {
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (kind_of(group) == GroupKind::partition && status && status->caught_up)
+      partitions.push_back(partition_of(group));
+  }
+  preparing_ = preparer_ && preparer_(partitions);
+}
+
+void Reclaimer::reclaim_if_due() {
+  warm();
+  if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy() || preparing_)) return;
+  std::map<NodeId, Reclaim> requests;
+  for (const GroupId group : away_) {
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
+    // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
+    if (status->has_backlog) continue;
+    if (!contains(status->members.voters, context_.replicas.self())) continue;
+    requests[status->hint.leader].groups.push_back(group);
+    reclaimed_in_[group] = status->hint.term;
+  }
+  for (auto& [leader, request] : requests) {
+    request.newly_started = newly_started();
+    context_.bus.send(leader, request);
+  }
+}
+
+}  // namespace th::cluster

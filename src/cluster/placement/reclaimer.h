@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/placement/warmer.h"
+
+namespace th::cluster {
+
+// Asks for the leaderships that the placement gives to this node, all at once, once it has been steady for a
+// while and has warmed its caches. Each time it soon loses them again, the wait doubles. Nodes that started together do
+// not wait. Loop thread only.
+class Reclaimer {
+ public:
+  Reclaimer(Context context, Warmer& warmer);
+
+  // Is told again and again of the partitions that this node is about to lead. Returns whether to wait for it.
+  using Preparer = Fn<bool(std::span<const PartitionId>)>;
+  void set_preparer(Preparer preparer) { preparer_ = std::move(preparer); }
+
+  void tick(bool willing);
+  // The placement is about to give it these groups. Returns whether it is still warming up for them.
+  bool prepare(std::vector<GroupId> coming);
+
+ private:
+  void on_leader_change(GroupId group, LeaderHint hint);
+  void hand_over(NodeId to, const Reclaim& reclaim);
+  void stumble();
+  bool newly_started() const;
+  bool is_cut_off() const;
+  void warm();
+  void reclaim_if_due();
+
+  Context context_;
+  Warmer& warmer_;
+  Preparer preparer_;
+  bool preparing_ = false;
+  std::set<GroupId> away_;                // Preferred here and led elsewhere.
+  std::set<GroupId> been_home_;           // Seen under their preferred leader while this node was newly started.
+  std::map<GroupId, Term> reclaimed_in_;  // The term of the leader that was asked, until another is known.
+  std::vector<GroupId> coming_;
+  std::map<NodeId, Reclaim> asked_;  // Since the last tick. The asker may have got a new placement a moment sooner.
+  bool willing_ = true;
+  int patience_ = 1;  // In units of Limits::steady_after.
+  std::optional<Instant> stumbled_at_;
+  const Instant started_at_;
+  Instant next_at_;
+};
+
+}  // namespace th::cluster

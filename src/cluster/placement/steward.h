@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/placement/heat_keeper.h"
+#include "cluster/placement/load_meter.h"
+#include "cluster/placement/mover.h"
+#include "cluster/placement/reclaimer.h"
+
+namespace th::cluster {
+
+// This node's own part in the catalog's plans: it answers sweeps, decides whether the node should lead, and runs the
+// Mover and Reclaimer. Loop thread only.
+class Steward {
+ public:
+  Steward(Context context, Refresher& refresher, LoadMeter& meter);
+
+  Beat hear(const News& news);
+  // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
+  const Bulletin* bulletin() const;
+
+  bool slow() const;
+  // Whether the rows that calls read before a restart are loaded.
+  bool warm() { return !heat_keeper_.rewarm(); }
+  // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
+  bool holds_its_groups() const;
+  // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new
+  // disk, so it is whole again only once it has arrived.
+  bool is_missed_nowhere() const;
+  Stock stock() const { return stock_ ? stock_() : Stock(); }
+  void on_stocktaking(std::function<Stock()> take) { stock_ = std::move(take); }
+  bool leaving() const { return leaving_; }
+  void set_warm(bool warm);
+  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
+  void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
+  void step_aside(Task done);
+
+ private:
+  bool prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead);
+  void tick();
+  void probe_log();
+  void follow_rebuild();
+  void update_willing();
+  void update_lost();
+  void check_strays();
+  std::size_t leaderships_to_hand_over() const;
+  void await_handover(std::size_t fewest, Instant deadline, Task done);
+
+  Context context_;
+  LoadMeter& meter_;
+  Mover mover_;
+  Warmer warmer_;
+  HeatKeeper heat_keeper_;
+  Reclaimer reclaimer_;
+  Fn<bool(std::vector<PartitionId>)> prepare_;
+  std::function<Stock()> stock_;
+  std::optional<Bulletin> bulletin_;
+  Instant bulletin_at_;
+  std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
+  // What each open request declares lost, and when it last said so.
+  std::map<std::vector<Member>, Instant> declarations_;
+
+  // A node that starts on an empty disk leads nothing while it is copying the groups that it had before.
+  enum class Disk : std::uint8_t { empty, rebuilding, whole };
+  Disk disk_ = context_.replicas.groups().empty() ? Disk::empty : Disk::whole;
+  bool warm_ = true;
+  bool leaving_ = false;
+  bool willing_ = true;
+
+  // Moving averages.
+  Duration loop_lag_{0};
+  Duration log_lag_{0};
+  Duration work_a_tick_{0};
+  Duration worked_;
+  bool probing_ = false;
+  Timer timer_;
+};
+
+}  // namespace th::cluster

@@ -1,0 +1,169 @@
+#include "os/disk/posix_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "env/disk_faults.h"
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A free inode stands for this much room, so the default reserve keeps 256 of them and `status` warns at 1,280.
+constexpr std::uint64_t kBytesForAnInode = 1_MiB;
+constexpr int kMostRemovals = 100;
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Descriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::uint64_t> size() const override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) return system_failure("measure", path_, errno);
+    return status.st_size;
+  }
+
+  Result<> read(std::uint64_t offset, std::span<char> out) const override {
+    while (!out.empty()) {
+      ssize_t count = 0;
+      const bool bad = stays_refused([&] {
+        count = TEMP_FAILURE_RETRY(pread(descriptor_.get(), out.data(), out.size(), static_cast<off_t>(offset)));
+        return count < 0 && errno == EIO;
+      });
+      if (bad) return fail(Code::corrupt, kBadSector, "cannot read {} at byte {}: Input/output error", path_, offset);
+      if (count < 0) return system_failure("read", path_, errno);
+      if (count == 0) return fail(Code::corrupt, "short_file", "{} ends before byte {}", path_, offset + out.size());
+      out = out.subspan(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<> write(std::uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (count < 0) return system_failure("write", path_, errno);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<> truncate(std::uint64_t size_bytes) override {
+    if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes))) == 0) return {};
+    return system_failure("truncate", path_, errno);
+  }
+
+  // Never Code::disk_full, which invites a retry: Linux marks the pages clean after a failed sync, so a second one
+  // would report success for data that is gone.
+  Result<> sync() override {
+    if (fdatasync(descriptor_.get()) == 0) return {};
+    auto failure = system_failure("sync", path_, errno);
+    failure.error().code = Code::io;
+    return failure;
+  }
+
+ private:
+  Descriptor descriptor_;
+  std::string path_;
+};
+
+Result<> sync_names(const fs::path& folder) {
+  const Descriptor descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor || fsync(descriptor.get()) != 0) return system_failure("sync", folder, errno);
+  return {};
+}
+
+}  // namespace
+
+std::unexpected<Error> system_failure(std::string_view verb, const fs::path& path, int number) {
+  const bool shortage = number == EMFILE || number == ENFILE || number == ENOMEM;
+  const auto [code, reason] = number == ENOENT                       ? std::pair(Code::not_found, "no_file")
+                              : number == ENOSPC || number == EDQUOT ? std::pair(Code::disk_full, "disk_full")
+                                                                     : std::pair(Code::io, shortage ? kShortage : "io");
+  return fail(code, reason, "cannot {} {}: {}", verb, path.string(), std::generic_category().message(number));
+}
+
+bool stays_refused(absl::FunctionRef<bool()> is_refused) {
+  for (const Duration pause : {10ms, 100ms, 400ms}) {
+    if (!is_refused()) return false;
+    std::this_thread::sleep_for(pause);
+  }
+  return is_refused();
+}
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) close(number_);
+}
+
+Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mode) {
+  const int access = mode == Mode::read ? O_RDONLY : mode == Mode::update ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC;
+  const fs::path full = at(path);
+  // Noting the time of a read would make it wait whenever the file system's journal does. Only the owner may skip that.
+  int number = ::open(full.c_str(), access | O_CLOEXEC | O_NOATIME, 0600);
+  if (number < 0 && errno == EPERM) number = ::open(full.c_str(), access | O_CLOEXEC, 0600);
+  Descriptor descriptor(number);
+  if (!descriptor) return system_failure("open", full, errno);
+  // Readers ask for all that they want. Some disks read megabytes ahead of each page, which would flush the page cache.
+  if (mode == Mode::read) posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+  return std::make_shared<PosixFile>(std::move(descriptor), full);
+}
+
+Result<> PosixFiles::make_folder(const std::string& path) {
+  fs::path folder = root_;
+  for (const fs::path& name : fs::path(path)) {
+    const fs::path parent = std::exchange(folder, folder / name);
+    if (mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) return system_failure("create", folder, errno);
+    // Also when it exists: another thread, or a run that crashed, may have made it and not synced yet.
+    TH_TRY(sync_names(parent));
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> PosixFiles::list(const std::string& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(at(folder), error); !error && entry != fs::end(entry); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && error.value() != ENOENT) return system_failure("list", at(folder), error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<> PosixFiles::rename(const std::string& from, const std::string& to) {
+  if (::rename(at(from).c_str(), at(to).c_str()) != 0) return system_failure("rename", at(from), errno);
+  return {};
+}
+
+// remove_all() gives up when another thread removes or adds a file under it.
+Result<> PosixFiles::remove(const std::string& path) {
+  std::error_code error;
+  for (int attempt = 0; attempt < kMostRemovals; ++attempt) {
+    fs::remove_all(at(path), error);
+    if (!error) return {};
+    if (error.value() != ENOENT && error.value() != ENOTEMPTY) break;
+    if (std::error_code absent; fs::symlink_status(at(path), absent).type() == fs::file_type::not_found) return {};
+  }
+  return system_failure("remove", at(path), error.value());
+}
+
+Result<> PosixFiles::sync_folder(const std::string& folder) { return sync_names(at(folder)); }
+
+Result<std::uint64_t> PosixFiles::free_bytes() {
+  struct statvfs disk{};
+  if (statvfs(root_.c_str(), &disk) != 0) return system_failure("measure", root_, errno);
+  const std::uint64_t size_bytes = disk.f_bavail * disk.f_frsize;
+  // Some file systems have no fixed number of inodes, and report none.
+  const bool short_of_inodes = disk.f_files != 0 && disk.f_favail < size_bytes / kBytesForAnInode;
+  return short_of_inodes ? disk.f_favail * kBytesForAnInode : size_bytes;
+}
+
+}  // namespace th

@@ -1,0 +1,71 @@
+#include "os/http/http_server.h"
+
+namespace th {
+namespace {
+
+// Beyond the limit, this many connections at a time are told why they are refused. The rest are just closed.
+// The limit has been fitted to the descriptors that the process may have, so this follows it.
+std::uint64_t most_refused_connections(const Limits& limits) {
+  return std::clamp<std::uint64_t>(limits.http_connections / 8, 16, 256);
+}
+
+// OpenSSL takes up to 140 KiB for a handshake that a few bytes have begun.
+constexpr std::size_t kMostHandshakes = 1024;
+constexpr Duration kUnsentPoll = 20ms;
+
+}  // namespace
+
+HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
+                       const std::optional<TlsContext>& tls)
+    : io_(io),
+      limits_(limits),
+      metrics_(metrics),
+      connections_(metrics.gauge("http_connections", "Open connections from clients.")),
+      body_bytes_(metrics.gauge("http_body_bytes", "Memory held by large request bodies.")),
+      answer_bytes_(metrics.gauge("http_answer_bytes", "Memory held by large answers that are being sent.")),
+      unsent_answers_(metrics.gauge("http_unsent_answers", "Large answers that are being sent.")),
+      listener_(std::move(listener)) {
+  if (!tls) return;
+  for (EventLoop* const loop : io.handshake_loops())
+    doors_.emplace_back(*loop, *tls, kMostHandshakes / io.handshake_loops().size());
+}
+
+void HttpServer::start(HttpHandler& handler) {
+  for (EventLoop* const loop : io_.loops()) {
+    homes_.push_back(
+        {*loop, io_.main(), handler, limits_, metrics_, body_bytes_, answer_bytes_, unsent_answers_, closing_, {}});
+  }
+  listener_->start([this](Descriptor socket) { accept(std::move(socket)); });
+}
+
+void HttpServer::finish_answers(Instant deadline, Task done) {
+  closing_ = true;
+  if (unsent_answers_.used() == 0 || io_.main().now() >= deadline) return done();
+  io_.main().start_timer(
+      kUnsentPoll, [this, deadline, done = std::move(done)]() mutable { finish_answers(deadline, std::move(done)); });
+}
+
+void HttpServer::accept(Descriptor socket) {
+  Quota::Share seat(connections_);
+  const bool welcome = seat.grow_to(1, limits_.http_connections);
+  if (!welcome && !seat.grow_to(1, limits_.http_connections + most_refused_connections(limits_))) return;
+  HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
+  auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
+    from.hand_to(home.loop, [&home, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {
+      std::make_shared<HttpConnection>(home, std::move(stream), std::move(seat))->start(welcome);
+    });
+  };
+  if (doors_.empty()) {
+    auto stream = std::make_unique<Stream>(std::move(socket), nullptr);
+    stream->date_from(listener_->waiting_since());
+    return serve(io_.main(), std::move(stream));
+  }
+
+  TlsDoor& door = doors_[accepted_ % doors_.size()];
+  const Duration patience = welcome ? limits_.http_idle_timeout : limits_.slow_client_grace;
+  io_.main().hand_to(door.loop(), [&door, patience, socket = std::move(socket), serve = std::move(serve)]() mutable {
+    door.admit(std::move(socket), patience, std::bind_front(std::move(serve), std::ref(door.loop())));
+  });
+}
+
+}  // namespace th

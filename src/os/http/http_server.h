@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "os/http/http_connection.h"
+#include "os/http/tls_door.h"
+#include "os/loop/threads.h"
+#include "os/net/sockets.h"
+
+namespace th {
+
+// Serves HTTP/1.1, on the IO threads if there are any. Made on the main loop's thread, and destroyed once all loops
+// have stopped and whoever holds a `respond` has gone.
+class HttpServer {
+ public:
+  HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
+             const std::optional<TlsContext>& tls);
+
+  void start(HttpHandler& handler);
+  // Calls `done` once the answers that have been given so far are sent, or at the deadline. Later ones do not count, or
+  // busy clients could keep a node from stopping.
+  void finish_answers(Instant deadline, Task done);
+
+ private:
+  void accept(Descriptor socket);
+
+  IoThreads& io_;
+  const Limits& limits_;
+  Metrics& metrics_;
+  Quota connections_;
+  Quota body_bytes_;
+  Quota answer_bytes_;
+  Quota unsent_answers_;
+  bool closing_ = false;
+  std::deque<HttpConnection::Home> homes_;
+  std::deque<TlsDoor> doors_;
+  std::size_t accepted_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace th

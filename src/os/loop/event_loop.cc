@@ -1,0 +1,126 @@
+#include "os/loop/event_loop.h"
+
+#include <openssl/rand.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace th {
+namespace {
+
+constexpr Duration kNap = 1ms;
+
+thread_local bool patient_thread = false;
+
+void run_all(std::deque<Task>& tasks) {
+  while (!tasks.empty()) {
+    Task task = std::move(tasks.front());
+    tasks.pop_front();
+    task();
+  }
+}
+
+}  // namespace
+
+EventLoop::~EventLoop() { drop_tasks(); }
+
+Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+std::int64_t EventLoop::wall_us() const { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
+
+std::uint64_t EventLoop::random() {
+  if (random_pool_.empty()) {
+    random_pool_.resize(512);
+    const auto bytes = std::as_writable_bytes(std::span(random_pool_));
+    TH_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(bytes.size())) == 1);
+  }
+  const std::uint64_t number = random_pool_.back();
+  random_pool_.pop_back();
+  return number;
+}
+
+void EventLoop::post(Task task) {
+  inbox_.push(std::move(task));
+  if (patient_thread) nap_wanted_.store(true, std::memory_order_relaxed);
+  if (!patient_thread || rest_.load() == Rest::asleep) wake();
+}
+
+void EventLoop::post_patiently() { patient_thread = true; }
+
+void EventLoop::hurry_patient_posts() {
+  if (!inbox_.empty()) wake();
+}
+
+void EventLoop::wake() {
+  if (rest_.load() != Rest::awake && rest_.exchange(Rest::awake) != Rest::awake) poller_.wake();
+}
+
+void EventLoop::hand_to(EventLoop& other, Task task) {
+  if (&other == this) return task();
+  auto handover = std::ranges::find(handovers_, &other, &Handover::to);
+  if (handover == handovers_.end()) handover = handovers_.insert(handover, {.to = &other});
+  handover->tasks.push_back(std::move(task));
+}
+
+void EventLoop::stop() {
+  post([this] { stopped_ = true; });
+}
+
+void EventLoop::run() {
+  last_look_ = now();
+  finish_turn();
+  for (stopped_ = false; !stopped_;) {
+    const Instant heard_until = wait();
+    poller_.dispatch();
+    inbox_.move_to(posted_);
+    run_all(posted_);
+    while (timers_.next_due().value_or(Instant::max()) <= heard_until) timers_.pop()();
+    finish_turn();
+    last_look_ = std::max(last_look_, heard_until);
+  }
+}
+
+// Returns a time by which whatever had arrived is among the ready descriptors.
+Instant EventLoop::wait() {
+  const Instant before = now();
+  Duration timeout = kLongestWait;
+  if (const auto due = timers_.next_due()) timeout = std::clamp<Duration>(*due - before, 0us, kLongestWait);
+  const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed);
+  if (nap) timeout = std::min(timeout, kNap);
+  // Set before the inbox is checked: a post() either is seen here or sees that the loop rests.
+  if (timeout != 0us) rest_.store(nap ? Rest::napping : Rest::asleep);
+  if (!inbox_.empty()) timeout = 0us;
+  const Poller::Outcome outcome = poller_.wait(timeout);
+  rest_.store(Rest::awake);
+  if (timeout != 0us) rested_ += now() - before;
+  if (outcome == Poller::Outcome::interrupted) return Instant::min();  // As after SIGCONT: nothing was looked at.
+  return outcome == Poller::Outcome::timed_out ? before + timeout : before;
+}
+
+void EventLoop::finish_turn() {
+  while (!end_of_turn_.empty() || !flushes_.empty()) {
+    run_all(end_of_turn_);
+    run_all(flushes_);
+  }
+  for (Handover& handover : handovers_) {
+    if (handover.tasks.empty()) continue;
+    handover.to->post([tasks = std::exchange(handover.tasks, {})]() mutable {
+      for (Task& task : tasks) task();
+    });
+  }
+}
+
+void EventLoop::drop_tasks() {
+  // Destroying a task may add others.
+  while (timers_.next_due() || !inbox_.empty() || !end_of_turn_.empty() || !flushes_.empty() || !handovers_.empty()) {
+    while (timers_.next_due()) timers_.pop();
+    inbox_.move_to(posted_);
+    posted_.clear();
+    std::exchange(end_of_turn_, {});
+    std::exchange(flushes_, {});
+    std::exchange(handovers_, {});
+  }
+}
+
+}  // namespace th

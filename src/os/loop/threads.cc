@@ -1,0 +1,198 @@
+#include "os/loop/threads.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/log.h"
+
+namespace th {
+namespace {
+
+thread_local bool lowered_priority = false;
+
+// Their handlers must not run on a guest's stack.
+void leave_stop_signals_to_others() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void set_up_thread(const char* name, int niceness) {
+  pthread_setname_np(pthread_self(), name);
+  leave_stop_signals_to_others();
+  lowered_priority = niceness > 0;
+  // On Linux each thread has a niceness of its own.
+  if (lowered_priority) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+}
+
+}  // namespace
+
+WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness)
+    : loop_(loop), name_(std::move(name)), most_threads_(most_threads), niceness_(niceness) {
+  sem_init(&wake_ups_, 0, 0);
+  state_ = State{.threads = 1, .waking = 1};
+  threads_.emplace_back([this] { work(); });
+}
+
+WorkerPool::~WorkerPool() {
+  stop();
+  sem_destroy(&wake_ups_);
+}
+
+// Changes the state atomically, and calls for workers until `most_waking` are on their way or each task has one.
+template <class Change>
+void WorkerPool::update(unsigned most_waking, Change change, bool may_start) {
+  unsigned to_signal = 0;
+  unsigned to_start = 0;
+  State next;
+  for (State seen = state_.load();;) {
+    next = seen;
+    change(next);
+    const unsigned wanted = std::min<unsigned>(next.queued, most_waking);
+    const unsigned missing = wanted - std::min<unsigned>(next.waking, wanted);
+    to_signal = std::min<unsigned>(missing, next.sleeping);
+    to_start = may_start ? std::min<unsigned>(missing - to_signal, most_threads_ - next.threads) : 0;
+    next.sleeping -= to_signal;
+    next.threads += to_start;
+    next.waking += to_signal + to_start;
+    if (state_.compare_exchange_weak(seen, next)) break;
+  }
+  for (; to_signal > 0; --to_signal) sem_post(&wake_ups_);
+  for (; to_start > 0; --to_start) lowered_priority ? loop_.post([this] { start_thread(); }) : start_thread();
+}
+
+void WorkerPool::post(Task task) {
+  inbox_.push(std::move(task));
+  update(1, [](State& state) { ++state.queued; });
+}
+
+void WorkerPool::start_thread() {
+  const std::lock_guard lock(threads_mutex_);
+  if (stopping_) return;
+  try {
+    threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error& refusal) {
+    if (!std::exchange(refused_, true))
+      log::warn("the pool {} goes on with {} threads, as the system refuses more: {}", name_, threads_.size(),
+                refusal.what());
+    // Those that it has take the work that this one was to start for.
+    update(
+        1,
+        [](State& state) {
+          --state.threads;
+          --state.waking;
+        },
+        /*may_start=*/false);
+  }
+}
+
+void WorkerPool::work() {
+  set_up_thread(name_.c_str(), niceness_);
+  if (lowered_priority) EventLoop::post_patiently();
+  for (bool woken = true; !stopping_;) {
+    bool claimed = false;
+    update(3, [&](State& state) {
+      if (woken) --state.waking;
+      claimed = state.queued > 0;
+      claimed ? --state.queued : ++state.sleeping;
+    });
+    woken = !claimed;
+    if (claimed) {
+      take()();
+    } else {
+      loop_.hurry_patient_posts();
+      TEMP_FAILURE_RETRY(sem_wait(&wake_ups_));
+    }
+  }
+}
+
+Task WorkerPool::take() {
+  const std::lock_guard lock(queue_mutex_);
+  if (queue_.empty()) inbox_.move_to(queue_);
+  Task task = std::move(queue_.front());
+  queue_.pop_front();
+  return task;
+}
+
+void WorkerPool::stop() {
+  std::unique_lock lock(threads_mutex_);
+  stopping_ = true;
+  std::vector<std::thread> threads = std::exchange(threads_, {});
+  lock.unlock();
+  for (std::size_t i = 0; i < threads.size(); ++i) sem_post(&wake_ups_);
+  for (std::thread& thread : threads) thread.join();
+  inbox_.move_to(queue_);
+  queue_.clear();
+}
+
+ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
+  const auto add = [&](Pool pool, const char* name, unsigned spare_threads, int niceness) {
+    pools_[std::to_underlying(pool)] = std::make_unique<WorkerPool>(loop, name, width(pool) + spare_threads, niceness);
+  };
+  add(Pool::log, "log", 0, 0);
+  add(Pool::apply, "apply", 2, 0);
+  add(Pool::storage, "storage", 2, 5);
+  add(Pool::request, "request", 2, 7);
+  add(Pool::scan, "scan", 2, 10);
+  // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
+  add(Pool::spare, "spare", cores + 5, 15);
+  add(Pool::archive, "archive", 7, 5);  // Its threads mostly wait for the store.
+}
+
+unsigned ThreadPools::width(Pool pool) const {
+  switch (pool) {
+    case Pool::log:
+    case Pool::archive:
+      return 1;
+    case Pool::apply:
+    case Pool::storage:
+      return std::clamp(cores_ / 2, 1U, 8U);
+    case Pool::request:
+    case Pool::scan:
+    case Pool::spare:
+      return cores_;
+  }
+  return 1;
+}
+
+// Twice, since a running task may post to a pool that has already stopped.
+void ThreadPools::stop() {
+  for (int round = 0; round < 2; ++round) {
+    for (const auto& pool : pools_) pool->stop();
+  }
+}
+
+IoThreads::IoThreads(EventLoop& main, unsigned count) : main_(main) {
+  while (loops_.size() < count) loops_.push_back(start_loop("io", 0));
+  if (loops_.empty()) loops_.push_back(&main);
+}
+
+const std::vector<EventLoop*>& IoThreads::handshake_loops() {
+  while (handshake_loops_.size() < (loops_.size() + 1) / 2) handshake_loops_.push_back(start_loop("handshake", 5));
+  return handshake_loops_;
+}
+
+EventLoop* IoThreads::start_loop(const char* name, int niceness) {
+  EventLoop* const loop = own_.emplace_back(std::make_unique<EventLoop>()).get();
+  threads_.emplace_back([=] {
+    set_up_thread(name, niceness);
+    loop->run();
+  });
+  return loop;
+}
+
+unsigned IoThreads::count_for(unsigned cores) { return cores < 4 ? 0 : std::min(cores / 2, 6U); }
+
+void IoThreads::stop() {
+  for (const auto& loop : own_) loop->stop();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  for (const auto& loop : own_) loop->drop_tasks();
+}
+
+}  // namespace th

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "env/executor.h"
+#include "os/loop/event_loop.h"
+
+namespace th {
+
+// Threads that take tasks in order. The first starts with the pool, so that there is always one. Another is started
+// only when the others are busy, and if the system allows it. Safe from any thread.
+//
+// Waking a thread costs more than most tasks, and the loop is the scarce thread. So post() wakes a worker only if none
+// is already on its way, and workers wake each other for what is still queued.
+class WorkerPool {
+ public:
+  // `niceness` is added to the process's. Threads inherit their starter's priority and cannot raise it, so `loop`
+  // starts those that workers ask for.
+  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness);
+  ~WorkerPool();
+
+  void post(Task task);
+  // Waits for the running tasks, and destroys the rest without running them.
+  void stop();
+
+ private:
+  struct alignas(8) State {
+    std::uint64_t queued : 28 = 0;
+    std::uint64_t threads : 12 = 0;
+    std::uint64_t sleeping : 12 = 0;
+    std::uint64_t waking : 12 = 0;  // Signalled or started, and not yet running.
+  };
+
+  template <class Change>
+  void update(unsigned most_waking, Change change, bool may_start = true);
+  void start_thread();
+  void work();
+  Task take();
+
+  EventLoop& loop_;
+  const std::string name_;
+  const unsigned most_threads_;
+  const int niceness_;
+
+  TaskInbox inbox_;
+  sem_t wake_ups_{};
+  std::atomic<State> state_;
+  std::atomic<bool> stopping_ = false;
+
+  std::mutex queue_mutex_;  // Taken by this pool's workers only.
+  std::deque<Task> queue_;
+  std::mutex threads_mutex_;
+  std::vector<std::thread> threads_;
+  bool refused_ = false;
+};
+
+// The real Executor. Each pool but the log's has at least two threads more than its width, so that a guest that spins
+// until its budget ends, or a long compaction, does not hold up a node with one core.
+class ThreadPools final : public Executor {
+ public:
+  ThreadPools(EventLoop& loop, unsigned cores);
+
+  void post(Pool pool, Task task) override { pools_[std::to_underlying(pool)]->post(std::move(task)); }
+  unsigned width(Pool pool) const override;
+  void stop();
+
+ private:
+  unsigned cores_;
+  std::array<std::unique_ptr<WorkerPool>, 7> pools_;
+};
+
+// The loops that serve sockets. A small node has none of its own: hopping threads would cost more than it saves.
+class IoThreads {
+ public:
+  IoThreads(EventLoop& main, unsigned count);
+  ~IoThreads() { stop(); }
+
+  static unsigned count_for(unsigned cores);
+
+  EventLoop& main() { return main_; }
+  // The IO loops, or the main loop alone.
+  const std::vector<EventLoop*>& loops() const { return loops_; }
+  // Each of loops() in turn. Safe from any thread.
+  EventLoop& next() { return *loops_[turn_.fetch_add(1, std::memory_order_relaxed) % loops_.size()]; }
+  // Loops of lower priority, for TLS handshakes. The first call starts them. Main loop only.
+  const std::vector<EventLoop*>& handshake_loops();
+  // Ends the threads. Their loops stay, for the sockets that are still to be destroyed.
+  void stop();
+
+ private:
+  EventLoop* start_loop(const char* name, int niceness);
+
+  EventLoop& main_;
+  std::vector<std::unique_ptr<EventLoop>> own_;
+  std::vector<EventLoop*> loops_;
+  std::vector<EventLoop*> handshake_loops_;
+  std::vector<std::thread> threads_;
+  std::atomic<std::size_t> turn_ = 0;
+};
+
+}  // namespace th

@@ -1,0 +1,90 @@
+#include "os/loop/threads.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "os/loop/test_support.h"
+
+namespace th {
+namespace {
+
+int own_niceness() { return getpriority(PRIO_PROCESS, gettid()); }
+
+class Pools : public testing::Test {
+ protected:
+  Pools() { runner.start(); }
+  ~Pools() override { runner.stop(); }
+
+  test::LoopThread runner;
+  ThreadPools pools{runner.loop(), /*cores=*/1};
+};
+
+TEST_F(Pools, TheLogRunsItsTasksInOrder) {
+  std::vector<int> order;
+  std::promise<void> done;
+  for (int i = 0; i < 10'000; ++i) pools.post(Pool::log, [&order, i] { order.push_back(i); });
+  pools.post(Pool::log, [&] { done.set_value(); });
+  done.get_future().wait();
+  pools.stop();
+  EXPECT_EQ(order.size(), 10'000);
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST_F(Pools, ATaskThatNeverYieldsDoesNotBlockANodeWithOneCore) {
+  std::atomic<bool> second_ran = false;
+  std::atomic<bool> release = false;
+  pools.post(Pool::scan, [&] { release.wait(false); });
+  pools.post(Pool::scan, [&] { second_ran = true; });
+  EXPECT_TRUE(test::eventually([&] { return second_ran.load(); }));
+  release = true;
+  release.notify_all();
+  pools.stop();
+}
+
+TEST_F(Pools, EveryTaskRunsAndAsManyAtOnceAsThereAreThreads) {
+  for (int round = 0; round < 500; ++round) {
+    const auto arrived = std::make_shared<std::atomic<int>>(0);
+    const auto all_there = [arrived] { return test::eventually([&] { return *arrived == 3; }); };
+    for (int i = 0; i < 3; ++i) {
+      pools.post(Pool::apply, [=] {
+        ++*arrived;
+        all_there();
+      });
+    }
+    ASSERT_TRUE(all_there());
+  }
+}
+
+TEST_F(Pools, ABusyWorkersPostsReachALoopThatHasNothingElseToWakeIt) {
+  std::promise<void> done;
+  pools.post(Pool::scan, [&] {
+    for (int i = 0; i < 100; ++i) runner.call([] {});
+    done.set_value();
+  });
+  EXPECT_EQ(done.get_future().wait_for(60s), std::future_status::ready);
+  pools.stop();
+}
+
+TEST_F(Pools, AThreadAskedForByALowPriorityWorkerStillGetsItsOwnPriority) {
+  std::promise<int> scan;
+  std::promise<int> apply;
+  pools.post(Pool::scan, [&] {
+    scan.set_value(own_niceness());
+    pools.post(Pool::apply, [&] { apply.set_value(own_niceness()); });
+  });
+  EXPECT_EQ(scan.get_future().get(), std::min(own_niceness() + 10, 19));
+  EXPECT_EQ(apply.get_future().get(), own_niceness());
+  pools.stop();
+}
+
+TEST_F(Pools, TasksPostedAfterTheStopAreDestroyedWithoutRunning) {
+  const auto captured = std::make_shared<int>(0);
+  pools.stop();
+  pools.post(Pool::storage, [captured] { ++*captured; });
+  pools.stop();
+  EXPECT_EQ(captured.use_count(), 1);
+  EXPECT_EQ(*captured, 0);
+}
+
+}  // namespace
+}  // namespace th

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+#include "env/files.h"
+
+// A data folder knows its node by an empty file, "node-ID.id", and its *home*, the machine and path at which it runs,
+// by another, "home-HASH". A clone of a stopped node looks to the cluster just like a node that was moved, so a folder
+// changes its home only on the operator's word. All of these block.
+namespace th {
+
+// Refuses, with the reason kWrongFolder and without changing anything, a folder that is neither empty nor this node's.
+// So it does one that has another home. An empty one is marked. One of a release that made no marks passes, and its log
+// then tells whose it is.
+Result<> claim_data_folder(const std::filesystem::path& folder, NodeId node);
+
+// Adds the marks that the folder lacks, once the node has opened its log.
+Result<> mark_data_folder(const std::filesystem::path& folder, NodeId node);
+
+// From now on, the folder and all copies of it are refused until they are adopted. Its node must be stopped.
+Result<> release_data_folder(const std::filesystem::path& folder);
+// The next start gives the folder its home. It must have been released, unless the `original_is_gone`.
+Result<> adopt_data_folder(const std::filesystem::path& folder, bool original_is_gone);
+
+// Leaves the operator's word for the folder's node. See cluster/membership/voucher.h.
+Result<> vouch_for_data_folder(const std::filesystem::path& folder);
+// Removes that word, so that it counts once and no later copy has it. Returns whether it was there.
+bool take_word(const std::filesystem::path& folder);
+
+}  // namespace th

@@ -1,0 +1,65 @@
+#include "os/process/memory_watch.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <fstream>
+
+#include "base/memory_account.h"
+
+// jemalloc's. Null in programs that have another allocator.
+extern "C" __attribute__((weak)) int mallctl(const char* name, void* old_value, std::size_t* old_size, void* new_value,
+                                             std::size_t new_size);
+
+namespace th {
+namespace {
+
+// A core touches new pages at about 2 GB/s, so it takes this long to use up the eighth of 256 MiB that is kept free.
+constexpr Duration kShortestPause = 15ms;
+constexpr Duration kLongestPause = 100ms;
+
+// Otherwise freed pages stay for 10 s. 4096 is MALLCTL_ARENAS_ALL.
+void give_back_freed_pages() {
+  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+}
+
+}  // namespace
+
+std::uint64_t resident_bytes() {
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+void MemoryWatch::set_bound(std::uint64_t memory_bytes) {
+  MemoryAccount::of_process().set_bound(memory_bytes, give_back_freed_pages);
+}
+
+MemoryWatch::MemoryWatch(std::uint64_t memory_bytes, Metrics& metrics) {
+  auto& leased = metrics.gauge("memory_leased_bytes", "Memory held by running functions, grouped scans and tallies.");
+  auto& refusals = metrics.counter("memory_refusals_total", "Times that such work had to wait or was refused.");
+  thread_ = std::jthread([memory_bytes, &leased, &refusals](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "memory");
+    MemoryAccount& account = MemoryAccount::of_process();
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    auto stock_due = std::chrono::steady_clock::now();
+    for (std::condition_variable_any never; !stop.stop_requested();) {
+      if (const auto now = std::chrono::steady_clock::now(); now >= stock_due) {
+        stock_due = now + 1s;
+        account.take_stock();
+      }
+      // A sanitizer's own memory is no fault of the caches.
+      account.review([] { return mallctl != nullptr ? resident_bytes() : 0; });
+      leased.Set(static_cast<double>(account.leased_bytes()));
+      refusals.Increment(static_cast<double>(account.refusals()) - refusals.Value());
+      never.wait_for(lock, stop, resident_bytes() > memory_bytes / 2 ? kShortestPause : kLongestPause,
+                     [] { return false; });
+    }
+  });
+}
+
+}  // namespace th

@@ -1,0 +1,166 @@
+#include "rows/block/block.h"
+
+#include "base/check.h"
+#include "env/disk_faults.h"
+#include "rows/block/block_cache.h"
+#include "rows/block/block_reader.h"
+#include "rows/block/cached_block.h"
+
+namespace th::rows {
+namespace {
+
+// A replica that installs a snapshot deletes files just before it retires their blocks.
+constexpr Duration kMissingFileGrace = 2s;
+
+thread_local std::uint64_t reads = 0;
+
+}  // namespace
+
+Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image)
+    : image_(std::make_shared<const Bytes>(std::move(image.bytes))),
+      home_(std::move(home)),
+      shape_(std::move(shape)),
+      summary_(std::move(image.summary)) {}
+
+Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockSummary summary,
+             std::string file_name)
+    : file_name_(std::move(file_name)),
+      home_(std::move(home)),
+      shape_(std::move(shape)),
+      summary_(std::move(summary)) {}
+
+Result<Block::Source> Block::open() const {
+  ++reads;
+  std::string path;
+  {
+    const std::lock_guard lock(mutex_);
+    if (image_ || kept_open_) return Source(image_, kept_open_);
+    path = home_->folder + "/" + file_name_;
+  }
+  auto file = home_->env.disk.open(path, FileSystem::Mode::read);
+  if (file) return Source(nullptr, *std::move(file));
+  // Other failures to open, such as too many open files, say nothing about the data.
+  if (file.error().code != Code::not_found) {
+    const char* reason = classify(file.error()) == DiskFault::shortage ? kShortage : "block_unreadable";
+    return fail(Code::unavailable, reason, "{}", file.error().detail);
+  }
+  const std::lock_guard lock(mutex_);
+  if (kept_open_) return Source(nullptr, kept_open_);
+  const Instant now = home_->env.loop.now();
+  if (!missing_since_) missing_since_ = now;
+  const bool lost = !retired_ && now - *missing_since_ >= kMissingFileGrace;
+  return fail(lost ? Code::corrupt : Code::unavailable, "block_missing", "it is missing");
+}
+
+std::uint64_t Block::reads_by_this_thread() { return reads; }
+
+Error Block::blame(Error error) const {
+  error.detail = fmt::format("block {}/{}: {}", home_->folder, file_name(), error.detail);
+  if (error.code == Code::io) error.code = classify(error) == DiskFault::shortage ? Code::unavailable : Code::corrupt;
+  std::unique_lock lock(mutex_);
+  const bool in_use = !retired_;
+  lock.unlock();
+  if (error.code == Code::corrupt && in_use) {
+    TH_PROBE("rows_damaged_block");
+    home_->report_damage(error);
+  }
+  return error;
+}
+
+Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type, OnlyRows only) const {
+  if (position >= summary_.columns)
+    return ColumnValues::of(null_column(), only ? static_cast<std::uint32_t>(only->size()) : summary_.rows, type);
+  return only ? BlockReader(*this).read_rows(position, *only) : BlockReader(*this).read_values(position);
+}
+
+Result<CodedTokens> Block::read_partition_keys() const { return BlockReader(*this).read_partition_keys(); }
+
+Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).read_filter(lines); }
+
+Result<> Block::verify() const { return BlockReader(*this).verify(); }
+
+std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
+  const std::lock_guard lock(mutex_);
+  const auto slot = parts_.find(id);
+  if (slot == parts_.end()) return nullptr;
+  if (use == Use::marking) slot->second.used = true;
+  return slot->second.part;
+}
+
+void Block::keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const {
+  std::unique_lock lock(mutex_);
+  if (!parts_.try_emplace(id, std::move(part)).second) return;
+  lock.unlock();
+  home_->cache->admit(*this, id, size_bytes);
+}
+
+bool Block::evict_unmarked(PartId id) const {
+  std::shared_ptr<const void> freed_after_unlock;
+  const std::lock_guard lock(mutex_);
+  const auto slot = parts_.find(id);
+  if (slot == parts_.end()) return true;
+  if (std::exchange(slot->second.used, false)) return false;
+  freed_after_unlock = std::move(slot->second.part);
+  parts_.erase(slot);
+  if (parts_.size() < parts_.capacity() / 8) parts_.rehash(0);
+  return true;
+}
+
+std::shared_ptr<CachedBlock> Block::pin() const {
+  std::unique_lock lock(mutex_);
+  if (cached_) return cached_;
+  auto fresh = cached_ = std::make_shared<CachedBlock>(*this, home_->cache);
+  cached_hint_.store(reinterpret_cast<const std::byte*>(fresh.get()), std::memory_order_relaxed);
+  lock.unlock();
+  home_->cache->admit(weak_from_this());
+  return fresh;
+}
+
+std::shared_ptr<CachedBlock> Block::cached() const {
+  const std::lock_guard lock(mutex_);
+  return cached_;
+}
+
+void Block::prefetch_cached() const {
+  constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
+  const std::byte* hint = cached_hint_.load(std::memory_order_relaxed);
+  if (hint != nullptr) rows::prefetch(hint - kCountBytes, kCountBytes + CachedBlock::kHotBytes);
+}
+
+void Block::evict() const {
+  std::shared_ptr<CachedBlock> freed_after_unlock;
+  const std::lock_guard lock(mutex_);
+  freed_after_unlock.swap(cached_);
+  key_misses_ = 0;
+  filter_misses_ = 0;
+}
+
+std::shared_ptr<const Bytes> Block::image() const {
+  const std::lock_guard lock(mutex_);
+  return image_;
+}
+
+std::string Block::file_name() const {
+  const std::lock_guard lock(mutex_);
+  return file_name_;
+}
+
+void Block::moved_to_file(std::string name) const {
+  std::shared_ptr<const Bytes> freed_after_unlock;
+  const std::lock_guard lock(mutex_);
+  file_name_ = std::move(name);
+  if (!retired_) freed_after_unlock.swap(image_);
+}
+
+void Block::retire(bool keep_readable) const {
+  std::unique_lock lock(mutex_);
+  retired_ = true;
+  if (image_ || !keep_readable) return;
+  const std::string path = home_->folder + "/" + file_name_;
+  lock.unlock();
+  auto file = home_->env.disk.open(path, FileSystem::Mode::read);
+  lock.lock();
+  kept_open_ = file.value_or(nullptr);
+}
+
+}  // namespace th::rows

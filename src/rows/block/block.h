@@ -1,0 +1,124 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "env/env.h"
+#include "rows/block/block_format.h"
+#include "rows/block/part.h"
+
+namespace th::rows {
+
+class BlockCache;
+class CachedBlock;
+class KeyShelf;
+
+// What the blocks of one partition share.
+struct BlockHome {
+  Env& env;
+  std::string folder;
+  std::shared_ptr<BlockCache> cache;
+  std::function<void(const Error&)> report_damage;
+  std::shared_ptr<KeyShelf> keys;  // Without it, tables have no key files.
+};
+
+// Immutable rows of one table, sorted by the order column. A block starts as an image in memory and moves to a file at
+// the next checkpoint. It holds no file open while it is in use, since a node has thousands of them. Damage that a read
+// finds is reported to the home and returned as Code::corrupt. Safe from any thread.
+class Block : public std::enable_shared_from_this<Block> {
+ public:
+  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image);
+  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockSummary summary,
+        std::string file_name);
+
+  const BlockSummary& summary() const { return summary_; }
+  const Shape& shape() const { return *shape_; }
+  BlockCache& cache() const { return *home_->cache; }
+
+  // These put no rows into the cache; see also BlockReader. A column that was added to the table later is all null.
+  Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
+  Result<CodedTokens> read_partition_keys() const;
+  Result<Bytes> read_filter(Run lines) const;
+  // How many such reads the calling thread has made, of any block.
+  static std::uint64_t reads_by_this_thread();
+  // Reads the whole file and checks it.
+  Result<> verify() const;
+
+  // A part that is in the cache, or null. Each kind has one type.
+  template <class T>
+  std::shared_ptr<const T> find(PartId id, Use use = Use::marking) const {
+    return std::static_pointer_cast<const T>(find_part(id, use));
+  }
+  // Puts a part into the cache, which counts its memory for as long as anyone holds it.
+  template <class T>
+  std::shared_ptr<const T> keep(PartId id, T value, std::size_t size_bytes) const {
+    const auto part = std::make_shared<const Charged<T>>(std::move(value), Charge(home_->cache, size_bytes));
+    const std::shared_ptr<const T> shared(part, &part->value);
+    keep_part(id, shared, size_bytes);
+    return shared;
+  }
+  // For the cache. A marked part loses its mark instead, and the result is false.
+  bool evict_unmarked(PartId id) const;
+
+  // The block's whole columns and indexes in the cache, which stay in memory while they are held.
+  std::shared_ptr<CachedBlock> pin() const;
+  // Null if nothing of the block is cached.
+  std::shared_ptr<CachedBlock> cached() const;
+  void evict() const;
+  // Counts a scan that found no key index, and returns how many there were since the last eviction.
+  std::uint32_t count_key_miss() const { return ++key_misses_; }
+  // The same for a write that found no key filter, and read a line of it to rule a key out.
+  void count_filter_miss() const { ++filter_misses_; }
+  std::uint32_t filter_misses() const { return filter_misses_; }
+  // Hints to the CPU, ahead of pin(). The second reads what the first fetches.
+  void prefetch() const { rows::prefetch(&mutex_, sizeof mutex_ + sizeof cached_ + sizeof cached_hint_); }
+  void prefetch_cached() const;
+
+  // Null once it is in a file.
+  std::shared_ptr<const Bytes> image() const;
+  // Empty until then.
+  std::string file_name() const;
+  void moved_to_file(std::string name) const;
+  // The table no longer lists the block, so its file may be deleted. Unless it is kept open, reads through older
+  // versions may then fail with Code::unavailable.
+  void retire(bool keep_readable) const;
+
+ private:
+  friend class BlockReader;
+
+  struct Slot {
+    std::shared_ptr<const void> part;
+    bool used = false;
+  };
+
+  // The bytes are in one of these.
+  struct Source {
+    std::shared_ptr<const Bytes> image;
+    std::shared_ptr<File> file;
+  };
+
+  Result<Source> open() const;
+  // Names the block in the error of a read, and reports damage.
+  Error blame(Error error) const;
+  std::shared_ptr<const void> find_part(PartId id, Use use) const;
+  void keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const;
+
+  alignas(64) mutable std::mutex mutex_;  // One cache line with the next two.
+  mutable std::shared_ptr<CachedBlock> cached_;
+  mutable std::atomic<const std::byte*> cached_hint_ = nullptr;  // Where it last was.
+  mutable std::shared_ptr<const Bytes> image_;
+  mutable std::string file_name_;
+  mutable std::shared_ptr<File> kept_open_;
+  mutable std::atomic<std::uint32_t> key_misses_ = 0;
+  mutable std::atomic<std::uint32_t> filter_misses_ = 0;
+  mutable bool retired_ = false;
+  mutable std::optional<Instant> missing_since_;
+  std::shared_ptr<const BlockHome> home_;
+  std::shared_ptr<const Shape> shape_;
+  BlockSummary summary_;
+  mutable absl::flat_hash_map<PartId, Slot> parts_;
+};
+
+}  // namespace th::rows

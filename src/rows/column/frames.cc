@@ -1,0 +1,142 @@
+#include "rows/column/frames.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "rows/column/kernels.h"
+
+namespace th::rows {
+namespace {
+
+constexpr unsigned kWidestShiftedBits = 56;  // Any wider, and a value could straddle nine bytes.
+constexpr std::size_t kMostFrameBytes = kFrameRows * sizeof(std::int64_t);
+
+// Writes up to 8 bytes past the packed values. Each step waits for the one before, so it takes
+// kTogether values, which fit kWidestShiftedBits unless there is just one.
+template <std::size_t kTogether>
+void pack_bits(std::span<const std::int64_t> values, std::int64_t base, unsigned bits, char* out) {
+  std::uint64_t pending = 0;
+  unsigned pending_bits = 0;
+  const auto put = [&](const std::int64_t* some, std::size_t count) {
+    std::uint64_t joined = 0;
+    for (std::size_t at = 0; at < count; ++at) joined |= Range{base, some[at]}.spread() << (at * bits);
+    pending |= joined << pending_bits;
+    pending_bits += count * bits;
+    std::memcpy(out, &pending, sizeof pending);
+    out += pending_bits / 8;
+    pending = bits == 64 ? 0 : pending >> (pending_bits & ~7U);
+    pending_bits %= 8;
+  };
+  std::size_t done = 0;
+  for (; done + kTogether <= values.size(); done += kTogether) put(&values[done], kTogether);
+  for (; done < values.size(); ++done) put(&values[done], 1);
+}
+
+// Calls `visit` with each frame. The last ones may not be read as they are, since no slack follows them.
+template <class Visit>
+bool walk(abi::Reader& reader, std::uint32_t count, std::int64_t& base, Visit visit) {
+  for (std::uint32_t start = 0; start < count; start += kFrameRows) {
+    const std::uint32_t size = std::min(kFrameRows, count - start);
+    base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + reader.get<std::int64_t>());
+    const auto bits = reader.get<unsigned>();
+    if (bits > kWidestShiftedBits && bits != 64) return false;
+    const std::string_view packed = reader.bytes((size * bits + 7) / 8);
+    if (!reader.ok()) return false;
+    visit(Frame{packed.data(), base, bits, size});
+  }
+  return true;
+}
+
+// Frames that vector code may read: those near the end of the bytes point into a copy with slack.
+class FrameList {
+ public:
+  bool read(abi::Reader& reader, std::uint32_t count, std::int64_t base) {
+    const char* end = reader.rest().data() + reader.rest().size();
+    const char* copied_from = nullptr;
+    frames_.reserve(std::min<std::size_t>(count / kFrameRows + 1, reader.rest().size()));
+    return walk(reader, count, base, [&](Frame frame) {
+      const auto left_bytes = static_cast<std::size_t>(end - frame.packed);
+      if (copied_from == nullptr && left_bytes < (frame.count * frame.bits + 7) / 8 + kVectorSlackBytes) {
+        copied_from = frame.packed;
+        std::fill_n(std::copy_n(copied_from, left_bytes, tail_.begin()), kVectorSlackBytes, 0);
+      }
+      if (copied_from != nullptr) frame.packed = &tail_[frame.packed - copied_from];
+      frames_.push_back(frame);
+    });
+  }
+
+  std::span<const Frame> frames() const { return frames_; }
+
+ private:
+  absl::InlinedVector<Frame, 32> frames_;
+  std::array<char, kMostFrameBytes + 2 * kVectorSlackBytes> tail_;
+};
+
+// Contains all that the frames can hold.
+Range reach_of(std::span<const Frame> frames) {
+  Range reach;
+  for (const Frame& frame : frames) {
+    Range one{.min = frame.base};
+    if (__builtin_add_overflow(frame.base, frame.most_offset(), &one.max)) one.max = Range::all().max;
+    reach = reach | one;
+  }
+  return reach;
+}
+
+}  // namespace
+
+void put_frames(std::span<const std::int64_t> values, Bytes& out) {
+  abi::Writer writer(out);
+  std::int64_t base = 0;
+  std::array<char, kMostFrameBytes + sizeof(std::int64_t)> packed{};
+  for (std::size_t start = 0; start < values.size(); start += kFrameRows) {
+    const auto frame = values.subspan(start, std::min<std::size_t>(kFrameRows, values.size() - start));
+    const Range range = Range::of(frame);
+    auto bits = static_cast<unsigned>(std::bit_width(range.spread()));
+    if (bits > kWidestShiftedBits) bits = 64;
+    writer.put(static_cast<std::int64_t>(Range{base, range.min}.spread()));
+    writer.put(bits);
+    base = range.min;
+    const auto pack = bits * 4 <= kWidestShiftedBits   ? pack_bits<4>
+                      : bits * 2 <= kWidestShiftedBits ? pack_bits<2>
+                                                       : pack_bits<1>;
+    pack(frame, base, bits, packed.data());
+    out.append(packed.data(), (frame.size() * bits + 7) / 8);
+  }
+}
+
+bool get_frames(abi::Reader& reader, std::uint32_t count, std::vector<std::int64_t>& values, OnlyRows only,
+                std::int64_t base) {
+  FrameList list;
+  if (!list.read(reader, count, base)) return false;
+  if (only) {
+    values.resize(only->size());
+    std::ranges::transform(*only, values.begin(),
+                           [&](std::uint32_t row) { return list.frames()[row / kFrameRows][row % kFrameRows]; });
+    return true;
+  }
+  values.resize(count + kVectorSlackBytes / sizeof values[0]);
+  unpack_frames(list.frames(), 0, sizeof values[0], reinterpret_cast<std::byte*>(values.data()));
+  values.resize(count);
+  return true;
+}
+
+bool skip_frames(abi::Reader& reader, std::uint32_t count, std::int64_t& base) {
+  return walk(reader, count, base, [](const Frame&) {});
+}
+
+std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage) {
+  abi::Reader reader(frames.bytes);
+  FrameList list;
+  if (!list.read(reader, count, frames.base)) return std::nullopt;
+  const Range reach = reach_of(list.frames());
+  if (!allowed.contains(reach.min)) return std::nullopt;
+  const Packed packed = make_room(reach & allowed, count, storage);
+  if (std::ranges::any_of(list.frames(), [&](const Frame& frame) { return frame.bits > packed.width * 8U; }))
+    return std::nullopt;
+  unpack_frames(list.frames(), packed.base, packed.width, storage.data());
+  const bool may_exceed = reach.max >= allowed.max && packed.width < 8;
+  if (may_exceed && highest_offset(packed, count) > Range{packed.base, allowed.max}.spread()) return std::nullopt;
+  return packed;
+}
+
+}  // namespace th::rows

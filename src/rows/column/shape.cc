@@ -1,0 +1,91 @@
+#include "rows/column/shape.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/secret_hash.h"
+
+namespace th::rows {
+namespace {
+
+// `relative` is another version of the table, if there is one.
+std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, const Shape* relative) {
+  auto shape = std::make_shared<Shape>(Shape{.table = table, .schema = schema});
+  shape->partition = shape->position_of(schema.partition_by).value_or(0);
+  shape->order = shape->position_of(schema.order_by);
+  shape->version = shape->position_of(schema.version_by);
+  if (relative != nullptr) shape->dictionaries = relative->dictionaries;
+  shape->dictionaries.resize(std::max(shape->dictionaries.size(), schema.columns.size()));
+  for (std::uint32_t position = 0; position < shape->columns(); ++position) {
+    const Column& column = schema.columns[position];
+    if (std::ranges::count(schema.primary_key, column.id) > 0) shape->primary_key.push_back(position);
+    // A string has a code, a bound and 8 bytes of room for its text.
+    shape->memory_row_bytes += (column.type == ColumnType::string ? 16 : 8) + (column.nullable ? 1 : 0);
+    auto& dictionary = shape->dictionaries[position];
+    if (column.type == ColumnType::string && !dictionary) dictionary = std::make_shared<SharedDictionary>();
+  }
+  return shape;
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> Shape::position_of(ColumnId id) const {
+  const Column* column = schema.find(id);
+  if (column == nullptr) return std::nullopt;
+  return static_cast<std::uint32_t>(column - schema.columns.data());
+}
+
+std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<const Shape> newest;  // It holds every dictionary that an older one does.
+  for (auto [entry, end] = known_.equal_range(table); entry != end; ++entry) {
+    if (auto shape = entry->second.lock()) {
+      if (shape->schema == schema) return shape;
+      newest = std::move(shape);
+    }
+  }
+  auto shape = make_shape(table, schema, newest.get());
+  known_.emplace(table, shape);
+  return shape;
+}
+
+bool extends(const Schema& newer, const Schema& older) {
+  const std::size_t kept = older.columns.size();
+  return newer.columns.size() >= kept && std::ranges::equal(std::span(newer.columns).first(kept), older.columns) &&
+         std::ranges::all_of(std::span(newer.columns).subspan(kept), &Column::nullable) &&
+         newer.partition_by == older.partition_by && newer.order_by == older.order_by &&
+         newer.primary_key == older.primary_key;
+}
+
+std::int64_t token_of(const Value& key) {
+  if (const auto* text = std::get_if<std::string_view>(&key)) return static_cast<std::int64_t>(checksum(*text));
+  return std::get<std::int64_t>(key);
+}
+
+std::int64_t rank_of(const Value& key) {
+  const auto* text = std::get_if<std::string_view>(&key);
+  if (text == nullptr) return std::get<std::int64_t>(key);
+  std::uint64_t prefix = 0;
+  for (std::size_t at = 0; at < sizeof prefix; ++at) {
+    prefix = prefix << 8 | (at < text->size() ? static_cast<std::uint8_t>((*text)[at]) : 0);
+  }
+  return static_cast<std::int64_t>(prefix >> 1);
+}
+
+std::uint64_t filter_hash(const Shape& shape, std::span<const Value> row) {
+  std::uint64_t hash = 0;
+  for (const std::uint32_t position : shape.primary_key) hash = mix_key(hash, token_of(row[position]));
+  return hash;
+}
+
+std::uint64_t hash_key(const Shape& shape, std::span<const Value> row) {
+  std::uint64_t hash = secret_seed();
+  for (const std::uint32_t position : shape.primary_key) {
+    const auto* text = std::get_if<std::string_view>(&row[position]);
+    hash = mix_key(hash, text != nullptr ? secret_token(*text) : std::get<std::int64_t>(row[position]));
+  }
+  return hash;
+}
+
+}  // namespace th::rows

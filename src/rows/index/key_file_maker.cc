@@ -1,0 +1,238 @@
+#include "rows/index/key_file_maker.h"
+
+#include <numeric>
+
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/memory_account.h"
+#include "rows/block/key_index.h"
+#include "rows/column/numbering.h"
+
+namespace th::rows {
+namespace {
+
+// With the default block_rows, a page has 512 to 8,192 rows. Decoding the fewest takes as long as the read, and the
+// most are what a window's edge may decode in vain.
+constexpr std::uint32_t kLeastPagesInABlock = 16;
+constexpr std::uint32_t kMostPagesInABlock = 256;
+
+// A row's move, and its value in the column in hand.
+constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);
+
+// A block stores a text once, and a key file once in each page that has it. So texts that repeat, but seldom within a
+// page, would make a file hundreds of times its blocks. A column of texts is left out if the file would pass the sum of
+// these.
+constexpr std::uint64_t kBytesOfAnyFile = 1_MiB;
+constexpr std::uint64_t kMostTimesBlocks = 2;
+constexpr std::uint64_t kMostBytesForARow = 16;
+
+// Where the rows of one block go. They are listed in the order of their places, so that a column is read at random
+// only within one block, which fits in the CPU's cache, and is written in one ascending sweep.
+struct Moves {
+  std::vector<std::uint32_t> rows;
+  std::vector<Run> places;  // For each of the block's tokens in turn.
+
+  template <class ValueOf>
+  void apply(std::vector<std::int64_t>& by_place, ValueOf value_of) const {
+    const std::uint32_t* row = rows.data();
+    for (const Run run : places) {
+      for (std::uint32_t place = run.begin; place < run.end; ++place) by_place[place] = value_of(*row++);
+    }
+  }
+};
+
+// Sorts the blocks' rows by token, and encodes them into pages, one column at a time.
+class Maker {
+ public:
+  Maker(const Shape& shape, std::span<const std::shared_ptr<const Block>> blocks, std::uint32_t block_rows)
+      : shape_(shape),
+        blocks_(blocks),
+        least_page_rows_(std::max(block_rows / kMostPagesInABlock, 2U)),
+        most_page_rows_(std::max(block_rows / kLeastPagesInABlock, 4U)) {}
+
+  Result<> place_rows();
+  void begin_pages(std::vector<KeyFile::PageEntry>& entries);
+  // Returns false, and adds nothing, if the column would take more than `most_bytes`.
+  Result<bool> add_column(std::uint32_t position, std::uint64_t most_bytes);
+  std::uint64_t size_bytes() const;
+  std::span<const Bytes> pages() const { return pages_; }
+
+ private:
+  ColumnValues slice(Run places, std::span<const std::string_view> texts) const;
+
+  const Shape& shape_;
+  std::span<const std::shared_ptr<const Block>> blocks_;
+  std::uint32_t least_page_rows_;
+  std::uint32_t most_page_rows_;
+
+  std::vector<std::int64_t> tokens_;   // Ascending.
+  std::vector<std::int64_t> counts_;   // Of their rows.
+  std::vector<Moves> moves_;           // By block.
+  std::vector<std::int64_t> numbers_;  // By place, like the next: the column in hand.
+  std::vector<std::int64_t> nulls_;
+  std::vector<Run> page_places_;
+  std::vector<Bytes> pages_;
+};
+
+Result<> Maker::place_rows() {
+  Numbering<std::int64_t> keys;
+  std::vector<std::uint32_t> next_place;  // By the number of a key. Until they are placed, the count of its rows.
+  for (const auto& block : blocks_) {
+    const CodedTokens coded = TH_TRY(block->read_partition_keys());
+    const KeyIndex index(coded);
+    std::vector<std::int64_t> tokens = coded.tokens;
+    std::ranges::sort(tokens);
+    Moves& moves = moves_.emplace_back();
+    moves.rows.reserve(coded.codes.size());
+    for (const std::int64_t token : std::span(tokens.begin(), std::ranges::unique(tokens).begin())) {
+      const Run run = index.find(token);
+      if (run.size() == 0) continue;
+      const std::uint32_t key = keys.number_of(token);
+      next_place.resize(keys.keys().size());
+      next_place[key] += run.size();
+      moves.places.push_back({key, key + run.size()});  // It starts at the key's number for now.
+      moves.rows.insert(moves.rows.end(), index.rows().begin() + run.begin, index.rows().begin() + run.end);
+    }
+  }
+
+  tokens_.assign(keys.keys().begin(), keys.keys().end());
+  std::ranges::sort(tokens_);
+  std::uint32_t rows = 0;
+  for (const std::int64_t token : tokens_) {
+    std::uint32_t& place = next_place[keys.number_of(token)];
+    counts_.push_back(place);
+    rows += std::exchange(place, rows);
+  }
+  numbers_.resize(rows);
+  for (std::int64_t first = 0; Moves & moves : moves_) {
+    for (Run& run : moves.places) {
+      std::uint32_t& place = next_place[run.begin];
+      run = {place, place + run.size()};
+      place = run.end;
+    }
+    moves.apply(numbers_, [first](std::uint32_t row) { return first + row; });
+    first += std::ssize(moves.rows);
+  }
+  return {};
+}
+
+void Maker::begin_pages(std::vector<KeyFile::PageEntry>& entries) {
+  std::uint32_t place = 0;
+  const auto add = [&](std::size_t first_key, std::span<const std::int64_t> counts) {
+    const auto rows = static_cast<std::uint32_t>(std::reduce(counts.begin(), counts.end()));
+    entries.push_back({tokens_[first_key], static_cast<std::uint32_t>(numbers_[place])});
+    pages_.push_back(begin_key_page(std::span(tokens_).subspan(first_key, counts.size()), counts,
+                                    std::span(numbers_).subspan(place, rows)));
+    page_places_.push_back({place, place + rows});
+    place += rows;
+  };
+  for (std::size_t key = 0, end = 0; key < tokens_.size(); key = end) {
+    std::int64_t rows = 0;
+    for (; end < tokens_.size() && rows < least_page_rows_ && counts_[end] < least_page_rows_; ++end)
+      rows += counts_[end];
+    if (end > key) {
+      add(key, std::span(counts_).subspan(key, end - key));
+      continue;
+    }
+    for (rows = counts_[end++]; rows > 0; rows -= most_page_rows_)
+      add(key, std::array{std::min<std::int64_t>(rows, most_page_rows_)});
+  }
+}
+
+std::uint64_t Maker::size_bytes() const {
+  return std::transform_reduce(pages_.begin(), pages_.end(), std::uint64_t{0}, std::plus(), std::ranges::size);
+}
+
+Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes) {
+  const ColumnType type = shape_.type(position);
+  Numbering<std::string_view> texts;
+  std::vector<std::shared_ptr<const void>> text_owners;
+  nulls_.clear();
+  for (std::size_t at = 0; at < blocks_.size(); ++at) {
+    const ColumnValues column = TH_TRY(blocks_[at]->read_column(position, type));
+    if (type == ColumnType::string) {
+      std::vector<std::uint32_t> codes;
+      for (const std::string_view text : column.texts) codes.push_back(texts.number_of(text));
+      moves_[at].apply(numbers_, [&](std::uint32_t row) { return codes[column.numbers[row]]; });
+      text_owners.insert(text_owners.end(), column.text_owners.begin(), column.text_owners.end());
+    } else {
+      moves_[at].apply(numbers_, [&](std::uint32_t row) { return column.numbers[row]; });
+    }
+    if (column.nulls.empty()) continue;
+    nulls_.resize(numbers_.size());
+    moves_[at].apply(nulls_, [&](std::uint32_t row) { return column.nulls[row]; });
+  }
+  std::vector<std::size_t> sizes_before;
+  std::uint64_t added_bytes = 0;
+  for (std::size_t page = 0; page < pages_.size() && added_bytes <= most_bytes; ++page) {
+    sizes_before.push_back(pages_[page].size());
+    add_to_key_page(slice(page_places_[page], texts.keys()), type, pages_[page]);
+    added_bytes += pages_[page].size() - sizes_before.back();
+  }
+  if (added_bytes <= most_bytes) return true;
+  for (std::size_t page = 0; page < sizes_before.size(); ++page) {
+    pages_[page].resize(sizes_before[page]);
+    pages_[page].shrink_to_fit();
+  }
+  return false;
+}
+
+ColumnValues Maker::slice(Run places, std::span<const std::string_view> texts) const {
+  ColumnValues column{.numbers = {numbers_.begin() + places.begin, numbers_.begin() + places.end}};
+  if (!nulls_.empty()) column.nulls.assign(nulls_.begin() + places.begin, nulls_.begin() + places.end);
+  if (texts.size() <= places.size()) {
+    column.texts.assign(texts.begin(), texts.end());
+    return column;
+  }
+  for (std::int64_t& code : column.numbers) {
+    if (column.texts.empty() || column.texts.back() != texts[code]) column.texts.push_back(texts[code]);
+    code = std::ssize(column.texts) - 1;
+  }
+  return column;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const BlockHome>& home,
+                                                     const std::shared_ptr<const Shape>& shape,
+                                                     std::span<const std::shared_ptr<const Block>> blocks,
+                                                     std::vector<std::uint32_t> positions) {
+  if (stored_in_key_page(*shape, shape->partition) && !contains(positions, shape->partition))
+    positions.insert(std::ranges::lower_bound(positions, shape->partition), shape->partition);
+  KeyFile::Head head{.positions = std::move(positions), .table = shape->table, .key_position = shape->partition};
+  for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));
+
+  // The pages are guessed at their columns' share of the blocks, with the row numbers as one more column.
+  std::uint64_t scratch_bytes = 0;
+  std::uint64_t guessed_bytes = 0;
+  std::uint64_t most_bytes = kBytesOfAnyFile;
+  for (const auto& block : blocks) {
+    const BlockSummary& summary = block->summary();
+    scratch_bytes += summary.rows * kScratchBytesForARow;
+    guessed_bytes += (summary.size_bytes + summary.text_bytes) * (head.positions.size() + 1) / shape->columns();
+    most_bytes += kMostTimesBlocks * summary.size_bytes + summary.rows * kMostBytesForARow;
+  }
+  MemoryAccount::Lease lease;
+  TH_TRY(lease.grow_to(scratch_bytes + guessed_bytes));
+
+  Maker maker(*shape, blocks, std::min(home->env.limits.block_rows, kMaxBlockRows));
+  TH_TRY(maker.place_rows());
+  maker.begin_pages(head.pages);
+  for (const std::uint32_t position : std::exchange(head.positions, {})) {
+    if (stored_in_key_page(*shape, position)) {
+      const bool bounded = shape->type(position) == ColumnType::string && position != shape->partition;
+      const std::uint64_t room_bytes = most_bytes - std::min(most_bytes, maker.size_bytes());
+      if (!TH_TRY(maker.add_column(position, bounded ? room_bytes : UINT64_MAX))) continue;
+      TH_TRY(lease.grow_to(scratch_bytes + maker.size_bytes()));
+    }
+    head.positions.push_back(position);
+  }
+  std::string name = KeyFile::new_name(*home);
+  if (const Result<> written = KeyFile::write(*home, name, head, maker.pages()); !written) {
+    KeyFile::remove(*home, name);
+    return std::unexpected(written.error());
+  }
+  return std::make_shared<const KeyFile>(home, shape, std::move(name), std::move(head));
+}
+
+}  // namespace th::rows

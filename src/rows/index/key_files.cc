@@ -1,0 +1,241 @@
+#include "rows/index/key_files.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "rows/block/cached_block.h"
+#include "rows/index/derived_room.h"
+#include "rows/index/key_file_maker.h"
+#include "rows/index/key_shelf.h"
+
+namespace th::rows {
+namespace {
+
+constexpr Duration kPauseAfterFailure = 10s;
+// A copy never takes the room that the log and checkpoints need: this many times its blocks' size must be free.
+constexpr std::uint64_t kFreeTimesBlocks = 32;
+
+// A table that nobody reads by key gets files without columns from this size on, where a delete by key would otherwise
+// keep calls waiting for over 10 ms.
+constexpr std::size_t kBlocksWorthAnIndex = 48;
+
+template <class T>
+bool same_owner(const std::weak_ptr<T>& weak, const std::shared_ptr<T>& shared) {
+  return !weak.owner_before(shared) && !shared.owner_before(weak);
+}
+
+}  // namespace
+
+KeyFiles::KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout)
+    : home_(std::move(home)), layout_(std::move(layout)) {}
+
+std::shared_ptr<const KeyCover> KeyFiles::cover_of(const std::shared_ptr<const Layout>& layout) {
+  if (!has_files_) return nullptr;
+  std::unique_lock lock(mutex_);
+  if (same_owner(covered_layout_, layout) && same_owner(covered_files_, files_)) return cover_;
+  if (same_owner(covered_files_, files_)) {
+    for (const auto& [older, cover] : older_covers_) {
+      if (same_owner(older, layout)) return cover;
+    }
+  }
+  const auto files = files_;
+  const auto earlier = cover_;
+  lock.unlock();
+  auto cover = std::make_shared<const KeyCover>(*layout, *files, earlier.get());
+  lock.lock();
+  if (files != files_) return cover;
+  if (!same_owner(covered_files_, files_)) {
+    if (layout != layout_) return cover;
+    older_covers_.clear();
+  } else if (layout == layout_) {
+    older_covers_.emplace_back(covered_layout_, cover_);
+  } else {
+    older_covers_.emplace_back(layout, cover);
+  }
+  std::erase_if(older_covers_, [](const auto& each) { return each.first.expired(); });
+  if (layout == layout_) std::tie(cover_, covered_layout_, covered_files_) = std::tie(cover, layout, files);
+  return cover;
+}
+
+void KeyFiles::demand(std::span<const std::uint32_t> positions, std::int64_t from) {
+  const std::lock_guard lock(mutex_);
+  KeyDemand& wanted = add_demand(positions);
+  wanted.from = std::min(wanted.from, from);
+  home_->keys->share_demand(layout_->shape, wanted.positions);
+  wake();
+}
+
+KeyDemand& KeyFiles::add_demand(std::span<const std::uint32_t> positions) {
+  KeyDemand& wanted = demand_ ? *demand_ : demand_.emplace();
+  for (const std::uint32_t position : positions) {
+    const auto at = std::ranges::lower_bound(wanted.positions, position);
+    if (position < layout_->shape->columns() && (at == wanted.positions.end() || *at != position))
+      wanted.positions.insert(at, position);
+  }
+  return wanted;
+}
+
+std::optional<KeyDemand> KeyFiles::demanded() const {
+  const std::lock_guard lock(mutex_);
+  return demand_;
+}
+
+void KeyFiles::give_up(const std::shared_ptr<const KeyFile>& file, const Error& cause) {
+  TH_PROBE("rows_key_file_unreadable");
+  // A file that has just been replaced is missing to the scans that had picked it.
+  if (cause.code != Code::not_found) log::warn("key file {}/{}: {}", home_->folder, file->name(), cause.detail);
+  swap_files({file}, nullptr);
+}
+
+void KeyFiles::follow(std::shared_ptr<const Layout> layout) {
+  const std::lock_guard lock(mutex_);
+  layout_.swap(layout);
+  // Dead rows are no reason for another file.
+  if (!std::ranges::equal(layout->segments, layout_->segments, {}, &Segment::block, &Segment::block)) wake();
+}
+
+std::shared_ptr<const Layout> KeyFiles::current_layout() const {
+  const std::lock_guard lock(mutex_);
+  return layout_;
+}
+
+bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
+  const auto layout = current_layout();
+  const auto is_held = [&](const Segment& one) { return contains(head.parts, KeyFile::Part::of(*one.block)); };
+  if (!KeyFile::fits(head, *layout->shape) || std::ranges::none_of(layout->segments, is_held)) return false;
+  demand(head.positions, INT64_MAX);
+  swap_files({}, std::make_shared<const KeyFile>(home_, layout->shape, name, head));
+  return true;
+}
+
+void KeyFiles::purge() {
+  const std::lock_guard lock(mutex_);
+  purge_due_ = true;
+  if (layout_->segments.size() >= kBlocksWorthAnIndex) add_demand({});
+  wake();
+}
+
+void KeyFiles::remove_outdated() {
+  const std::lock_guard stepping(step_mutex_);
+  const auto cover = cover_of(current_layout());
+  if (!cover) return;
+  Files outdated;
+  for (const KeyCover::Entry& entry : cover->entries) {
+    if (!entry.has_every_block()) outdated.push_back(entry.file);
+  }
+  if (!outdated.empty()) swap_files(outdated, nullptr);
+}
+
+void KeyFiles::retire() {
+  std::unique_lock lock(mutex_);
+  retired_ = true;
+  lock.unlock();
+  remove_all();
+}
+
+void KeyFiles::remove_all() {
+  std::unique_lock lock(mutex_);
+  const auto files = files_;
+  lock.unlock();
+  if (files && !files->empty()) swap_files(*files, nullptr);
+}
+
+void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> added) {
+  const auto layout = current_layout();
+  const std::int64_t reach = added ? KeyCover(*layout, {&added, 1}, nullptr).entries[0].orders.max : INT64_MIN;
+  const auto is_removed = [&](const auto& file) { return contains(removed, file); };
+  std::shared_ptr<const KeyCover> freed_after_unlock;
+  std::unique_lock lock(mutex_);
+  auto files = files_ ? std::make_shared<Files>(*files_) : std::make_shared<Files>();
+  std::erase_if(*files, is_removed);
+  if (added && !retired_) files->push_back(std::exchange(added, nullptr));
+  reach_ = std::max(reach_.load(), reach);
+  files_ = std::move(files);
+  has_files_ = !files_->empty();
+  if (!removed.empty()) freed_after_unlock.swap(cover_);
+  covered_files_.reset();
+  const auto older_freed_after_unlock = std::exchange(older_covers_, {});
+  wake();
+  lock.unlock();
+  for (const auto& file : removed) KeyFile::remove(*home_, file->name());
+  if (added) KeyFile::remove(*home_, added->name());
+}
+
+void KeyFiles::wake() {
+  if (retired_ || queued_ || (layout_->segments.size() <= kRecentSegments && !has_files_)) return;
+  if (const auto shared = home_->keys->shared_demand(layout_->shape)) add_demand(*shared);
+  queued_ = demand_.has_value();
+  if (queued_) home_->keys->enqueue(weak_from_this());
+}
+
+KeyFiles::Step KeyFiles::step(bool rested) {
+  const std::lock_guard stepping(step_mutex_);
+  std::unique_lock lock(mutex_);
+  queued_ = false;
+  if (retired_) return Step::nothing_to_do;
+  const auto layout = layout_;
+  KeyDemand demand = demand_.value_or(KeyDemand());
+  std::erase_if(demand.positions, [&](std::uint32_t position) { return contains(unfit_, position); });
+  const bool purge_due = std::exchange(purge_due_, false);
+  lock.unlock();
+
+  auto cover = cover_of(layout);
+  if (!cover) cover = std::make_shared<const KeyCover>(*layout, Files(), nullptr);
+  Files doomed;
+  for (const KeyCover::Entry& entry : cover->entries) {
+    if (purge_due ? !entry.has_every_block() : contains(doomed_, entry.file->name())) doomed.push_back(entry.file);
+  }
+  doomed_.clear();
+  for (const auto& file : doomed) doomed_.push_back(file->name());
+  if (home_->env.loop.now() < retry_at_) {
+    if (!doomed.empty()) swap_files(doomed, nullptr);
+    return Step::nothing_to_do;
+  }
+  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, std::max(home_->env.limits.block_rows, 1U));
+  if (!plan) return Step::nothing_to_do;
+  if (plan->segments.empty()) {
+    swap_files(plan->replaced, nullptr);
+    return Step::removed_a_file;
+  }
+  if (plan->urgent || rested) {
+    auto made = make(*layout, *plan, demand);
+    if (made) {
+      std::ranges::set_difference(demand.positions, (*made)->positions(), std::back_inserter(unfit_));
+      swap_files(plan->replaced, *std::move(made));
+      return Step::made_a_file;
+    }
+    if (made.error().code != Code::disk_full)
+      log::warn("scans by key in {} go without a key file for now: {}", home_->folder, made.error().detail);
+    retry_at_ = home_->env.loop.now() + kPauseAfterFailure;
+  }
+  lock.lock();
+  wake();
+  return Step::put_off;
+}
+
+Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, const KeyPlan& plan,
+                                                      const KeyDemand& demand) const {
+  std::vector<std::shared_ptr<const Block>> blocks;
+  std::uint64_t size_bytes = 0;
+  for (const std::uint32_t segment : plan.segments)
+    size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
+  TH_TRY(check_room_for_derived(home_->env, kFreeTimesBlocks * size_bytes));
+  auto file = TH_TRY(make_key_file(home_, layout.shape, blocks, demand.positions));
+  // The key indexes that scans built meanwhile are of no more use.
+  for (const auto& block : blocks) {
+    if (const auto cached = block->cached(); cached && cached->loaded_key_index() != nullptr) block->evict();
+  }
+  return file;
+}
+
+void adopt_key_files(const BlockHome& home, std::span<KeyFiles* const> tables) {
+  for (const std::string& name : home.env.disk.list(home.folder).value_or(std::vector<std::string>())) {
+    if (!KeyFile::has_name_of_one(name)) continue;
+    const auto head = KeyFile::read_head(home, name);
+    if (!head || std::ranges::none_of(tables, [&](KeyFiles* table) { return table->adopt(name, *head); }))
+      KeyFile::remove(home, name);
+  }
+}
+
+}  // namespace th::rows

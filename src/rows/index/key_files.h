@@ -1,0 +1,79 @@
+#pragma once
+
+#include "rows/index/key_plan.h"
+
+namespace th::rows {
+
+// The key files of one table of one replica (docs/storage.md). A small table has none until a scan or a delete by
+// key has read it on this node. They are made in the background, nothing waits for them, and any may be lost. Safe from
+// any thread.
+class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
+ public:
+  KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout);
+
+  // Null if there are no files. The layout is any that the table has had.
+  std::shared_ptr<const KeyCover> cover_of(const std::shared_ptr<const Layout>& layout);
+  // Whether a file may hold a row at or after this order.
+  bool reaches(std::int64_t order) const { return has_files_ && reach_ >= order; }
+  // Says that these columns were read by key from an old block, for orders from this one on.
+  void demand(std::span<const std::uint32_t> positions, std::int64_t from);
+  std::optional<KeyDemand> demanded() const;
+  // Removes a file that could not be read. It will be made again.
+  void give_up(const std::shared_ptr<const KeyFile>& file, const Error& cause);
+
+  // The table's current layout.
+  void follow(std::shared_ptr<const Layout> layout);
+  // Takes over a file that an earlier run left, if it holds a block of this table.
+  bool adopt(const std::string& name, const KeyFile::Head& head);
+  // Soon replaces each file that holds a block which the table no longer has, so that deleted rows leave the disk.
+  // A large table that has no files yet gets them.
+  void purge();
+  // Removes those files at once, even one that is being made. Blocks.
+  void remove_outdated();
+  // Removes all files. They are made again once there is room.
+  void remove_all();
+  // Removes all files, for good.
+  void retire();
+
+  enum class Step : std::uint8_t { nothing_to_do, put_off, removed_a_file, made_a_file };
+  // For the KeyShelf. Unless it is `rested`, it puts off what no call needs. It queues itself again if need be.
+  Step step(bool rested);
+
+ private:
+  using Files = std::vector<std::shared_ptr<const KeyFile>>;
+
+  std::shared_ptr<const Layout> current_layout() const;
+  Result<std::shared_ptr<const KeyFile>> make(const Layout& layout, const KeyPlan& plan, const KeyDemand& demand) const;
+  // `added` may be null.
+  void swap_files(const Files& removed, std::shared_ptr<const KeyFile> added);
+  // These two with the mutex held.
+  KeyDemand& add_demand(std::span<const std::uint32_t> positions);
+  void wake();
+
+  std::atomic<bool> has_files_ = false;
+  std::atomic<std::int64_t> reach_ = INT64_MIN;
+  const std::shared_ptr<const BlockHome> home_;
+
+  mutable std::mutex mutex_;  // Guards the next group. Writes take it, so it is never held for long.
+  std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const Files> files_;     // Null until there are some.
+  std::shared_ptr<const KeyCover> cover_;  // Of those files and the next. It may be stale.
+  std::weak_ptr<const Layout> covered_layout_;
+  std::weak_ptr<const Files> covered_files_;
+  // Of the same files, for the layouts that orders in the queue still hold. Each replace makes a new layout.
+  std::vector<std::pair<std::weak_ptr<const Layout>, std::shared_ptr<const KeyCover>>> older_covers_;
+  std::optional<KeyDemand> demand_;
+  bool purge_due_ = false;
+  bool queued_ = false;
+  bool retired_ = false;
+
+  std::mutex step_mutex_;             // Held through a step, and guards the rest.
+  std::vector<std::string> doomed_;   // The files that a purge has yet to replace.
+  std::vector<std::uint32_t> unfit_;  // The columns that a file had to leave out. They are not tried again.
+  Instant retry_at_;
+};
+
+// Gives each key file in the home's folder to the table that it is of, and removes the others.
+void adopt_key_files(const BlockHome& home, std::span<KeyFiles* const> tables);
+
+}  // namespace th::rows

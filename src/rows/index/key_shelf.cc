@@ -1,0 +1,126 @@
+#include "rows/index/key_shelf.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "env/on_storage.h"
+#include "rows/block/block_cache.h"
+#include "rows/index/key_files.h"
+
+namespace th::rows {
+namespace {
+
+// Files that no call is waiting for take a tenth of one thread's time.
+constexpr int kRestPerWork = 9;
+
+}  // namespace
+
+KeyShelf::KeyShelf(Env& env, std::shared_ptr<BlockCache> cache, std::uint64_t run_id)
+    : env_(env),
+      cache_(std::move(cache)),
+      run_id_(run_id),
+      disk_gauge_(env.metrics.gauge("key_file_bytes", "Disk space taken by copies of old rows in key order.")),
+      made_(env.metrics.counter("key_files_made_total", "Key files written in the background.")) {}
+
+void KeyShelf::remove_file(const std::string& path) {
+  const Result<> removed = env_.disk.remove(path);
+  if (removed) return;
+  log::warn("an old key file stays until the next purge or start: {}", removed.error().detail);
+  const std::lock_guard lock(leftovers_mutex_);
+  leftovers_.insert(path);
+}
+
+Result<> KeyShelf::remove_leftovers() {
+  const std::lock_guard lock(leftovers_mutex_);
+  for (; !leftovers_.empty(); leftovers_.erase(leftovers_.begin())) TH_TRY(env_.disk.remove(*leftovers_.begin()));
+  return {};
+}
+
+void KeyShelf::add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
+  disk_gauge_.Increment(static_cast<double>(disk_bytes));
+  cache_->charge(memory_bytes);
+}
+
+void KeyShelf::forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
+  disk_gauge_.Decrement(static_cast<double>(disk_bytes));
+  cache_->refund(memory_bytes);
+}
+
+void KeyShelf::refund(std::uint64_t size_bytes) {
+  page_bytes_ -= size_bytes;
+  cache_->refund(size_bytes);
+}
+
+void KeyShelf::admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes) {
+  page_bytes_ += size_bytes;
+  cache_->charge(size_bytes);
+  const std::lock_guard lock(clock_mutex_);
+  if (clock_.size() >= sweep_at_) {
+    std::erase_if(clock_, [](const Held& held) { return held.file.expired(); });
+    sweep_at_ = clock_.size() * 2 + 64;
+  }
+  clock_.push_back({std::move(file), page});
+  for (std::size_t steps = 2 * clock_.size(); steps > 0 && !clock_.empty(); --steps) {
+    if (page_bytes_ <= cache_->capacity_bytes() / 2) return;
+    Held held = std::move(clock_.front());
+    clock_.pop_front();
+    const auto holder = held.file.lock();
+    if (holder && !holder->evict_if_unused(held.page)) clock_.push_back(std::move(held));
+  }
+}
+
+void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions) {
+  const std::lock_guard lock(demand_mutex_);
+  std::erase_if(demands_, [](const auto& each) { return each.first.expired(); });
+  demands_[shape].insert(positions.begin(), positions.end());
+}
+
+std::optional<std::vector<std::uint32_t>> KeyShelf::shared_demand(const std::shared_ptr<const Shape>& shape) {
+  const std::lock_guard lock(demand_mutex_);
+  const auto found = demands_.find(shape);
+  if (found == demands_.end()) return std::nullopt;
+  return std::vector(found->second.begin(), found->second.end());
+}
+
+void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {
+  const std::lock_guard lock(queue_mutex_);
+  queue_.push_back(std::move(table));
+  // The pause lets the calls of a burst all name their columns before the first file is made.
+  if (!std::exchange(running_, true))
+    on_storage_after(env_, env_.limits.compaction_interval, weak_from_this(), &KeyShelf::take_turn);
+}
+
+void KeyShelf::take_turn() {
+  std::unique_lock lock(queue_mutex_);
+  const auto table = queue_.front().lock();
+  queue_.pop_front();
+  lock.unlock();
+
+  const Instant start = env_.loop.now();
+  const KeyFiles::Step step = table ? table->step(unhurried_) : KeyFiles::Step::nothing_to_do;
+  if (step == KeyFiles::Step::made_a_file) {
+    made_.Increment();
+    const Instant now = env_.loop.now();
+    rested_at_ = now + (now - start) * kRestPerWork;
+  }
+  // A failure also puts a file off, so a turn that could have made one is followed by one that cannot.
+  unhurried_ = unhurried_ ? step == KeyFiles::Step::nothing_to_do || step == KeyFiles::Step::removed_a_file
+                          : step == KeyFiles::Step::put_off && start >= rested_at_;
+  put_off_ = step == KeyFiles::Step::put_off ? put_off_ + 1 : 0;
+
+  lock.lock();
+  running_ = !queue_.empty();
+  unhurried_ = unhurried_ && running_;
+  if (!running_) return;
+  const bool all_wait = put_off_ >= queue_.size();
+  if (all_wait) put_off_ = 0;
+  if (unhurried_) {
+    return env_.executor.post(Pool::spare, [weak = weak_from_this()] {
+      if (const auto shelf = weak.lock()) shelf->take_turn();
+    });
+  }
+  on_storage_after(env_, all_wait ? env_.limits.compaction_interval : Duration(0), weak_from_this(),
+                   &KeyShelf::take_turn);
+}
+
+}  // namespace th::rows

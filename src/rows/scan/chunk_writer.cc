@@ -1,0 +1,223 @@
+#include "rows/scan/chunk_writer.h"
+
+#include "rows/column/kernels.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::size_t kAlignment = abi::kChunkAlignment;
+constexpr std::size_t kArrayOverheadBytes = kAlignment + kVectorSlackBytes;
+constexpr std::size_t kMostBufferBytes = 1_GiB;
+// With fewer rows selected, copying them one by one beats compressing vectors (edge_bench).
+constexpr std::uint32_t kSparseOneIn = 6;
+
+constexpr std::size_t aligned(std::size_t size_bytes) {
+  return (size_bytes + kAlignment - 1) / kAlignment * kAlignment;
+}
+
+// The bounds come first, then the strings.
+constexpr std::size_t bounds_bytes(std::size_t codes) { return aligned((codes + 1) * sizeof(std::uint32_t)); }
+
+// Enough for a SharedDictionary, and for the longest string.
+constexpr std::size_t kLeastTextRoomBytes =
+    bounds_bytes(SharedDictionary::kMaxCodes) + std::max(SharedDictionary::kMaxBytes, abi::kMaxStringBytes);
+
+std::uint8_t width_of(ColumnType type) {
+  switch (type) {
+    case ColumnType::boolean:
+      return 1;
+    case ColumnType::string:
+      return 2;
+    case ColumnType::int32:
+      return 4;
+    default:
+      return 8;
+  }
+}
+
+template <class T>
+T* array_at(std::span<std::byte> buffer, std::uint32_t offset) {
+  return reinterpret_cast<T*>(buffer.data() + offset);
+}
+
+}  // namespace
+
+ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions) {
+  outputs_.reserve(positions.size());
+  for (const std::uint32_t position : positions) {
+    const Column& column = shape.schema.columns[position];
+    const std::uint8_t width = width_of(column.type);
+    outputs_.push_back({column.type, width, column.nullable, shape.dictionaries[position].get()});
+  }
+}
+
+void ChunkWriter::lay_out(std::size_t buffer_bytes) {
+  const std::size_t header_bytes = aligned(outputs_.size() * sizeof(abi::ChunkColumn));
+  std::size_t fixed_bytes = header_bytes;
+  std::size_t row_bytes = 0;
+  std::size_t text_columns = 0;
+  for (const Output& output : outputs_) {
+    row_bytes += output.width + (output.nullable ? 1 : 0);
+    fixed_bytes += kArrayOverheadBytes * (output.nullable ? 2 : 1);
+    text_columns += output.dictionary != nullptr ? 1 : 0;
+  }
+  fixed_bytes += text_columns * kLeastTextRoomBytes;
+  capacity_rows_ = 0;
+  if (buffer_bytes < fixed_bytes) return;
+  capacity_rows_ = row_bytes == 0 ? abi::kChunkRows
+                                  : std::min<std::size_t>(abi::kChunkRows, (buffer_bytes - fixed_bytes) / row_bytes);
+
+  std::size_t end = header_bytes;
+  const auto take = [&](std::size_t size_bytes) {
+    return static_cast<std::uint32_t>(std::exchange(end, end + size_bytes));
+  };
+  for (Output& output : outputs_) {
+    output.values = take(aligned(std::size_t{capacity_rows_} * output.width) + kVectorSlackBytes);
+    if (output.nullable) output.nulls = take(aligned(capacity_rows_) + kVectorSlackBytes);
+  }
+  if (text_columns > 0) text_room_bytes_ = (buffer_bytes - end) / text_columns / kAlignment * kAlignment;
+  for (Output& output : outputs_) {
+    if (output.dictionary != nullptr) output.texts = take(text_room_bytes_);
+  }
+}
+
+Result<> ChunkWriter::begin(std::span<std::byte> buffer) {
+  if (buffer.size() != buffer_.size()) lay_out(std::min(buffer.size(), kMostBufferBytes));
+  buffer_ = buffer;
+  rows_ = 0;
+  for (Output& output : outputs_) output.codes = 0;
+  if (capacity_rows_ > 0) return {};
+  return fail(Code::bad_request, "small_buffer", "a buffer of {} bytes cannot take a row of the input", buffer.size());
+}
+
+bool ChunkWriter::takes_runs(std::span<const ColumnView* const> views) const {
+  return std::ranges::none_of(views.first(outputs_.size()), &ColumnView::own_codes);
+}
+
+void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& piece) {
+  std::array<std::uint32_t, kMaskRows / kSparseOneIn + kVectorSlackBytes / sizeof(std::uint32_t)> listed;
+  const bool sparse = piece.mask != nullptr && piece.selected * kSparseOneIn <= std::min(piece.run.size(), kMaskRows);
+  if (sparse) list_set(piece.run, piece.mask, listed.data());
+  const auto copy = [&](const Packed& values, std::uint8_t width, std::byte* out) {
+    if (sparse) return copy_listed(values, std::span(listed).first(piece.selected), width, out);
+    copy_values(values, piece.run, piece.mask, width, out);
+  };
+  for (std::size_t column = 0; column < outputs_.size(); ++column) {
+    const Output& output = outputs_[column];
+    copy(views[column]->values, output.width, &buffer_[output.values + std::size_t{rows_} * output.width]);
+    if (output.nullable) copy(views[column]->nulls, 1, &buffer_[output.nulls + rows_]);
+  }
+  rows_ += piece.selected;
+}
+
+void ChunkWriter::gather(RowList& list) {
+  auto entries = list.rest().first(std::min<std::size_t>(list.rest().size(), capacity_rows_));
+  for (std::size_t column = 0; column < outputs_.size(); ++column) {
+    if (outputs_[column].dictionary != nullptr) entries = entries.first(gather_texts(list, entries, column));
+  }
+  for (std::size_t column = 0; column < outputs_.size(); ++column) gather_numbers(list, entries, column);
+  rows_ = static_cast<std::uint32_t>(entries.size());
+  list.take(rows_);
+}
+
+// Returns how many of the rows have room for their strings.
+std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowList::Entry> entries,
+                                      std::size_t column) {
+  Output& output = outputs_[column];
+  auto* codes = array_at<std::uint16_t>(buffer_, output.values);
+  if (std::ranges::none_of(entries, [&](RowList::Entry entry) { return list.view(entry, column).own_codes; })) {
+    for (const RowList::Entry entry : entries)
+      *codes++ = static_cast<std::uint16_t>(list.view(entry, column).values[entry.row]);
+    return entries.size();
+  }
+
+  texts_.clear(static_cast<std::uint32_t>(entries.size()) + 1);
+  std::uint32_t known = texts_.number_of("") + 1;  // A null has code 0.
+  std::size_t text_bytes = 0;
+  std::size_t rows = 0;
+  for (; rows < entries.size(); ++rows) {
+    const std::string_view text = list.view(entries[rows], column).text_at(entries[rows].row);
+    const std::uint32_t code = texts_.number_of(text);
+    if (code == known) {
+      text_bytes += text.size();
+      if (bounds_bytes(known + 1) + text_bytes > text_room_bytes_) break;
+      ++known;
+    }
+    codes[rows] = static_cast<std::uint16_t>(code);
+  }
+
+  auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
+  auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
+  *bounds++ = end;
+  for (const std::string_view text : texts_.keys().first(known)) {
+    std::ranges::copy(text, array_at<char>(buffer_, end));
+    end += static_cast<std::uint32_t>(text.size());
+    *bounds++ = end;
+  }
+  output.codes = known;
+  return rows;
+}
+
+void ChunkWriter::gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column) {
+  const Output& output = outputs_[column];
+  const auto copy = [&]<class T>(T* out, Packed ColumnView::* part) {
+    for (const RowList::Entry entry : entries) *out++ = static_cast<T>((list.view(entry, column).*part)[entry.row]);
+  };
+  if (output.width == 8) copy(array_at<std::int64_t>(buffer_, output.values), &ColumnView::values);
+  if (output.width == 4) copy(array_at<std::int32_t>(buffer_, output.values), &ColumnView::values);
+  if (output.width == 1) copy(array_at<std::uint8_t>(buffer_, output.values), &ColumnView::values);
+  if (output.nullable) copy(array_at<std::uint8_t>(buffer_, output.nulls), &ColumnView::nulls);
+}
+
+// The dictionary also has the strings of deleted rows and of other scans, so the chunk numbers its own anew.
+void ChunkWriter::write_shared_texts(Output& output) {
+  static_assert(SharedDictionary::kMaxCodes == UINT8_MAX + 1);
+  const std::span codes(array_at<std::uint16_t>(buffer_, output.values), rows_);
+  std::array<bool, SharedDictionary::kMaxCodes> used{true};  // A null has code 0.
+  const SharedDictionary& dictionary = *output.dictionary;
+  const std::uint32_t known = dictionary.codes();
+  // A few strings have usually all come within the first rows.
+  constexpr std::size_t kRowsBetweenLooks = 64;
+  for (std::size_t first = 0; first < rows_ && std::memchr(used.data(), 0, known) != nullptr;
+       first += kRowsBetweenLooks) {
+    for (const std::uint16_t code : codes.subspan(first, std::min(kRowsBetweenLooks, rows_ - first)))
+      used[static_cast<std::uint8_t>(code)] = true;
+  }
+
+  auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
+  auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
+  *bounds++ = end;
+  std::array<std::uint8_t, SharedDictionary::kMaxCodes> renumbered{};
+  bool moved = false;
+  for (std::uint32_t code = 0; code < known; ++code) {
+    if (!used[code]) continue;
+    const std::string_view text = dictionary.text(code);
+    std::ranges::copy(text, array_at<char>(buffer_, end));
+    end += static_cast<std::uint32_t>(text.size());
+    *bounds++ = end;
+    moved = moved || output.codes != code;
+    renumbered[code] = static_cast<std::uint8_t>(output.codes++);
+  }
+  if (!moved) return;
+  for (std::uint16_t& code : codes) code = renumbered[static_cast<std::uint8_t>(code)];
+}
+
+std::uint32_t ChunkWriter::finish() {
+  if (rows_ == 0) return 0;
+  auto* headers = array_at<abi::ChunkColumn>(buffer_, 0);
+  for (Output& output : outputs_) {
+    // Vectors are copied whole, and bring along whatever follows the last row.
+    std::memset(&buffer_[output.values + std::size_t{rows_} * output.width], 0, kVectorSlackBytes);
+    if (output.nullable) std::memset(&buffer_[output.nulls + rows_], 0, kVectorSlackBytes);
+    if (output.dictionary != nullptr && output.codes == 0) write_shared_texts(output);
+    if (output.type == ColumnType::float64) {
+      auto* values = array_at<std::int64_t>(buffer_, output.values);
+      std::transform(values, values + rows_, values, flip_float_bits);
+    }
+    const bool has_nulls = output.nullable && std::memchr(&buffer_[output.nulls], 1, rows_) != nullptr;
+    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, output.texts};
+  }
+  return rows_;
+}
+
+}  // namespace th::rows

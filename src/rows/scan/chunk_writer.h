@@ -1,0 +1,56 @@
+#pragma once
+
+#include "rows/scan/row_list.h"
+
+namespace th::rows {
+
+// Writes chunks (tallyhost/abi/chunk.h) into a buffer that the guest may change between chunks, so nothing that is read
+// back from it decides where to write. A chunk is made either by append() or by gather(). One thread.
+//
+// The guest can read all of its buffer, so a finished chunk holds no byte of any row but those of its scan.
+class ChunkWriter {
+ public:
+  // The shape outlives the writer.
+  ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions);
+
+  // Fails if the buffer cannot take a row.
+  Result<> begin(std::span<std::byte> buffer);
+  std::uint32_t rows() const { return rows_; }
+  std::uint32_t room() const { return capacity_rows_ - rows_; }
+
+  // Whether rows of these columns can be appended: all their strings have shared codes.
+  bool takes_runs(std::span<const ColumnView* const> views) const;
+  // There is room for the piece.
+  void append(std::span<const ColumnView* const> views, const Piece& piece);
+  // Takes as many rows as fit from the list, and at least one.
+  void gather(RowList& list);
+
+  // Returns the number of rows.
+  std::uint32_t finish();
+
+ private:
+  struct Output {
+    ColumnType type = ColumnType::int64;
+    std::uint8_t width = 0;
+    bool nullable = false;
+    const SharedDictionary* dictionary = nullptr;
+    std::uint32_t values = 0;  // Offsets in the buffer, like the next two.
+    std::uint32_t nulls = 0;
+    std::uint32_t texts = 0;  // Room for the strings and their bounds.
+    std::uint32_t codes = 0;  // In the current chunk. Zero while its rows have the codes of the SharedDictionary.
+  };
+
+  void lay_out(std::size_t buffer_bytes);
+  std::size_t gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
+  void gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
+  void write_shared_texts(Output& output);
+
+  absl::InlinedVector<Output, 4> outputs_;
+  std::span<std::byte> buffer_;
+  std::uint32_t capacity_rows_ = 0;
+  std::uint32_t text_room_bytes_ = 0;
+  std::uint32_t rows_ = 0;
+  Numbering<std::string_view> texts_;
+};
+
+}  // namespace th::rows

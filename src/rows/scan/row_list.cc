@@ -1,0 +1,170 @@
+#include "rows/scan/row_list.h"
+
+#include <numeric>
+
+#include "base/check.h"
+#include "rows/column/kernels.h"
+#include "rows/column/nearly_sorted.h"
+
+namespace th::rows {
+namespace {
+
+constexpr std::size_t kMostPins = 3;           // A short window lies in the memory table and a block or two.
+constexpr std::uint64_t kBytesOfARow = 20;     // In entries_, group_of_ and grouped_.
+constexpr std::uint64_t kBytesOfAGroup = 128;  // A Numbering just after it has doubled, and the arrays by group.
+constexpr std::size_t kRowsBetweenLeases = 8192;
+
+}  // namespace
+
+void RowList::clear() {
+  entries_.clear();
+  taken_ = 0;
+  views_.clear();
+  pins_.clear();
+  copies_.clear();
+  copied_bytes_ = 0;
+  last_source_ = 0;
+}
+
+Result<> RowList::lease(std::size_t rows, std::size_t groups) {
+  const std::size_t rounded = (rows / kRowsBetweenLeases + 1) * kRowsBetweenLeases;
+  return lease_.grow_to(rounded * kBytesOfARow + groups * kBytesOfAGroup + copied_bytes_);
+}
+
+ColumnView RowList::copy_of(const ColumnView& view, std::span<const std::uint32_t> rows) {
+  ColumnView copy = view;
+  if (view.nulls.width != 0) copy.nulls = pick(view.nulls, rows, copies_.emplace_back());
+  if (!view.own_codes) {
+    if (view.values.width != 0) copy.values = pick(view.values, rows, copies_.emplace_back());
+    return copy;
+  }
+  Numbering<std::int64_t> used;
+  used.clear(static_cast<std::uint32_t>(rows.size()));
+  std::vector<std::int64_t> codes(rows.size());
+  std::ranges::transform(rows, codes.begin(), [&](std::uint32_t row) { return used.number_of(view.values[row]); });
+  copy.values = pack(codes, copies_.emplace_back());
+  const auto length = [&](std::int64_t code) { return view.bounds[code + 1] - view.bounds[code]; };
+  const std::span<const std::int64_t> old_codes = used.keys();
+  auto* bounds =
+      reinterpret_cast<std::uint32_t*>(copies_.emplace_back((old_codes.size() + 1) * sizeof(std::uint32_t)).data());
+  std::transform_inclusive_scan(old_codes.begin(), old_codes.end(), bounds + 1, std::plus(), length);
+  auto* text = reinterpret_cast<char*>(copies_.emplace_back(bounds[old_codes.size()]).data());
+  copy.bounds = bounds;
+  copy.text = text;
+  for (const std::int64_t code : old_codes) text = std::copy_n(view.text + view.bounds[code], length(code), text);
+  return copy;
+}
+
+void RowList::copy_last_source(std::size_t columns) {
+  TH_PROBE("rows_list_copied");
+  std::vector<std::uint32_t> rows;
+  rows.reserve(entries_.size() - last_source_begin_);
+  for (Entry& entry : std::span(entries_).subspan(last_source_begin_)) {
+    rows.push_back(std::exchange(entry.row, static_cast<std::uint32_t>(rows.size())));
+  }
+  const std::size_t first_copy = copies_.size();
+  for (ColumnView& view : std::span(views_).last(columns)) view = copy_of(view, rows);
+  for (const Buffer& copy : std::span(copies_).subspan(first_copy)) copied_bytes_ += copy.size_bytes();
+  pins_.pop_back();
+}
+
+Result<> RowList::add(const RowSelector& selector, const Piece& piece) {
+  TH_TRY(lease(entries_.size() + piece.selected, 0));
+  if (std::exchange(last_source_, selector.source()) != selector.source()) {
+    if (pins_.size() > kMostPins) copy_last_source(selector.columns().size());
+    last_source_begin_ = entries_.size();
+    for (const ColumnView* view : selector.columns()) views_.push_back(*view);
+    pins_.push_back(selector.owner());
+  }
+  const auto first_view = static_cast<std::uint32_t>(views_.size() - selector.columns().size());
+  entries_.resize(entries_.size() + piece.selected);
+  auto next = entries_.end() - piece.selected;
+  if (piece.mask != nullptr) {
+    for_each_set(piece.run.size(), piece.mask, [&](std::uint32_t at) { *next++ = {first_view, piece.run.begin + at}; });
+  } else {
+    for (std::uint32_t row = piece.run.begin; row < piece.run.end; ++row) *next++ = {first_view, row};
+  }
+  return {};
+}
+
+Result<std::uint32_t> RowList::number_groups(std::size_t key) {
+  constexpr std::size_t kMostExpectedKeys = 16384;
+  const auto expected = static_cast<std::uint32_t>(std::min(entries_.size(), kMostExpectedKeys));
+  const auto number_all = [&](auto& numbering, auto key_at) -> Result<std::uint32_t> {
+    numbering.clear(expected);
+    group_of_.resize(entries_.size());
+    for (std::size_t at = 0; at < entries_.size();) {
+      const std::size_t end = std::min(at + kRowsBetweenLeases, entries_.size());
+      TH_TRY(lease(entries_.size(), numbering.keys().size() + end - at));
+      for (; at < end; ++at) group_of_[at] = numbering.number_of(key_at(entries_[at]));
+    }
+    return static_cast<std::uint32_t>(numbering.keys().size());
+  };
+  if (views_[key].bounds != nullptr)
+    return number_all(text_keys_, [&](Entry entry) { return view(entry, key).text_at(entry.row); });
+  return number_all(integer_keys_, [&](Entry entry) { return view(entry, key).values[entry.row]; });
+}
+
+void RowList::renumber_by_key(std::size_t key) {
+  std::vector<std::uint32_t> sorted(group_ends_.size());
+  std::iota(sorted.begin(), sorted.end(), 0U);
+  const auto sort_by = [&](auto keys) {
+    std::ranges::sort(sorted, {}, [keys](std::uint32_t group) { return keys[group]; });
+  };
+  views_[key].bounds != nullptr ? sort_by(text_keys_.keys()) : sort_by(integer_keys_.keys());
+  std::vector<std::uint32_t> rank_of(sorted.size());
+  for (std::uint32_t rank = 0; rank < sorted.size(); ++rank) rank_of[sorted[rank]] = rank;
+  for (std::uint32_t& group : group_of_) group = rank_of[group];
+}
+
+bool RowList::before(Entry left, Entry right, std::span<const std::size_t> columns) const {
+  for (const std::size_t column : columns) {
+    const ColumnView& ours = view(left, column);
+    const ColumnView& theirs = view(right, column);
+    const auto order = ours.bounds != nullptr ? ours.text_at(left.row) <=> theirs.text_at(right.row)
+                                              : ours.values[left.row] <=> theirs.values[right.row];
+    if (order != 0) return order < 0;
+  }
+  return false;
+}
+
+// Moves the entries into their groups, and notes the groups in which the column `leading` does not strictly ascend.
+void RowList::scatter(std::optional<std::size_t> leading) {
+  grouped_.resize(entries_.size());
+  unsorted_.assign(group_ends_.size(), leading ? 0 : 1);
+  last_in_group_.assign(group_ends_.size(), Range::all().min);
+  // Sources were added from the newest, each mostly in order. Taking them from the oldest leaves little to sort.
+  for (std::size_t end = entries_.size(); end > 0;) {
+    const std::size_t begin =
+        std::ranges::lower_bound(entries_, entries_[end - 1].first_view, {}, &Entry::first_view) - entries_.begin();
+    const Packed values = leading ? view(entries_[begin], *leading).values : Packed();
+    for (std::size_t at = begin; at < end; ++at) {
+      const std::uint32_t group = group_of_[at];
+      const std::int64_t value = values[entries_[at].row];
+      if (std::exchange(last_in_group_[group], value) >= value) unsorted_[group] = 1;
+      grouped_[group_ends_[group]++] = entries_[at];
+    }
+    end = begin;
+  }
+  entries_.swap(grouped_);
+}
+
+Result<> RowList::group(std::size_t key, std::span<const std::size_t> then_by, KeyOrder order) {
+  if (entries_.empty()) return {};
+  group_ends_.assign(TH_TRY(number_groups(key)), 0);
+  if (order == KeyOrder::ascending) renumber_by_key(key);
+  for (const std::uint32_t group : group_of_) ++group_ends_[group];
+  std::exclusive_scan(group_ends_.begin(), group_ends_.end(), group_ends_.begin(), 0U);
+  const bool by_number = !then_by.empty() && views_[then_by[0]].bounds == nullptr;
+  scatter(by_number ? std::optional(then_by[0]) : std::nullopt);
+
+  const auto less = [&](Entry left, Entry right) { return before(left, right, then_by); };
+  for (std::size_t group = 0; group < group_ends_.size(); ++group) {
+    if (unsorted_[group] == 0) continue;
+    const std::uint32_t begin = group == 0 ? 0 : group_ends_[group - 1];
+    sort_nearly_sorted(std::span(entries_).subspan(begin, group_ends_[group] - begin), grouped_, less);
+  }
+  return {};
+}
+
+}  // namespace th::rows

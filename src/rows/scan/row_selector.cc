@@ -1,0 +1,221 @@
+#include "rows/scan/row_selector.h"
+
+#include "base/check.h"
+#include "rows/column/kernels.h"
+#include "rows/column/search.h"
+
+namespace th::rows {
+namespace {
+
+// A block is among the newest if at most this many follow it, with at most this many rows: half of a full block.
+constexpr std::size_t kMostNewerSegments = 5;
+constexpr std::uint64_t kMostNewerRows = 65'536;
+// After this many pages in a row had a selected row, the filter is unlikely to spare a page.
+constexpr std::uint32_t kFruitfulPagesToReadAhead = 2;
+
+bool is_among_newest(std::span<const Segment> newer) {
+  if (newer.size() > kMostNewerSegments) return false;
+  std::uint64_t rows = 0;
+  for (const Segment& segment : newer) rows += segment.rows;
+  return rows <= kMostNewerRows;
+}
+
+}  // namespace
+
+RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
+                         std::span<const BoundFilter> filters)
+    : shape_(std::move(shape)), outputs_(positions.size()), positions_(positions.begin(), positions.end()) {
+  for (const BoundFilter& filter : filters) {
+    Predicate predicate(*shape_, shape_->position_of(filter.column).value_or(0), filter.compare, filter.values);
+    if (const auto range = predicate.range(); range && predicate.position() == shape_->order) {
+      whole_window_ = whole_window_ & *range;
+    } else {
+      positions_.push_back(predicate.position());
+      predicates_.push_back(std::move(predicate));
+    }
+  }
+  views_.resize(positions_.size());
+}
+
+void RowSelector::open(const TableVersion& version, const abi::Values* keys, Range within) {
+  version_ = &version;
+  keys_ = keys;
+  stretches_due_ = {};
+  runs_.clear();
+  pages_.close();
+  fetched_ = 0;
+  window_ = whole_window_ & within;
+  const bool hopeless =
+      window_.empty() || (keys != nullptr && std::visit([](const auto& list) { return list.empty(); }, *keys));
+  memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
+  segments_due_ = hopeless || keys != nullptr ? 0 : version_->layout->segments.size();
+  if (keys != nullptr) keyed_.open(version, *keys, window_, positions_);
+}
+
+void RowSelector::open(std::span<const Stretch> stretches) {
+  keys_ = nullptr;
+  runs_.clear();
+  pages_.close();
+  fetched_ = 0;
+  memory_due_ = false;
+  segments_due_ = 0;
+  stretches_due_ = stretches;
+}
+
+void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
+  keys_ = nullptr;
+  runs_.clear();
+  pages_.close();
+  fetched_ = 0;
+  window_ = whole_window_ & within;
+  memory_due_ = false;
+  segments_due_ = 0;
+  if (run.size() > 0 && !window_.empty()) enter_arrivals(table, run, false);
+}
+
+Result<Piece> RowSelector::next(std::uint32_t most_rows) {
+  while (!runs_.empty() || TH_TRY(next_run())) {
+    if (runs_.empty()) continue;
+    Run& rest = runs_.back();
+    // A page is long enough for the CPU to fetch ahead by itself, and a filter may need little of it.
+    const bool paged = pages_.is_open();
+    const Run run = rest.first(std::min(most_rows, paged ? kMaskRows : kPieceRows));
+    rest.begin = run.end;
+    if (key_column_ == nullptr && !paged) fetch_ahead({run.begin, rest.first(kPieceRows).end});
+    if (rest.size() == 0) {
+      runs_.pop_back();
+      fetched_ = 0;
+    }
+    const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
+    if (selected == 0) continue;
+    if (std::exchange(outputs_due_, false))
+      TH_TRY(load_from_page(0, outputs_, ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered()));
+    return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
+  }
+  return Piece();
+}
+
+void RowSelector::fetch_ahead(Run wanted) {
+  wanted.begin = std::clamp(fetched_, wanted.begin, wanted.end);
+  for (const ColumnView* view : views_) view->values.prefetch(wanted);
+  fetched_ = wanted.end;
+}
+
+Result<bool> RowSelector::next_run() {
+  if (!stretches_due_.empty()) {
+    enter_stretch();
+    return true;
+  }
+  if (std::exchange(memory_due_, false)) {
+    enter_memory();
+    return true;
+  }
+  while (!pages_.has_more() && segments_due_ > 0) {
+    segments_due_ = version_->layout->end_of_overlapping(segments_due_, window_);
+    if (segments_due_ > 0) TH_TRY(enter_block(version_->layout->segments[--segments_due_]));
+    if (!runs_.empty()) return true;
+  }
+  if (pages_.has_more()) {
+    TH_TRY(enter_page());
+    return true;
+  }
+  leave();
+  return keys_ != nullptr ? keyed_.next({views_.data(), views_.size()}, runs_) : false;
+}
+
+void RowSelector::leave() {
+  ++source_;
+  pinned_ = nullptr;
+  pages_.close();
+  outputs_due_ = false;
+  key_column_ = nullptr;
+  order_column_ = nullptr;
+  dead_ = nullptr;
+}
+
+std::shared_ptr<const void> RowSelector::owner() const {
+  if (keys_ != nullptr) return keyed_.owner();
+  return pages_.is_open() ? pages_.owner() : pinned_;
+}
+
+void RowSelector::enter_stretch() {
+  leave();
+  const Stretch& stretch = stretches_due_.front();
+  stretches_due_ = stretches_due_.subspan(1);
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &(*stretch.columns)[positions_[at]];
+  window_ = whole_window_ & stretch.orders;
+  if (shape_->order && !window_.contains(Range::all())) order_column_ = &(*stretch.columns)[*shape_->order].values;
+  if (stretch.run.size() > 0 && !window_.empty()) runs_.push_back(stretch.run);
+  if (stretches_due_.empty()) return;
+  const Stretch& next = stretches_due_.front();
+  for (const std::uint32_t position : positions_) (*next.columns)[position].values.prefetch(next.run.first(kPieceRows));
+}
+
+void RowSelector::enter_memory() {
+  enter_arrivals(*version_->memory, {0, version_->memory_rows}, window_.contains(version_->memory_order));
+  dead_ = version_->memory_dead.get();
+}
+
+void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_window) {
+  leave();
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &table.column(positions_[at]);
+  if (keys_ != nullptr) key_column_ = &table.column(shape_->partition);
+  if (shape_->order && !all_in_window) order_column_ = &table.column(*shape_->order).values;
+  runs_.push_back(run);
+}
+
+Result<> RowSelector::enter_block(const Segment& segment) {
+  leave();
+  dead_ = segment.dead.get();
+  if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
+    return pages_.open(*segment.block, window_, positions_.size(), passing_);
+  pinned_ = segment.block->pin();
+  pinned_->mark_scanned();
+
+  Run run{0, segment.rows};
+  if (shape_->order && !window_.contains(segment.order))
+    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, segment.order, window_);
+  if (run.size() == 0) return {};
+  for (std::size_t at = 0; at < positions_.size(); ++at)
+    views_[at] = TH_TRY(pinned_->column(positions_[at], RowOrder::stored));
+  runs_.push_back(run);
+  return {};
+}
+
+Result<> RowSelector::enter_page() {
+  TH_PROBE("rows_page");
+  ++source_;
+  if (std::exchange(outputs_due_, true)) fruitful_pages_ = 0;
+  runs_.push_back(pages_.next());
+  return load_from_page(outputs_, positions_.size(), true);
+}
+
+Result<> RowSelector::load_from_page(std::size_t begin, std::size_t end, bool ahead) {
+  for (std::size_t at = begin; at < end; ++at) views_[at] = TH_TRY(pages_.column(at, positions_[at], ahead));
+  return {};
+}
+
+// False if there is nothing to apply, and mask_ is not set.
+bool RowSelector::apply_filters(Run run) {
+  const bool thinned = keys_ != nullptr && keyed_.thins();
+  if (predicates_.empty() && !thinned && key_column_ == nullptr && order_column_ == nullptr && dead_ == nullptr)
+    return false;
+  std::uint64_t* mask = mask_.data();
+  fill_mask(run.size(), mask);
+  if (key_column_ != nullptr) {
+    keep_listed(*key_column_, run, *keys_, mask);
+    if (count_mask(run.size(), mask) == 0) return true;
+  }
+  if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
+  const std::uint32_t first_row = pages_.is_open() ? pages_.first_row() : 0;
+  if (dead_ != nullptr) dead_->clear_from({first_row + run.begin, first_row + run.end}, mask);
+  if (thinned) keyed_.thin(run, mask);
+  keep_passing(views_.data(), run, mask);
+  return true;
+}
+
+void RowSelector::keep_passing(const ColumnView* const* views, Run run, std::uint64_t* mask) {
+  for (std::size_t at = 0; at < predicates_.size(); ++at) predicates_[at].keep(*views[outputs_ + at], run, mask);
+}
+
+}  // namespace th::rows

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "rows/block/cached_block.h"
+#include "rows/block/page_walk.h"
+#include "rows/column/predicate.h"
+#include "rows/column/scan_spec.h"
+#include "rows/index/keyed_rows.h"
+#include "rows/version/table_version.h"
+
+namespace th::rows {
+
+using Positions = absl::InlinedVector<std::uint32_t, 8>;
+
+// Selected rows that lie together in one block or in the memory table.
+struct Piece {
+  Run run;
+  const std::uint64_t* mask = nullptr;  // Null if the whole run is selected.
+  std::uint32_t selected = 0;
+};
+
+// Rows that are kept apart from their table: those of a run whose orders are in a range.
+struct Stretch {
+  std::shared_ptr<const std::vector<ColumnView>> columns;  // By position in the table. Only those read need be set.
+  Run run;
+  Range orders = Range::all();
+};
+
+// Finds the rows of a table that a scan wants: the memory table first, then the blocks from the newest. Filters on the
+// order column become a window, which prunes blocks and narrows runs by search; the others are applied to what is left.
+// The newest blocks, which most scans read, are cached in whole columns, and the others in pages. Once it has warmed up
+// it allocates nothing. One thread.
+class RowSelector {
+ public:
+  // Short enough for the CPU to fetch all of the next piece while this one, or the guest, is at work.
+  static constexpr std::uint32_t kPieceRows = 512;
+
+  // `positions` are the columns to make available. The filters have passed check_filter().
+  RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
+              std::span<const BoundFilter> filters);
+
+  // For all later scans; see BlockReader.
+  void pass_pages_to(PassingPages* passing) { passing_ = passing; }
+
+  // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
+  // `within` narrows the window.
+  void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // For these rows in place of a version's. They outlive the scan.
+  void open(std::span<const Stretch> stretches);
+  // For a run of a memory table alone, which has no dead rows.
+  void open_arrivals(const MemoryTable& table, Run run, Range within);
+  // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
+  Result<Piece> next(std::uint32_t most_rows);
+
+  const Shape& shape() const { return *shape_; }
+  // Of the columns that it reads, for output or to filter.
+  std::span<const std::uint32_t> positions() const { return positions_; }
+  Range window() const { return whole_window_; }
+  // The filters other than the window. `views` are those of positions().
+  bool unfiltered() const { return predicates_.empty(); }
+  void keep_passing(const ColumnView* const* views, Run run, std::uint64_t* mask);
+
+  // These describe where the last piece lies.
+  std::span<const ColumnView* const> columns() const { return {views_.data(), outputs_}; }
+  std::shared_ptr<const void> owner() const;  // Keeps the columns alive.
+  // Changes whenever the other two do.
+  std::uint64_t source() const { return source_; }
+
+ private:
+  void fetch_ahead(Run wanted);
+  Result<bool> next_run();
+  void enter_stretch();
+  void enter_memory();
+  void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
+  void leave();
+  Result<> enter_block(const Segment& segment);
+  Result<> enter_page();
+  Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead);
+  bool apply_filters(Run run);
+
+  std::shared_ptr<const Shape> shape_;
+  std::size_t outputs_;
+  Positions positions_;  // The outputs, then one for each predicate.
+  absl::InlinedVector<Predicate, 1> predicates_;
+  Range whole_window_ = Range::all();
+
+  const TableVersion* version_ = nullptr;
+  const abi::Values* keys_ = nullptr;
+  KeyedRows keyed_;  // Takes the place of the blocks if there are keys.
+  Range window_;     // Of the current scan.
+  bool memory_due_ = false;
+  std::size_t segments_due_ = 0;
+  std::span<const Stretch> stretches_due_;
+
+  std::shared_ptr<CachedBlock> pinned_;
+  PassingPages* passing_ = nullptr;
+  PageWalk pages_;
+  bool outputs_due_ = false;          // No row of the current page was selected yet, so only its filters are loaded.
+  std::uint32_t fruitful_pages_ = 0;  // How many pages in a row had a selected row.
+  std::uint64_t source_ = 0;
+  absl::InlinedVector<const ColumnView*, 6> views_;  // For positions_.
+  const ColumnView* key_column_ = nullptr;           // Set if each row's key must be checked.
+  const Packed* order_column_ = nullptr;             // Set if each row must be checked against the window.
+  const RowSet* dead_ = nullptr;
+  std::vector<Run> runs_;      // Still to read here, none empty.
+  std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
+  Mask mask_{};
+};
+
+}  // namespace th::rows

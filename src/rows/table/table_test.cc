@@ -1,0 +1,164 @@
+#include "rows/table/table.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/world.h"
+#include "rows/block/block_cache.h"
+#include "rows/version/merge_policy.h"
+
+namespace th::rows {
+namespace {
+
+class TableTest : public testing::Test {
+ protected:
+  // Rows arrive in descending time, so a merge reorders them.
+  void add_block(std::int64_t rows) {
+    for (; rows > 0; --rows, ++next_key) table.add_new(std::array<Value, 2>{next_key, -next_key});
+    table.seal();
+  }
+
+  // Every block spans all times.
+  void add_scattered_block(std::int64_t rows) {
+    for (; rows > 0; --rows)
+      table.add_new(std::array<Value, 2>{next_key++, static_cast<std::int64_t>(world.random().below(kAllTime))});
+    table.seal();
+  }
+
+  Merge merge(const std::vector<Segment>& sources, std::uint32_t blocks = 1) {
+    return merge_segments({shape, sources, blocks}, home).value();
+  }
+
+  // Returns the rows that it wrote.
+  std::uint64_t compact(Effort effort) {
+    std::uint64_t written = 0;
+    while (const auto plan = choose_merge(layout(), effort, kBlockRows)) {
+      const Merge merged = merge_segments(*plan, home).value();
+      EXPECT_TRUE(table.install(merged));
+      EXPECT_LE(merged.blocks.back()->summary().rows, kBlockRows);
+      written += merged.origins.size();
+    }
+    return written;
+  }
+
+  std::uint64_t erase(std::vector<std::int64_t> keys) { return table.erase(std::move(keys), {}).value(); }
+  const Layout& layout() const { return *table.version().layout; }
+
+  static constexpr std::uint32_t kBlockRows = 1024;
+  static constexpr std::int64_t kAllTime = 1'000'000;
+  fake::World world;
+  Env& env = world.boot(NodeId(1));
+  std::shared_ptr<const BlockHome> home =
+      std::make_shared<BlockHome>(BlockHome{env, "t", std::make_shared<BlockCache>(1_MiB, env.metrics)});
+  std::shared_ptr<const Shape> shape =
+      Shapes().get(TableId(1), {.columns = {{ColumnId(1), "key"}, {ColumnId(2), "time"}},
+                                .partition_by = ColumnId(1),
+                                .order_by = ColumnId(2),
+                                .primary_key = {ColumnId(1)}});
+  Table table{home, shape};
+  std::int64_t next_key = 0;
+};
+
+TEST_F(TableTest, RowsDeletedDuringAMergeStayDeleted) {
+  add_block(10);
+  add_block(10);
+  EXPECT_EQ(erase({0}), 1);
+  const Merge merged = merge(layout().segments);
+  EXPECT_EQ(erase({3, 17}), 2);
+  ASSERT_TRUE(table.install(merged));
+  EXPECT_EQ(table.version().live_rows(), 17);
+  EXPECT_EQ(erase({0, 3, 17}), 0);
+}
+
+TEST_F(TableTest, ANewBlockWhoseRowsAllDiedDuringTheMergeIsLeftOut) {
+  add_block(3);
+  add_block(1);
+  const Merge merged = merge(layout().segments, 2);
+  EXPECT_EQ(erase({0, 1}), 2);
+  ASSERT_TRUE(table.install(merged));
+  EXPECT_EQ(layout().segments.size(), 1);
+  EXPECT_EQ(erase({0, 1, 2, 3}), 2);
+}
+
+TEST_F(TableTest, BlocksThatWereLoadedOutOfOrderAreSortedApart) {
+  for (int blocks = 0; blocks < 400; ++blocks) add_scattered_block(kBlockRows);
+  const std::uint64_t rows = table.version().live_rows();
+  EXPECT_LE(compact(Effort::tidy), 4 * rows);
+  EXPECT_EQ(table.version().live_rows(), rows);
+  // Up to three of each width may be left on top of each other.
+  for (std::int64_t time = 0; time < kAllTime; time += kAllTime / 50) {
+    EXPECT_LE(std::ranges::count_if(layout().segments, [&](const Segment& one) { return one.order.contains(time); }),
+              20);
+  }
+}
+
+TEST_F(TableTest, StragglersAndWildTimesLeaveFewBlocksOverAnyTime) {
+  constexpr std::int64_t kRows = 150 * kBlockRows;
+  std::uint64_t written = 0;
+  for (; next_key < kRows; ++next_key) {
+    fake::Random& random = world.random();
+    std::int64_t time = next_key - (random.chance(0.03) ? static_cast<std::int64_t>(random.below(next_key + 1)) : 0);
+    if (random.chance(0.0002)) time = random.one_of({Range::all().min, Range::all().max, 2 * kRows});
+    table.add_new(std::array<Value, 2>{next_key, time});
+    if (next_key % 16 != 0) continue;
+    table.seal();
+    written += compact(Effort::tidy);
+  }
+  EXPECT_EQ(table.version().live_rows(), kRows);
+  EXPECT_LE(written, 16 * kRows);
+  for (std::int64_t time = 0; time < kRows; time += kRows / 50) {
+    std::int64_t found = 0;
+    for (auto end = layout().segments.size(); (end = layout().end_of_overlapping(end, {time, time})) > 0; --end)
+      ++found;
+    EXPECT_EQ(found,
+              std::ranges::count_if(layout().segments, [&](const Segment& one) { return one.order.contains(time); }));
+    EXPECT_LE(found, 12);
+  }
+}
+
+TEST_F(TableTest, CorrectionsDoNotWidenTheSmallerBlocksThatALoadLeftBetweenFullOnes) {
+  for (int pair = 0; pair < 40; ++pair) {
+    add_block(kBlockRows / 3);
+    add_block(kBlockRows);
+  }
+  const std::int64_t loaded = next_key;
+  for (int correction = 0; correction < 50; ++correction)
+    table.add_new(std::array<Value, 2>{next_key++, -static_cast<std::int64_t>(world.random().below(loaded))});
+  table.seal();
+  add_block(kBlockRows);
+  compact(Effort::tidy);
+  std::uint64_t wide_rows = 0;
+  for (const Segment& segment : layout().segments)
+    wide_rows += segment.order.spread() > 2 * kBlockRows ? segment.rows : 0;
+  EXPECT_EQ(wide_rows, 50);
+}
+
+TEST_F(TableTest, AMergeIsDroppedIfASourceHasGone) {
+  add_block(10);
+  add_block(10);
+  const Merge merged = merge(layout().segments);
+  EXPECT_EQ(table.expire(-9), 10);
+  EXPECT_FALSE(table.install(merged));
+  EXPECT_EQ(table.version().live_rows(), 10);
+}
+
+TEST_F(TableTest, ThriftyMergesRewriteARowAboutThreeTimes) {
+  std::uint64_t written = 0;
+  for (int blocks = 0; blocks < 1000; ++blocks) {
+    add_block(16);
+    written += compact(Effort::thrifty);
+  }
+  EXPECT_LE(written, 3 * table.version().live_rows());
+  EXPECT_LE(layout().segments.size(), table.version().live_rows() / (kBlockRows / 2) + 12);
+}
+
+TEST_F(TableTest, TidyMergesLeaveFewBlocksThatAreNotFull) {
+  for (int blocks = 0; blocks < 1000; ++blocks) {
+    add_block(2);
+    compact(Effort::tidy);
+    ASSERT_LE(std::ranges::count_if(layout().segments, [](const Segment& one) { return one.rows <= kBlockRows / 2; }),
+              2);
+  }
+}
+
+}  // namespace
+}  // namespace th::rows

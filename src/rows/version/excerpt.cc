@@ -1,0 +1,31 @@
+#include "rows/version/excerpt.h"
+
+#include "rows/column/predicate.h"
+
+namespace th::rows {
+
+Result<Excerpt> Excerpt::read(const Segment& segment, const Shape& shape, const abi::Values& keys, Range window,
+                              std::span<const std::uint32_t> positions) {
+  const Block& block = *segment.block;
+  const auto read_owned = [&](std::uint32_t position, OnlyRows only) -> Result<OwnedColumn> {
+    return OwnedColumn(TH_TRY(block.read_column(position, shape.type(position), only)),
+                       shape.dictionaries[position].get());
+  };
+  const OwnedColumn key_column = TH_TRY(read_owned(shape.partition, std::nullopt));
+  std::vector<std::uint32_t> listed = select_rows(segment.rows, segment.dead, [&](Run run, std::uint64_t* mask) {
+    keep_listed(key_column.view(), run, keys, mask);
+  });
+
+  std::span<const std::uint32_t> rows = listed;
+  if (!rows.empty() && shape.order && !window.contains(segment.order)) {
+    const auto order = TH_TRY(block.read_column(*shape.order, shape.type(*shape.order), rows)).numbers;
+    rows = rows.first(std::ranges::upper_bound(order, window.max) - order.begin())
+               .subspan(std::ranges::lower_bound(order, window.min) - order.begin());
+  }
+  Excerpt excerpt{.rows = static_cast<std::uint32_t>(rows.size())};
+  if (rows.empty()) return excerpt;
+  for (const std::uint32_t position : positions) excerpt.columns.push_back(TH_TRY(read_owned(position, rows)));
+  return excerpt;
+}
+
+}  // namespace th::rows

@@ -1,0 +1,123 @@
+#include "shard/host/kept_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "cluster/routing/detour.h"
+
+namespace th {
+namespace {
+
+// Trying the direct link again costs a call half of its time, and a detour only some of the coordinator's bandwidth.
+constexpr Duration kDetourLasts = 1min;
+
+}  // namespace
+
+KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.loop.random() >> 1) {
+  detour::serve<FetchSlice>(bus, [this](NodeId, FetchSlice fetch, Done<Bytes> done) {
+    answer_locally(fetch.kept, std::move(fetch.question), std::move(done));
+  });
+  // The owner has died, or its releases may be lost. If it still wants the tallies, it orders them again.
+  bus.on_peer_reset([this](NodeId peer, Lane lane) {
+    if (lane != Lane::calls) return;
+    std::vector<KeptId> orphans;
+    for (const auto& [id, kept] : kept_) {
+      if (kept.owner == peer) orphans.push_back(id);
+    }
+    for (const KeptId id : orphans) release(id);
+  });
+}
+
+Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline) {
+  auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
+    offload(
+        env_, Pool::request, [tallies, question = std::move(question)] { return tallies->answer(question); },
+        std::move(done));
+  };
+  return keep({tallies->size_bytes(), std::move(answer)}, owner, deadline);
+}
+
+Result<KeptId> KeptStore::keep(Holding holding, NodeId owner, Instant deadline) {
+  // The last eighth is for the tallies of cheap calls. An empty store takes any, or no retry would ever find room.
+  const std::uint64_t most = env_.limits.kept_tally_bytes;
+  const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes;
+  if (!kept_.empty() && kept_bytes_ + holding.size_bytes > most - (dear ? most / 8 : 0)) {
+    return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
+  }
+  MemoryAccount::Lease lease;
+  TH_TRY(lease.adopt(holding.size_bytes));
+  kept_bytes_ += holding.size_bytes;
+  const KeptId id = last_id_ = last_id_.next();
+  const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
+  kept_.emplace(id, Kept{std::move(holding), owner, env_.loop.start_timer(lifetime, [this, id] { release(id); }),
+                         std::move(lease)});
+  return id;
+}
+
+bool KeptStore::crowded() const { return kept_bytes_ > env_.limits.kept_tally_bytes / 8; }
+
+void KeptStore::release(KeptId id) {
+  const auto entry = kept_.extract(id);
+  if (!entry) return;
+  auto& [holding, owner, expiry, lease] = entry.mapped();
+  kept_bytes_ -= holding.size_bytes;
+  env_.loop.cancel_timer(expiry);
+  if (holding.on_release) holding.on_release();
+}
+
+void KeptStore::answer(NodeId asker, Question question, Done<Bytes> done) {
+  if (question.slice_of.empty()) return answer_locally(question.kept, std::move(question.bytes), std::move(done));
+  answer_slice(asker, std::move(question), std::move(done));
+}
+
+void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
+  const auto entry = kept_.find(id);
+  if (entry == kept_.end()) {
+    TH_PROBE("kept_tallies_gone");
+    return done(fail(Code::not_found, "tallies_gone", "node {} no longer has those tallies", env_.self));
+  }
+  entry->second.holding.answer(std::move(question), std::move(done));
+}
+
+// The asker has heard from every source. So if the link between two of them is cut, the slice goes through it.
+void KeptStore::fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done) {
+  const bool has_detour = asker != host && asker != env_.self && host != env_.self;
+  if (!has_detour) return void(bus_.ask(host, request, patience, std::move(done)));
+  if (env_.loop.now() < cut_until_[host]) {
+    detour::ask(bus_, {host, asker}, request, patience, [this, host, done = std::move(done)](auto slice) mutable {
+      if (!slice) cut_until_.erase(host);
+      done(std::move(slice));
+    });
+    return;
+  }
+  bus_.ask(host, request, patience, [=, this, done = std::move(done)](Result<Bytes> slice) mutable {
+    if (slice || !slice.error().retryable()) return done(std::move(slice));
+    cut_until_[host] = env_.loop.now() + kDetourLasts;
+    fetch(host, asker, request, patience, std::move(done));
+  });
+}
+
+void KeptStore::answer_slice(NodeId asker, Question question, Done<Bytes> done) {
+  struct Gathering {
+    Question question;
+    Done<Bytes> done;  // Null once it has failed.
+    std::vector<Bytes> answers;
+  };
+  const auto all = std::make_shared<Gathering>(std::move(question), std::move(done));
+  const Duration patience = std::max(env_.limits.give_up_host_after, Duration(all->question.time_left_us / 2));
+  for (const KeptSource& source : all->question.slice_of) {
+    fetch(source.host, asker, {source.kept, all->question.bytes}, patience, [this, all](Result<Bytes> slice) {
+      if (!all->done) return;
+      if (!slice) return std::exchange(all->done, nullptr)(std::move(slice));
+      all->answers.push_back(*std::move(slice));
+      if (all->answers.size() < all->question.slice_of.size()) return;
+      const abi::Budget budget = all->question.slice_budget.value_or(env_.limits.default_budget);
+      offload(
+          env_, Pool::request, [all, budget] { return merge_slice(all->question.bytes, all->answers, budget); },
+          std::move(all->done));
+    });
+  }
+}
+
+}  // namespace th

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/memory_account.h"
+#include "partial/partial.h"
+#include "shard/run/protocol.h"
+
+namespace th {
+
+// The tallies that this host keeps for top-K rounds, until they are released, their call's deadline passes, or the
+// connection to their owner breaks, which is the node that ordered them. Loop thread only.
+class KeptStore {
+ public:
+  // Tallies that are here, or that a relay can reach.
+  struct Holding {
+    std::uint64_t size_bytes = 0;
+    Fn<void(Bytes question, Done<Bytes>)> answer;
+    Task on_release;  // May be null.
+  };
+
+  KeptStore(Env& env, Bus& bus);
+
+  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline);
+  Result<KeptId> keep(Holding holding, NodeId owner, Instant deadline);
+  void release(KeptId id);
+  void answer(NodeId asker, Question question, Done<Bytes> done);
+  bool crowded() const;
+
+ private:
+  struct Kept {
+    Holding holding;
+    NodeId owner;
+    Loop::TimerId expiry;
+    MemoryAccount::Lease lease;
+  };
+
+  void answer_locally(KeptId id, Bytes question, Done<Bytes> done);
+  void answer_slice(NodeId asker, Question question, Done<Bytes> done);
+  void fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done);
+
+  Env& env_;
+  Bus& bus_;
+  KeptId last_id_;  // Starts at random, so that an id from an earlier run names nothing.
+  std::map<KeptId, Kept> kept_;
+  std::uint64_t kept_bytes_ = 0;
+  std::map<NodeId, Instant> cut_until_;  // Of hosts that failed to give a slice directly.
+};
+
+}  // namespace th

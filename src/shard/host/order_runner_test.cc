@@ -1,0 +1,424 @@
+#include "shard/host/order_runner.h"
+
+#include "fake/cpu.h"
+#include "sandbox/meter.h"
+#include "shard/host/test_host.h"
+
+namespace th {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+constexpr std::uint32_t kRoutes = 5;
+constexpr std::uint32_t kMixed = 4;
+constexpr int kFilterKinds = 8;
+
+std::string random_filter(Host& host, std::int64_t kind) {
+  switch (kind) {
+    case 0:
+      return fmt::format(R"(,"least":{})", host.below(40) - 20);
+    case 1:
+      return fmt::format(R"(,"least":{},"most":{})", host.below(15) - 20, host.below(25) - 6);
+    case 2:
+      return fmt::format(R"(,"lowest_grade":{})", host.below(120) - 20);
+    case 3:
+      return fmt::format(R"(,"lightest":{})", static_cast<double>(host.below(16) - 10) / 4);
+    case 4:
+      return fmt::format(R"(,"label":"{}")", host.below(6));
+    case 5:
+      return fmt::format(R"(,"exact_grade":{})", host.below(2));
+    case 6:
+      return fmt::format(R"(,"label":"1","lowest_grade":{})", host.below(50));
+    default:
+      return "";
+  }
+}
+
+std::string random_window(Host& host) {
+  std::string text = fmt::format(R"("k":{})", host.random().chance(0.9) ? 2 : 40);
+  if (host.random().chance(0.98)) text += fmt::format(R"(,"from":{})", host.clock() - kSpan / 2 - host.below(kSpan));
+  if (host.random().chance(0.7)) text += fmt::format(R"(,"to":{})", host.clock() + 10 - host.below(30));
+  return text;
+}
+
+std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds != nullptr ? std::stoull(seeds) : usual;
+}
+
+// Runs the job until it is served by a copy, and says whether it came to that.
+bool reaches_copy(Host& host, const Job& job, int orders = 60) {
+  for (int i = 0; i < orders; ++i) {
+    if (host.expect_same_with_runner(job, host.versions()).on_copy) return true;
+    host.world().run_for(5ms);
+  }
+  return false;
+}
+
+TEST(OrderWithKeys, GivesWhatAFilterGivesWhileRowsChange) {
+  for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    for (int step = 0; step < 40; ++step) {
+      for (std::int64_t i = host.below(60); i > 0; --i) host.insert(host.random().chance(0.2) ? host.below(kSpan) : 0);
+      if (host.random().chance(0.4)) host.disturb();
+      const std::string window = random_window(host);
+      Job job = Host::job_for(seed % kRoutes, window + random_filter(host, host.below(2L * kFilterKinds)));
+      if (host.random().chance(0.3)) job.budget.rows = 1 + host.below(400);
+      std::set<std::int64_t> accounts;
+      for (int i = host.random().one_of({1, 6, 40, 900}); i > 0; --i) accounts.insert(host.below(1 + host.below(900)));
+      host.expect_same_with_keys(job, accounts);
+    }
+  }
+  EXPECT_GT(probe_counter("partitions_joined"), 0);
+}
+
+// Cut down from seed 2019003 of the differential test. Each partition takes 100 ms.
+class DearOrders : public testing::Test {
+ protected:
+  static constexpr Duration kCost = 100ms * kPartitions;
+
+  void SetUp() override {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+    GTEST_SKIP() << "the sanitizers do not follow the simulator's switches between stacks";
+#endif
+    guest_meter = [](std::string_view /*input*/, bool /*reads_rows*/) { fake::Cpu::spend(kCost / kPartitions); };
+  }
+  void TearDown() override {
+    host_.world().run_for(1h);
+    guest_meter = nullptr;
+  }
+
+  void order(Duration time_allowed) {
+    host_.run_dear(job_, time_allowed, [this, due = host_.world().elapsed() + time_allowed](OrderRun::Outcome outcome) {
+      on_time_ += outcome.disclosure && host_.world().elapsed() <= due ? 1 : 0;
+    });
+  }
+
+  Host host_{1, /*cores=*/1};
+  const Job job_ = Host::job_for(0, R"("k":2)");
+  int on_time_ = 0;
+};
+
+TEST_F(DearOrders, StillFinishWhenMoreComeThanTheHostCanDo) {
+  for (const Duration gap : {200ms, 100ms, 30ms}) {
+    on_time_ = 0;
+    for (Duration at{}; at < 100 * kCost; at += gap) {
+      order(1s);
+      host_.world().run_for(gap);
+    }
+    EXPECT_GE(on_time_, 90) << gap;
+    host_.world().run_for(1min);
+  }
+}
+
+TEST_F(DearOrders, AllRunWhileTheyHaveTime) {
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; count < 20; ++count) order(21 * kCost);
+    host_.world().run_for(1min);
+  }
+  EXPECT_EQ(on_time_, 60);
+}
+
+TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
+  const std::array probes{"table_copy.page_sorted",   "table_copy.lacks_partitions", "table_copy.pages_merged",
+                          "table_copy.ended",         "table_copy.trimmed",          "copy_cache.outgrown",
+                          "running_partial.abridged", "copy_run.tallied_in_full"};
+  std::array<int, kRoutes> route_hits{};
+  std::array<int, kFilterKinds> filter_hits{};
+  for (std::uint64_t seed = 1; seed <= seeds_or(120) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = host.random().one_of<std::uint32_t>({1, 4});
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 256, 24576});
+    if (host.random().chance(0.2)) limits.partial_cache_bytes = 256_KiB;
+    const double lateness = host.random().one_of({0.05, 0.5});
+    const double unrest = host.random().one_of({0.0, 0.01, 0.04});
+    const auto route = static_cast<std::uint32_t>(seed % kRoutes);
+    const std::array kinds{static_cast<std::int64_t>(seed % kFilterKinds), host.below(kFilterKinds)};
+    const double churn = host.random().one_of({0.0, 0.05});
+    std::optional<std::uint32_t> absent;
+    std::vector<Versions> recent;
+    for (int step = 0; step < 300; ++step) {
+      for (std::int64_t i = host.below(host.random().chance(0.02) ? 300 : 8); i > 0; --i)
+        host.insert(host.random().chance(lateness) ? host.below(kSpan) : 0);
+      if (host.random().chance(unrest)) host.disturb();
+      if (host.random().chance(0.02)) host.expire(host.clock() - 2 * kSpan);
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const std::int64_t kind = host.random().pick(kinds);
+      const Job job = Host::job_for(route, random_window(host) + random_filter(host, kind));
+      if (host.random().chance(0.3)) recent.clear();
+      if (host.random().chance(churn)) {
+        absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+        recent.clear();
+      }
+      recent.push_back(host.versions(absent));
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
+      const int hit = outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+      route_hits[route] += hit;
+      filter_hits[kind] += hit;
+      // Beside a copy that lacks a partition, old and new versions could mix.
+      if (churn == 0 && host.random().chance(0.2)) host.expect_same_with_runner(job, recent.front(), recent);
+      EXPECT_LE(host.metric("partial_cache_bytes"), static_cast<double>(limits.partial_cache_bytes));
+    }
+  }
+  for (const int count : route_hits) EXPECT_GT(count, 200);
+  for (const int count : filter_hits) EXPECT_GT(count, 200);
+  for (const char* probe : probes) EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) {
+  constexpr std::array<std::int64_t, 6> kEnds{INT64_MIN, INT64_MIN + 1, -1, 0, INT64_MAX - 1, INT64_MAX};
+  int hits = 0;
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    const auto end_or = [&](std::int64_t usual) {
+      return host.random().chance(0.5) ? host.random().pick(kEnds) : usual;
+    };
+    for (std::uint32_t step = 0; step < 200; ++step) {
+      for (std::int64_t i = host.below(4); i > 0; --i) {
+        const std::int64_t order = end_or(host.clock());
+        host.insert_with(order, seed % 2 == 0 ? end_or(7) : 7);
+      }
+      if (step % 40 == 39 && step / 40 < kPartitions) host.widen(step / 40);
+      if (step == 180) host.expire(end_or(kSpan / 2));
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      std::string arguments = R"("k":3)";
+      for (const auto& [name, usual] : {std::pair("from", 500), {"to", 1500}, {"least", -5}, {"most", 10}}) {
+        if (host.random().chance(0.5)) arguments += fmt::format(R"(,"{}":{})", name, end_or(usual));
+      }
+      const Job job = Host::job_for(seed % kRoutes, arguments);
+      hits += host.expect_same_with_runner(job, host.versions()).on_copy ? 1 : 0;
+      if (step % 10 == 0) host.expect_same_with_keys(job, {1, 2, 3, host.below(900)});
+    }
+  }
+  EXPECT_GT(hits, 300);
+}
+
+TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job job = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan / 2));
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (int step = 0; step < 100; ++step) {
+    for (int i = 0; i < 10; ++i) host.insert(1 + host.below(100));
+    host.expire(step);
+    ASSERT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy) << step;
+  }
+  host.expire(kSpan / 2 + 50);
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+}
+
+// Rows share orders, change twice between two orders, go before any order has seen them, and come back.
+TEST(OrderRunner, ACopyFollowsReplacesAndDeletes) {
+  int orders = 0;
+  int on_copy = 0;
+  int on_partials = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(80) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.scan_slice = 60ms;
+    limits.table_copy_price = 1;
+    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    const std::int64_t kind = host.below(kFilterKinds);
+    for (int step = 0; step < 250; ++step) {
+      for (std::int64_t i = host.below(12); i > 0; --i) host.insert(host.below(host.random().chance(0.1) ? kSpan : 3));
+      const std::int64_t reach = host.random().one_of<std::int64_t>({4, 200, host.clock()});
+      for (std::int64_t i = host.random().chance(0.15) ? 1 + host.below(4) : 0; i > 0; --i) {
+        const std::int64_t id = host.clock() - 1 - host.below(reach);
+        const std::int64_t way = host.below(10);
+        if (way < 6) host.replace(id, way < 3 ? id : host.clock() + 5 - host.below(kSpan));
+        if (way >= 6) way < 9 ? host.erase(id) : host.erase_account_of(id);
+      }
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const std::int64_t to = host.clock() + 10 - host.below(host.random().chance(0.5) ? 20 : kSpan / 4);
+      const Job job = Host::job_for(
+          seed % kRoutes, fmt::format(R"("k":2,"from":{},"to":{}{})", to - kSpan / 2 - host.below(kSpan / 2), to,
+                                      random_filter(host, kind)));
+      const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+      ++orders;
+      on_copy += outcome.on_copy ? 1 : 0;
+      on_partials += outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(on_copy, orders / 2);
+  EXPECT_GT(on_partials, orders / 8);
+  for (const char* probe : {"table_copy.mended", "copy_cache.outdated", "table_copy.page_sorted"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+TEST(OrderRunner, ARemovalEndsOnlyThePartialsThatCoverItAndAFloodEndsTheCopy) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  host.world().limits().memory_table_rows = 256;
+  const Job older = Host::job_for(kMixed, R"("k":5,"from":100,"to":900)");
+  const Job newer = Host::job_for(kMixed, R"("k":5,"from":1000)");
+  const auto cached_rows = [&](const Job& job) {
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+    EXPECT_TRUE(outcome.on_copy);
+    return outcome.cached_rows;
+  };
+  ASSERT_TRUE(reaches_copy(host, older) && reaches_copy(host, newer));
+  host.replace(1500, 1500);
+  EXPECT_EQ(cached_rows(older), 801);
+  EXPECT_EQ(cached_rows(newer), 0);
+  host.erase(500);
+  EXPECT_EQ(cached_rows(newer), 1001);
+  EXPECT_EQ(cached_rows(older), 0);
+  EXPECT_EQ(cached_rows(older), 800);
+
+  bool on_copy = true;
+  for (int step = 0; step < 100 && on_copy; ++step) {
+    for (int i = 0; i < 20; ++i) host.erase(host.below(kSpan));
+    on_copy = host.expect_same_with_runner(newer, host.versions()).on_copy;
+  }
+  EXPECT_FALSE(on_copy);
+}
+
+TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(job, host.versions(1));
+  host.world().run_for(1s);
+  ASSERT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  for (const std::optional<std::uint32_t> absent : {std::optional<std::uint32_t>(), std::optional(1U)}) {
+    host.insert(5);
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions(absent));
+    EXPECT_TRUE(outcome.on_copy);
+    EXPECT_GT(outcome.cached_rows, kSpan / 2);
+  }
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions(0)).on_copy);
+}
+
+TEST(OrderRunner, ABurstOnAColdHostWaitsForTheCopyAndBuildsOnItself) {
+  int with_copy = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    host.world().limits().scan_slice = 60ms;
+    std::vector<Job> jobs;
+    for (int i = 0; i < 200; ++i) {
+      const std::string window = fmt::format(R"("k":2,"from":{})", host.below(kSpan / 16));
+      jobs.push_back(Host::job_for(seed % kRoutes, window + random_filter(host, 0)));
+    }
+    const auto outcomes = host.expect_same_in_a_burst(jobs);
+    if (!reaches_copy(host, jobs[0])) continue;  // It has too many labels, and the copy that they waited for failed.
+    ++with_copy;
+    EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& one) { return one.on_copy && one.cached_rows > 0; }), 130);
+  }
+  EXPECT_GT(with_copy, 10);
+  EXPECT_LT(with_copy, 20);
+}
+
+TEST(OrderRunner, TheCopyOfOtherPartitionsHasTheRowsAndColumnsOfTheLast) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job rare = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  const Job usual = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan * 3 / 4));
+  ASSERT_TRUE(reaches_copy(host, rare));
+  const double copies = host.count("table_copies_total");
+  for (int i = 0; i < 60; ++i) host.expect_same_with_runner(usual, host.versions(1));
+  EXPECT_TRUE(host.expect_same_with_runner(rare, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
+TEST(OrderRunner, ACopyThatWasMadeAheadServesTheFirstOrderWithTheRowsWrittenSince) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
+  EXPECT_FALSE(host.prepare_for(host.versions(1))) << "no copy is in use";
+  ASSERT_TRUE(reaches_copy(host, job));
+  const double copies = host.count("table_copies_total");
+  EXPECT_TRUE(host.prepare_for(host.versions(1)));
+  EXPECT_TRUE(host.world().run_until([&] { return !host.prepare_for(host.versions(1)); }));
+  for (int row = 0; row < 20; ++row) host.insert(row % 4 == 0 ? 10 : 0);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy);
+  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
+  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+}
+
+TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  for (const std::uint64_t rows : {kSpan * 2 / 3, kSpan / 6}) {
+    job.budget.rows = rows;
+    EXPECT_FALSE(reaches_copy(host, job, 10));
+    EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).disclosure.has_value(), rows > kSpan / 2);
+  }
+  job = Host::job_for(kMixed, R"("k":5)");
+  host.world().limits().whole_tally_keys = 32;
+  job.budget.keys = 200;
+  EXPECT_FALSE(reaches_copy(host, job, 10));
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
+}
+
+TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
+  constexpr std::uint32_t kByRow = 7;
+  constexpr std::uint32_t kByPartition = 9;
+  int reused = 0;
+  for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    Host host(seed, /*cores=*/0, Limits().row_cache_bytes, Placement::as_in_a_cluster);
+    host.world().limits().slice_rows = 256;
+    host.world().limits().table_copy_price = 1;
+    if (seed % 2 == 0) host.world().limits().table_copy_bytes = 0;
+    for (int step = 0; step < 20; ++step) {
+      host.insert(host.below(kSpan));
+      if (step % 4 == 0) host.disturb();
+      const std::string arguments = fmt::format(R"("k":3,"from":{})", host.below(kSpan / 2));
+      const Bytes expected = host.plain_partial(Host::job_for(kByPartition, arguments));
+      for (std::uint32_t route = kByRow; route <= kByPartition; ++route) {
+        const Job job = Host::job_for(route, arguments);
+        const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+        ASSERT_TRUE(outcome.disclosure) << outcome.disclosure.error().detail;
+        ASSERT_TRUE(host.plain_partial(job) == expected) << route;
+        EXPECT_TRUE(route == kByRow || !outcome.reused);
+        reused += outcome.cached_rows > 0 ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(reused, 30);
+}
+
+TEST(OrderRunner, AReceiptCountsEachPartition) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  job.wants_receipt = true;
+  const Versions versions = host.versions();
+  const OrderRun::Outcome outcome = host.expect_same_with_runner(job, versions);
+  for (std::size_t at = 0; at < versions.size(); ++at) {
+    EXPECT_EQ(outcome.details[at].rows, versions[at]->stored_rows());
+    EXPECT_EQ(outcome.details[at].index, versions[at]->index());
+  }
+}
+
+TEST(OrderRunner, HoldsNoCopyWhenIdleTurnedOffOrShortOfRoom) {
+  Host host(1);
+  host.world().limits().scan_slice = 60ms;
+  const Job job = Host::job_for(kMixed, R"("k":5)");
+  ASSERT_TRUE(reaches_copy(host, job));
+  EXPECT_GT(host.metric("table_copy_bytes"), 0);
+  host.world().run_for(81s);
+  EXPECT_EQ(host.metric("table_copy_bytes"), 0);
+  EXPECT_EQ(host.metric("partial_cache_bytes"), 0);
+  for (const std::uint64_t bytes : {0, 20'000}) {
+    host.world().limits().table_copy_bytes = bytes;
+    EXPECT_FALSE(reaches_copy(host, job));
+  }
+}
+
+}  // namespace
+}  // namespace th

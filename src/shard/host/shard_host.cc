@@ -1,0 +1,264 @@
+#include "shard/host/shard_host.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "base/ensure.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+#include "shard/run/stage_run.h"
+
+namespace th {
+namespace {
+
+// Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
+constexpr Duration kWorthAnIdleWorker = 3ms;
+constexpr Duration kWorthABusyWorker = 25ms;
+
+// Null unless the node has a sound replica.
+std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
+  const auto machine = replicas.machine(group);
+  return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
+}
+
+}  // namespace
+
+struct ShardHost::FencedWave {
+  struct Entry {
+    LeaderHint hint;
+    std::shared_ptr<const PartitionVersion> version;  // Null if the fence failed.
+  };
+
+  const Entry& operator[](PartitionId partition) const { return entries[slots[partition.value] - 1]; }
+
+  std::vector<std::uint32_t> slots;  // By partition: its entry, counted from 1.
+  std::vector<Entry> entries;
+};
+
+ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster)
+    : env_(env),
+      bus_(bus),
+      replicas_(replicas),
+      artifacts_(artifacts),
+      meter_(cluster.meter()),
+      scheduler_(env, Pool::scan),
+      kept_(env, bus),
+      runner_(env, scheduler_,
+              [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
+      comparison_(env, scheduler_),
+      standby_(env, bus, replicas, artifacts, runner_.slicer()),
+      dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
+      waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
+      invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
+      rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
+      worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
+  meter_.watch([this] { return scheduler_.busy(); });
+  bus.serve<slices::ForgetHabits>([this](NodeId /*from*/, slices::ForgetHabits /*order*/, Done<bool> done) {
+    dry_runs_.forget();
+    standby_.forget([done = std::move(done)](const Result<>& gone) mutable {
+      gone ? done(true) : done(std::unexpected(gone.error()));
+    });
+  });
+  bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
+}
+
+ReplyBox& ShardHost::box(NodeId coordinator) {
+  return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
+}
+
+OrderRun::Setup ShardHost::setup_for(const std::vector<PartitionId>& partitions) const {
+  const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();
+  OrderRun::Setup setup{.order = {.sources = 1, .targets = {partitions}},
+                        .pinned = versions,
+                        .deadline = env_.loop.now() + env_.limits.slicing_patience,
+                        .worth_a_worker = kWorthABusyWorker};
+  for (const PartitionId partition : partitions) {
+    auto version = version_of(replicas_, group_of(partition));
+    if (!version) return {};
+    setup.shards.push_back({setup.shards.size(), versions->emplace_back(std::move(version)).get()});
+  }
+  return setup;
+}
+
+bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
+  const OrderRun::Setup setup = setup_for(partitions);
+  if (setup.shards.empty()) return false;
+  const bool copying = runner_.copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
+  NodeId teacher;
+  bool changes = false;
+  for (const GroupId group : replicas_.groups()) {
+    if (kind_of(group) != GroupKind::partition) continue;
+    if (replicas_.leads(group) == std::ranges::binary_search(partitions, partition_of(group))) continue;
+    changes = true;
+    if (!replicas_.leads(group)) teacher = replicas_.hint(group).leader;
+  }
+  return copying || (changes && dry_runs_.prepare(std::move(partitions), teacher));
+}
+
+void ShardHost::run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done) {
+  OrderRun::Setup setup = setup_for(partitions);
+  setup.job = decode<Job>(job).value_or(Job());
+  setup.program = artifacts_.find(setup.job.native);
+  if (setup.shards.empty() || !setup.program) return done({});
+  runner_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
+}
+
+void ShardHost::on_wave(NodeId from, Wave wave) {
+  waves_.Increment();
+  ReplyBox& replies = box(from);
+  replies.owe(wave.orders.size() + wave.questions.size(), Duration(wave.hold_us));
+  for (const KeptId id : wave.releases) kept_.release(id);
+  for (Question& question : wave.questions) {
+    const AskId id = question.id;
+    const Instant deadline = env_.loop.now() + Duration(question.time_left_us);
+    kept_.answer(from, std::move(question), [&replies, id, deadline](Result<Bytes> bytes) {
+      replies.add(Answer{id, std::move(bytes)}, deadline);
+    });
+  }
+  for (const Poll& poll : wave.polls) {
+    if (poll.hosts.empty()) {
+      replies.add(Testimony{poll.coordinator, poll.id, replicas_.testify()});
+    } else {
+      forwarder_->forward(poll, replies);
+    }
+  }
+  std::array<std::vector<Order>, 2> by_fence;
+  for (Order& order : wave.orders) {
+    if (order.legs.empty()) {
+      withdrawn_.try_emplace({from, order.id}, std::make_shared<std::atomic<bool>>());
+      by_fence[order.witnessed ? 1 : 0].push_back(std::move(order));
+    } else {
+      forwarder_->forward(std::move(order), replies);
+    }
+  }
+  for (const AskId id : wave.withdrawals) {
+    const auto found = withdrawn_.find({from, id});
+    found != withdrawn_.end() ? found->second->store(true) : forwarder_->withdraw(from, id);
+  }
+  for (std::vector<Order>& orders : by_fence) {
+    if (!orders.empty()) fence(from, std::move(orders));
+  }
+}
+
+void ShardHost::fence(NodeId from, std::vector<Order> orders) {
+  open_orders_ += orders.size();
+  const Majority majority = orders.front().witnessed ? Majority::witnessed : Majority::asked_here;
+  auto wave = std::make_shared<FencedWave>();
+  std::vector<GroupId> groups;
+  for (const Order& order : orders) {
+    for (const PartitionId partition : order.targets.partitions) {
+      if (partition.value >= wave->slots.size()) wave->slots.resize(2 * (std::size_t{partition.value} + 1));
+      if (wave->slots[partition.value] != 0) continue;
+      groups.push_back(group_of(partition));
+      wave->slots[partition.value] = static_cast<std::uint32_t>(groups.size());
+    }
+  }
+  auto on_fenced = [this, from, groups, wave, orders = std::move(orders),
+                    arrived = env_.loop.now()](std::vector<Fenced> outcomes) mutable {
+    wave->entries.reserve(groups.size());
+    for (std::size_t i = 0; i < groups.size(); ++i) {
+      auto& entry = wave->entries.emplace_back(outcomes[i].hint);
+      if (outcomes[i].passed) entry.version = version_of(replicas_, groups[i]);
+      // A replica that is being repaired may have gone back since the fence.
+      if (entry.version && entry.version->index() < outcomes[i].index) entry.version = nullptr;
+    }
+    for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
+  };
+  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority);
+}
+
+void ShardHost::load_program(Accepted accepted) {
+  auto job = decode<Job>(accepted.order.job);
+  if (!job) return reply(accepted.coordinator, {.id = accepted.order.id, .partial = std::unexpected(job.error())});
+  accepted.job = *std::move(job);
+  const Digest native = accepted.job.native;
+  if (auto program = artifacts_.find(native)) return run(std::move(accepted), std::move(program));
+
+  TH_PROBE("order_met_cold_artifact");
+  const NodeId source = accepted.coordinator;
+  artifacts_.load(
+      native, source, [this, accepted = std::move(accepted)](Result<std::shared_ptr<const Program>> program) mutable {
+        if (program) return run(std::move(accepted), *std::move(program));
+        reply(accepted.coordinator,
+              {.id = accepted.order.id, .partial = fail(Code::io, "artifact", "{}", program.error().detail)});
+      });
+}
+
+void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
+  Report report{.id = accepted.order.id};
+  std::vector<OrderRun::Shard> shards;
+  const std::vector<PartitionId>& partitions = accepted.order.targets.partitions;
+  shards.reserve(partitions.size());
+  report.covered.reserve(partitions.size());
+  for (std::size_t position = 0; position < partitions.size(); ++position) {
+    const FencedWave::Entry& entry = (*accepted.wave)[partitions[position]];
+    if (entry.version) {
+      shards.push_back({position, entry.version.get()});
+      report.covered.push_back({partitions[position], entry.hint.term});
+    } else {
+      report.declined.push_back({partitions[position], entry.hint});
+    }
+  }
+  if (shards.empty()) return reply(accepted.coordinator, std::move(report));
+
+  const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
+  if (open_orders_ > env_.limits.queued_orders) {
+    report.partial = fail(Code::unavailable, "overloaded", "node {} has too much work queued", env_.self);
+    return reply(accepted.coordinator, std::move(report));
+  }
+
+  if (!accepted.order.targets.keys && can_reuse(*program, accepted.job)) dry_runs_.note(accepted.order.job);
+  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
+                     wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
+    complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
+    reply(coordinator, std::move(report), deadline);
+  };
+  const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
+  OrderRun::Setup setup{.order = std::move(accepted.order),
+                        .job = std::move(accepted.job),
+                        .program = std::move(program),
+                        .shards = std::move(shards),
+                        .pinned = std::move(accepted.wave),
+                        .deadline = deadline,
+                        .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
+                        .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
+  auto done = comparison_.watch(setup, std::move(on_outcome));
+  runner_.run(std::move(setup), std::move(done));
+}
+
+void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
+                         bool wants_receipt) {
+  if (outcome.details.size() != report.covered.size()) {
+    report.partial = broken_assertion("a host ran as many partitions as it reports");
+    return;
+  }
+  for (std::size_t shard = 0; shard < outcome.details.size(); ++shard) {
+    const CoveredDetail& detail = outcome.details[shard];
+    report.rows += detail.rows;
+    meter_.record(report.covered[shard].partition, detail.rows, detail.run_us);
+  }
+  const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
+  report.slowest = report.covered[slowest - outcome.details.begin()].partition;
+  report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
+  report.worked_us = static_cast<std::uint32_t>(outcome.worked.count());
+  invocations_.Increment(static_cast<double>(outcome.details.size()));
+  rows_.Increment(static_cast<double>(report.rows - outcome.cached_rows));
+  worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
+  if (wants_receipt) report.details = std::move(outcome.details);
+  for (CoveredDetail& detail : report.details) detail.host = env_.self;
+
+  report.partial = [&]() -> Result<Bytes> {
+    Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));
+    if (disclosure.kept) report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept), coordinator, deadline));
+    return std::move(disclosure.reply);
+  }();
+}
+
+void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {
+  --open_orders_;
+  withdrawn_.erase({coordinator, report.id});
+  box(coordinator).add(std::move(report), deadline);
+}
+
+}  // namespace th

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+
+#include "deploy/deployer.h"
+#include "shard/host/dry_runs.h"
+#include "shard/host/kept_store.h"
+#include "shard/host/order_runner.h"
+#include "shard/host/reply_box.h"
+#include "shard/run/reuse_comparison.h"
+#include "shard/tree/standby.h"
+
+namespace prometheus {
+class Counter;
+}
+
+namespace th {
+
+// The host's side of a wave: one fence for all its partitions, then each order's function over those that passed.
+// The fence starts after the wave arrived, and so after each of its calls was accepted. Loop thread only.
+class ShardHost {
+ public:
+  ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster);
+
+  bool idle() const { return open_orders_ == 0; }
+
+  // Takes what a wave holds for other hosts.
+  class Forwarder {
+   public:
+    virtual ~Forwarder() = default;
+    // Owes the box one report.
+    virtual void forward(Order order, ReplyBox& box) = 0;
+    virtual void forward(const Poll& poll, ReplyBox& box) = 0;
+    virtual void withdraw(NodeId coordinator, AskId order) = 0;
+  };
+  void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
+  ReplyBox& box(NodeId coordinator);
+  // For the partitions, ascending, that this host is about to lead. Returns whether it is still at work.
+  bool prepare_to_lead(std::vector<PartitionId> partitions);
+  slices::Standby& standby() { return standby_; }
+  KeptStore& kept() { return kept_; }
+
+ private:
+  // What a wave's fence found, and the versions taken after it.
+  struct FencedWave;
+  struct Accepted {
+    NodeId coordinator;
+    Instant arrived;
+    Order order;
+    Job job;
+    std::shared_ptr<const FencedWave> wave;
+  };
+
+  // Lacks a job, and has no shards unless all those replicas are here.
+  OrderRun::Setup setup_for(const std::vector<PartitionId>& partitions) const;
+  void run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done);
+  void on_wave(NodeId from, Wave wave);
+  void fence(NodeId from, std::vector<Order> orders);
+  void load_program(Accepted accepted);
+  void run(Accepted accepted, std::shared_ptr<const Program> program);
+  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt);
+  void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
+
+  Env& env_;
+  Bus& bus_;
+  Replicas& replicas_;
+  Artifacts& artifacts_;
+  LoadMeter& meter_;
+  Scheduler scheduler_;
+  KeptStore kept_;
+  OrderRunner runner_;
+  ReuseComparison comparison_;
+  slices::Standby standby_;
+  DryRuns dry_runs_;
+  std::map<NodeId, ReplyBox> boxes_;
+  Forwarder* forwarder_ = nullptr;
+  std::size_t open_orders_ = 0;
+  absl::flat_hash_map<std::pair<NodeId, AskId>, std::shared_ptr<std::atomic<bool>>> withdrawn_;  // Of open orders.
+  prometheus::Counter& waves_;
+  prometheus::Counter& invocations_;
+  prometheus::Counter& rows_;
+  prometheus::Counter& worked_s_;
+};
+
+}  // namespace th

@@ -1,0 +1,348 @@
+#include "shard/run/order_run.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/ensure.h"
+#include "base/limits.h"
+#include "base/memory_account.h"
+#include "rows/scan/row_selector.h"
+#include "shard/run/stage_run.h"
+
+namespace th {
+namespace {
+
+// Partitions are joined for the function while they have this few rows together, and take this little time each.
+constexpr std::uint64_t kMostJoinedRows = 16384;
+constexpr Duration kQuickPartition = 100us;
+constexpr std::uint64_t kRowsLikeAVisit = 500;  // Finding a partition's rows takes as long as reading this many.
+
+// These take about Scheduler::kLongTask, at 5 ns a row, or 75 ns if the rows are grouped first.
+constexpr std::uint64_t kDearRows = 4'000'000;
+constexpr std::uint64_t kDearGroupedRows = 262144;
+// Longer than for handlers, as a second start loses the other partitions too, and the scan may have read from disk.
+constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
+// A dear order is likely to finish if it has this many times the last one's cost left. In the simulator, 2 cost a host
+// that was just keeping up a seventh of its answers.
+constexpr double kSlowOrderFactor = 1.5;
+
+// About how many stored rows the scan passes over, whether or not they match its other filters.
+std::uint64_t rows_in_window(const ScanSpec& spec, const rows::TableVersion& table) {
+  std::vector<BoundFilter> on_order = spec.filters;
+  std::erase_if(on_order, [&](const auto& filter) { return filter.column != table.layout->shape->schema.order_by; });
+  const rows::Range window = rows::RowSelector(table.layout->shape, {}, on_order).window();
+  const auto length = [](rows::Range range) { return static_cast<double>(range.spread()) + 1; };
+  const auto within = [&](rows::Range orders, std::uint32_t rows) {
+    return orders.overlaps(window) ? rows * length(orders & window) / length(orders) : 0;
+  };
+  double total = within(table.memory_order, table.memory_rows);
+  for (const rows::Segment& segment : table.layout->segments) total += within(segment.order, segment.rows);
+  return static_cast<std::uint64_t>(total);
+}
+
+// Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
+bool looks_dear(const OrderRun::Setup& setup) {
+  if (setup.order.targets.keys) return false;
+  return std::ranges::any_of(setup.job.inputs, [&](const ScanSpec& input) {
+    const std::uint64_t most_rows = input.grouped ? kDearGroupedRows : kDearRows;
+    return std::ranges::any_of(setup.shards, [&](const OrderRun::Shard& shard) {
+      const rows::TableVersion* const table = shard.version->find(input.table);
+      return table != nullptr && table->live_rows() > most_rows && rows_in_window(input, *table) > most_rows;
+    });
+  });
+}
+
+// Whether one run of the function may take several partitions. A `partition` function could carry state between them.
+bool shares_runs(const OrderRun::Setup& setup) {
+  return setup.program->manifest().stages[setup.job.stage].shape != abi::Shape::partition && !setup.plain;
+}
+
+// Then its trial would be wasted, at a higher priority than the dear orders that it holds up.
+bool is_usually_dear(Scheduler& scheduler, const OrderRun::Setup& setup) {
+  using enum Scheduler::Place;
+  return setup.dear_cost != 0us && scheduler.likely_place(setup.job.flow, back) == dear;
+}
+
+}  // namespace
+
+// One worker's turn: as many partitions as it gets through in Limits::scan_slice.
+class OrderRun::Slice final : RowSource {
+ public:
+  explicit Slice(OrderRun& run)
+      : run_(run), setup_(run.setup_), feed_(setup_.job), began_(run.env_.loop.now()), now_(began_) {}
+
+  Result<Partial> scan() {
+    Partial partial;
+    while (std::exchange(claimed_ahead_, false) || claim()) {
+      if (now_ >= setup_.deadline) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+      if (setup_.is_withdrawn()) return fail(Code::deadline, "withdrawn", "the call has ended");
+      if (setup_.warms) TH_TRY(warm());
+      fresh_instance_ = true;
+      first_fed_ = last_fed_ = shard_;
+      const Allowance whole{setup_.job.budget, setup_.deadline - now_};
+      auto output =
+          run_stage(*setup_.program, setup_.job, *this, setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
+      if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
+      if (!output) return std::unexpected(located(std::move(output).error()));
+      if (!claimed_ahead_) close_shard();
+      price_closed();
+      TH_TRY(partial.add(*std::move(output), setup_.job.budget));
+    }
+    return partial;
+  }
+
+  Duration elapsed() const { return run_.env_.loop.now() - began_; }
+
+ private:
+  bool claim() {
+    if (now_ - began_ > run_.env_.limits.scan_slice) return false;
+    const std::size_t next = run_.next_shard_.fetch_add(1);
+    if (next >= setup_.shards.size()) return false;
+    shard_ = next;
+    open_ = true;
+    if (!asked_for_help_ && now_ - began_ > setup_.worth_a_worker && run_.shards_left() > taken_ / 2 &&
+        run_.spare_workers() > 0) {
+      asked_for_help_ = true;
+      run_.add_worker(Scheduler::Place::front, setup_.worth_a_worker);
+    }
+    ++taken_;
+    return true;
+  }
+
+  Result<> warm() {
+    const Shard& shard = setup_.shards[shard_];
+    Feed feed(setup_.job);
+    TH_TRY(feed.open(*shard.version, setup_.order.targets, shard.position));
+    for (std::uint32_t input = 0; input < setup_.job.inputs.size(); ++input) {
+      ChunkBuffer buffer(setup_.job.inputs[input]);
+      while (TH_TRY(feed.next_chunk(input, buffer.bytes())) != 0) {
+        now_ = run_.env_.loop.now();
+        if (now_ >= setup_.deadline)
+          return fail(Code::deadline, "slow_partitions", "the deadline passed while reading");
+      }
+    }
+    return {};
+  }
+
+  void close_shard() {
+    if (!std::exchange(open_, false)) return;
+    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows()};
+    ++run_.shards_run_;
+    unpriced_.push_back(&run_.details_[shard_]);
+  }
+
+  // Partitions that were joined share their time, by their rows.
+  void price_closed() {
+    if (unpriced_.empty()) return;
+    const Instant start = std::exchange(now_, run_.env_.loop.now());
+    double weight_left = 0;
+    for (const CoveredDetail* detail : unpriced_) weight_left += static_cast<double>(detail->rows + kRowsLikeAVisit);
+    auto left_us = static_cast<double>((now_ - start).count());
+    for (CoveredDetail* detail : unpriced_) {
+      const auto weight = static_cast<double>(detail->rows + kRowsLikeAVisit);
+      detail->run_us = static_cast<std::uint64_t>(left_us * (weight / weight_left));
+      left_us -= static_cast<double>(detail->run_us);
+      weight_left -= weight;
+    }
+    unpriced_.clear();
+  }
+
+  Error located(Error error) const {
+    const auto partition = [this](std::size_t shard) {
+      return setup_.order.targets.partitions[setup_.shards[shard].position];
+    };
+    error.detail = first_fed_ == last_fed_ ? fmt::format("partition {}: {}", partition(last_fed_), error.detail)
+                                           : fmt::format("one of partitions {} to {}: {}", partition(first_fed_),
+                                                         partition(last_fed_), error.detail);
+    return error;
+  }
+
+  Result<bool> next_partition() override {
+    const bool fresh = std::exchange(fresh_instance_, false);
+    if (!fresh && std::exchange(claimed_ahead_, false)) {
+      price_closed();
+    } else if (!fresh) {
+      close_shard();
+      price_closed();
+      if (!shares_runs(setup_) || setup_.warms || !claim()) return false;
+    }
+    first_fed_ = last_fed_ = shard_;
+    prefetch();
+    const Shard& shard = setup_.shards[shard_];
+    TH_TRY(feed_.open(*shard.version, setup_.order.targets, shard.position));
+    return true;
+  }
+
+  void prefetch() {
+    if (shard_ < prefetched_) return;
+    prefetched_ = shard_ + feed_.prefetch(std::span(setup_.shards).subspan(shard_), setup_.order.targets);
+  }
+
+  // What a row adds to a `row` stage depends on no other row, so the function may as well take the few rows of many
+  // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
+  bool join_next() {
+    const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
+    if (!can_reuse(*setup_.program, setup_.job) || setup_.plain || setup_.warms || !quick) return false;
+    close_shard();
+    if (!claim()) return false;
+    prefetch();
+    const Shard& shard = setup_.shards[shard_];
+    claimed_ahead_ = !feed_.join(*shard.version, setup_.order.targets, shard.position,
+                                 std::min(kMostJoinedRows, setup_.job.budget.rows));
+    if (claimed_ahead_) return false;
+    TH_PROBE("partitions_joined");
+    last_fed_ = shard_;
+    return true;
+  }
+
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
+    if (fresh_instance_ || claimed_ahead_ || !open_) return 0;
+    return feed_.next_chunk(input, buffer, [this] { return join_next(); });
+  }
+
+  bool owns(std::uint32_t /*input*/, std::variant<std::int64_t, std::string_view> key) const override {
+    return feed_.owns(key);
+  }
+
+  OrderRun& run_;
+  const Setup& setup_;
+  Feed feed_;
+  const Instant began_;
+  Instant now_;                                       // As of the last price_closed().
+  absl::InlinedVector<CoveredDetail*, 32> unpriced_;  // Of the partitions since then.
+  std::size_t shard_ = 0;
+  std::size_t first_fed_ = 0;  // The shards that the function takes for its current partition.
+  std::size_t last_fed_ = 0;
+  std::size_t prefetched_ = 0;  // Shards before this.
+  std::size_t taken_ = 0;
+  bool open_ = false;
+  bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
+  bool claimed_ahead_ = false;   // The claimed shard is for the function's next partition.
+  bool asked_for_help_ = false;
+};
+
+OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcome)> done)
+    : env_(env),
+      scheduler_(scheduler),
+      setup_(std::move(setup)),
+      done_(std::move(done)),
+      queued_(env.loop.now()),
+      details_(setup_.shards.size()) {}
+
+void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcome)> done) {
+  setup.dear = setup.dear || looks_dear(setup) || is_usually_dear(scheduler, setup);
+  const auto run = std::make_shared<OrderRun>(env, scheduler, std::move(setup), std::move(done));
+  const Duration expected = run->setup_.expected;
+  std::size_t workers = std::min<std::size_t>(expected / run->setup_.worth_a_worker, run->setup_.shards.size());
+  if (workers > 1) workers = std::min<std::size_t>(workers, run->spare_workers());
+  workers = std::max<std::size_t>(workers, 1);
+  run->slices_ = static_cast<unsigned>(workers);
+  const Scheduler::Place place = run->setup_.dear ? Scheduler::Place::dear : Scheduler::Place::back;
+  for (std::size_t i = 0; i < workers; ++i) {
+    scheduler.submit(run->setup_.job.flow, expected / workers, place, [run] { run->run_slice(); });
+  }
+}
+
+void OrderRun::add_worker(Scheduler::Place place, Duration expected) {
+  ++slices_;
+  if (setup_.dear) place = Scheduler::Place::dear_front;
+  scheduler_.submit(setup_.job.flow, expected, place, [run = shared_from_this()] { run->run_slice(); });
+}
+
+unsigned OrderRun::spare_workers() const { return setup_.memory_pause == 0us ? scheduler_.idle_workers() : 0; }
+
+std::size_t OrderRun::shards_left() const {
+  return setup_.shards.size() - std::min(setup_.shards.size(), next_shard_.load());
+}
+
+// Every door lets at least one call in, so dear calls can queue here for longer than their deadlines. If each then ran
+// for the little time that it had left, none would finish, and neither would any retry. An order that has used less
+// than a third of its time always runs, since it may be far cheaper than the last.
+bool OrderRun::should_give_way() const {
+  if (!setup_.dear || next_shard_ != 0 || slices_ != 1 || setup_.is_withdrawn()) return false;
+  const Instant now = env_.loop.now();
+  const Duration left = setup_.deadline - now;
+  return left > 0us && left < kSlowOrderFactor * setup_.dear_cost && left < 2 * (now - queued_) &&
+         scheduler_.has_dear_backlog(setup_.job.flow);
+}
+
+// An earlier refusal would bring a retry while the other hosts still held this order, and they would then run both.
+void OrderRun::wait_for_deadline() {
+  env_.loop.post([run = shared_from_this()] {
+    run->env_.loop.start_timer(std::max(run->setup_.deadline - run->env_.loop.now(), 0us), [run] {
+      run->scheduler_.submit(run->setup_.job.flow, {}, Scheduler::Place::dear_front, [run] { run->run_slice(); });
+    });
+  });
+}
+
+void OrderRun::run_slice() {
+  if (should_give_way()) return wait_for_deadline();
+  if (shards_left() > 0) {
+    const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
+    Slice slice(*this);
+    Result<Partial> partial = slice.scan();
+    if (!partial) next_shard_ = setup_.shards.size();
+    const std::lock_guard lock(mutex_);
+    worked_ += slice.elapsed();
+    cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
+    if (partial) {
+      partials_.push_back(*std::move(partial));
+    } else if (!error_) {
+      error_ = std::move(partial).error();
+    }
+  }
+  // Work that outlasts a slice is worth every idle worker.
+  if (const std::size_t left = shards_left(); left > 0) {
+    for (std::size_t more = std::min<std::size_t>(left, 1 + spare_workers()); more > 0; --more) {
+      add_worker(Scheduler::Place::front, env_.limits.scan_slice);
+    }
+  }
+  if (--slices_ == 0) finish();
+}
+
+Result<Disclosure> OrderRun::conclude() {
+  if (error_) return std::unexpected(*error_);
+  TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
+  const Job& job = setup_.job;
+  Partial all;
+  for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));
+  return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
+}
+
+bool OrderRun::start_again() {
+  if (!error_) return false;
+  if (shares_runs(setup_) && setup_.shards.size() > 1 && error_->code == Code::budget && error_->reason == "memory") {
+    TH_PROBE("order_started_again_plainly");
+    setup_.plain = true;
+  } else if (!deserves_more(*error_)) {
+    return false;
+  } else if (error_->reason == kNoMemory) {
+    setup_.memory_pause = std::max(2 * setup_.memory_pause, Scheduler::kLongTask);
+    if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
+  } else if (setup_.dear) {
+    if (!cold_ || std::exchange(setup_.warms, true)) return false;
+    TH_PROBE("order_warmed_its_rows");
+  } else {
+    scheduler_.note_stopped(setup_.job.flow, Scheduler::Place::back);
+  }
+  setup_.dear = true;
+  Env& env = env_;
+  Task again = [&env, &scheduler = scheduler_, setup = std::move(setup_), done = std::move(done_)]() mutable {
+    const Duration pause = setup.memory_pause;
+    env.loop.start_timer(pause, [&env, &scheduler, setup = std::move(setup), done = std::move(done)]() mutable {
+      start(env, scheduler, std::move(setup), std::move(done));
+    });
+  };
+  env.loop.post(std::move(again));
+  return true;
+}
+
+void OrderRun::finish() {
+  if (start_again()) return;
+  const Instant start = env_.loop.now();
+  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),
+                  cold_,      setup_.dear,         setup_.warms};
+  env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
+}
+
+}  // namespace th

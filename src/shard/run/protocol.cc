@@ -1,0 +1,39 @@
+#include "shard/run/protocol.h"
+
+#include <algorithm>
+
+namespace th {
+
+void Targets::copy_keys(std::size_t position, abi::Values& out) const {
+  const auto copy = [&]<class List>(const List& all) {
+    List& list = std::holds_alternative<List>(out) ? std::get<List>(out) : out.emplace<List>();
+    list.assign(all.begin() + key_begin(position), all.begin() + key_ends[position]);
+  };
+  std::visit(copy, *keys);
+}
+
+bool Order::legs_fit() const {
+  return std::ranges::is_sorted(legs, {}, &Leg::end) && legs.back().end == targets.partitions.size();
+}
+
+std::uint64_t Order::size_bytes() const {
+  return job.size() + 2 * targets.partitions.size() + 4 * legs.size() +
+         (targets.keys ? 9 * targets.key_ends.back() : 0);
+}
+
+bool Report::ends_call() const {
+  return !partial && partial.error().code != Code::io && partial.error().code != Code::corrupt;
+}
+
+void Report::count_in(const Report& other) {
+  covered.insert(covered.end(), other.covered.begin(), other.covered.end());
+  details.insert(details.end(), other.details.begin(), other.details.end());
+  rows += other.rows;
+  relayed_bytes += other.size_bytes();
+  worked_us = std::max(worked_us, other.worked_us);
+  if (other.slowest_us < slowest_us) return;
+  slowest = other.slowest;
+  slowest_us = other.slowest_us;
+}
+
+}  // namespace th

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "shard/run/protocol.h"
+
+namespace th {
+
+// Shares a pool between principals, and each one's share between its flows. Safe from any thread.
+//
+// A flow has two queues: new work, and more of the work that has started. So the later slices of a dear call do not
+// hold up the cheap calls of its route. The queue that has had the least time goes next.
+//
+// As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
+// that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
+// others by its share of the cores and no more.
+//
+// Dear tasks are shared in the same way by a second scheduler, on threads of a lower priority. So they take neither the
+// thread nor much of the core from a cheap call, even of their own route.
+class Scheduler {
+ public:
+  Scheduler(Env& env, Pool pool);
+
+  // `front` is for more of a call that has started, and `dear` for a task that may keep its thread for seconds.
+  // `dear_front` is both. It goes before the flow's other dear tasks, or calls would take turns and all end late.
+  enum class Place : std::uint8_t { back, front, dear, dear_front };
+  // A tenth of what calls may wait in all. Outside Place::dear, a guest is stopped after about this much CPU and
+  // starts again there.
+  static constexpr Duration kLongTask = 20ms;
+  // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
+  Place likely_place(FlowId id, Place place);
+  void note_stopped(FlowId id, Place place);
+  // `expected` is charged until the task has ended, and need only be rough.
+  void submit(FlowId id, Duration expected, Place place, Task task);
+  // Wakes a spare worker if a running task has turned out to be long.
+  void check_waiting();
+
+  // Whether a dear task of the flow waits for a thread.
+  bool has_dear_backlog(FlowId id) const;
+  // How many more tasks could start now without waiting for a core.
+  unsigned idle_workers() const;
+  // For how long there has been work, running or waiting for a core, summed over the pool's width.
+  Duration busy();
+
+ private:
+  struct Queued {
+    Task task;
+    Duration expected;
+  };
+  struct Queue {
+    PrincipalId principal;
+    std::deque<Queued> tasks;
+    Duration served{};
+    unsigned running = 0;
+    unsigned long_in_a_row = 0;  // Of its last tasks.
+    unsigned stopped = 0;        // Since its last short task.
+    unsigned diverted = 0;
+
+    bool has_long_tasks() const { return long_in_a_row > 1; }
+    bool idle() const { return tasks.empty() && running == 0; }
+  };
+  struct Running {
+    const Queue* queue;
+    Instant since;
+  };
+
+  Scheduler(Env& env, Pool pool, unsigned width, std::unique_ptr<Scheduler> dear);
+
+  void count_busy(Instant now);
+  bool hire(Instant now);
+  void work();
+  bool has_room(const Queue& queue, Instant now) const;
+  Queue* next_queue(Instant now);
+  std::int64_t busy_queues_of(PrincipalId principal) const;
+
+  Env& env_;
+  const Pool pool_;
+  const unsigned width_;
+  const std::unique_ptr<Scheduler> dear_;  // Null in that second scheduler.
+  mutable std::mutex mutex_;
+  std::map<std::pair<FlowId, Place>, Queue> queues_;
+  std::list<Running> running_;
+  Duration served_floor_{};  // Where a queue that was idle starts, so that it cannot save up time.
+  std::size_t queued_ = 0;
+  unsigned workers_ = 0;
+  Duration busy_{};
+  Instant counted_at_;
+};
+
+}  // namespace th

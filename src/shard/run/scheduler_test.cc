@@ -1,0 +1,104 @@
+#include "shard/run/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/cpu.h"
+#include "fake/world.h"
+
+namespace th {
+namespace {
+
+using enum Scheduler::Place;
+
+constexpr PrincipalId kAnn{1};
+constexpr PrincipalId kBob{2};
+
+// On one core.
+class SchedulerTest : public testing::Test {
+ protected:
+  static Env& boot(fake::World& world) {
+    world.host(NodeId(1)).pace.cores = 1;
+    return world.boot(NodeId(1));
+  }
+
+  void submit(FlowId flow, Scheduler::Place place, char mark, Duration cost = 1ms) {
+    scheduler_.submit(flow, {}, place, [this, mark, cost] {
+      fake::Cpu::spend(cost);
+      ended_ += mark;
+    });
+  }
+
+  // Tasks of a process that ends would outlive the scheduler.
+  void TearDown() override { world_.run_for(1h); }
+
+  const FlowId flow_ = flow_of(kAnn, "risk", 0);
+  fake::World world_;
+  Scheduler scheduler_{boot(world_), Pool::scan};
+  std::string ended_;
+};
+
+TEST_F(SchedulerTest, RunsNewWorkInOrderAndStartedWorkBesideIt) {
+  for (const char mark : {'a', 'b', 'c', 'd'}) submit(flow_, back, mark);
+  submit(flow_, front, 'F', 500us);
+  EXPECT_EQ(scheduler_.idle_workers(), 0U);
+  world_.run_for(1s);
+  EXPECT_EQ(ended_, "Fabcd");
+  EXPECT_EQ(scheduler_.idle_workers(), 1U);
+}
+
+TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {
+  submit(flow_, back, 'D', 2s);
+  submit(flow_, back, 'a');
+  world_.run_for(30ms);
+  scheduler_.check_waiting();
+  world_.run_for(5ms);
+  EXPECT_EQ(ended_, "a");
+}
+
+TEST_F(SchedulerTest, AFlowOfEndlessTasksLeavesAThreadToOthers) {
+  for (int count = 0; count < 10; ++count) {
+    submit(flow_, back, 'D', 500ms);
+    world_.run_for(50ms);
+  }
+  submit(flow_of(kBob, "risk", 0), back, 'b');
+  world_.run_for(5ms);
+  EXPECT_EQ(ended_, "b");
+}
+
+TEST_F(SchedulerTest, N4DearAndEndlessTasksOfManyFlowsLeaveAThreadToCheapOnesOfTheSame) {
+  for (std::uint32_t route = 0; route < 10; ++route) {
+    for (int count = 0; count < 3; ++count) submit(flow_of(kAnn, "risk", route), dear, 'D', 10s);
+  }
+  world_.run_for(100ms);
+  submit(flow_, back, 'a');
+  world_.run_for(20ms);
+  EXPECT_EQ(ended_, "a");
+}
+
+TEST_F(SchedulerTest, AFlowWhoseTasksAreAllLongMostlySkipsItsTrial) {
+  const auto diverted = [this] {
+    return std::ranges::count_if(std::views::iota(0, 80),
+                                 [this](int) { return scheduler_.likely_place(flow_, back) == dear; });
+  };
+  for (int count = 0; count < 8; ++count) submit(flow_, back, 'D', 30ms);
+  world_.run_for(1s);
+  EXPECT_EQ(diverted(), 0) << "they may only have waited for the core";
+  for (int count = 0; count < 8; ++count) scheduler_.note_stopped(flow_, back);
+  EXPECT_EQ(diverted(), 70);
+  submit(flow_, back, 'a');
+  world_.run_for(1s);
+  EXPECT_EQ(diverted(), 0);
+}
+
+TEST_F(SchedulerTest, APrincipalGainsNothingByUsingManyRoutes) {
+  for (int count = 0; count < 1000; ++count) {
+    for (std::uint32_t route = 0; route < 8; ++route) submit(flow_of(kAnn, "risk", route), back, 'a');
+    submit(flow_of(kBob, "risk", 0), back, 'b');
+  }
+  world_.run_for(900ms);
+  // Bob's one queue can use one of the three threads.
+  EXPECT_GE(std::ranges::count(ended_, 'b'), 290);
+}
+
+}  // namespace
+}  // namespace th

@@ -1,0 +1,308 @@
+#include "shard/tree/slicer.h"
+
+#include "shard/host/test_host.h"
+
+namespace th::slices {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+constexpr std::uint32_t kRoutes = 6;
+constexpr std::uint32_t kTotals = 0;
+constexpr std::uint32_t kSums = 1;
+
+void slice_by(Host& host, std::uint32_t slice_rows) {
+  host.world().limits().table_copy_bytes = 0;
+  host.world().limits().slice_rows = slice_rows;
+}
+
+std::uint64_t seeds_or(std::uint64_t usual) {
+  const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return seeds != nullptr ? std::stoull(seeds) : usual;
+}
+
+// Sliding, aligned, anywhere or open.
+std::string random_window(Host& host, std::int64_t length) {
+  const std::int64_t now = host.clock();
+  const auto between = [](std::int64_t from, std::int64_t to) {
+    return fmt::format(R"(,"from":{},"to":{})", from, to);
+  };
+  switch (host.below(6)) {
+    case 0:
+      return between(host.below(now) / 500 * 500, now / 500 * 500 - 1);
+    case 1:
+      return between(host.below(now + 100) - 100, host.below(now + 100));
+    case 2:
+      return host.random().chance(0.5) ? "" : fmt::format(R"(,"from":{})", now - length);
+    default:
+      return between(now - length, now - host.below(3));
+  }
+}
+
+void change_rows(Host& host, double unrest) {
+  for (std::int64_t i = host.below(host.random().chance(0.01) ? 1500 : 8); i > 0; --i) {
+    host.insert(host.random().chance(0.1) ? host.below(kSpan) : 0);
+  }
+  while (host.random().chance(unrest)) {
+    const std::int64_t id = host.below(host.clock());
+    host.random().chance(0.7) ? host.replace(id, host.random().chance(0.8) ? id : host.below(host.clock()))
+                              : host.erase(id);
+  }
+  if (host.random().chance(unrest / 20)) host.disturb();
+  if (host.random().chance(unrest / 100)) host.insert_with(host.random().one_of({INT64_MIN, INT64_MAX, 1L << 40}), 5);
+  if (host.random().chance(0.002)) host.widen(static_cast<std::uint32_t>(host.below(kPartitions)));
+}
+
+TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
+  std::array<int, kRoutes> reused{};
+  for (std::uint64_t seed = 1; seed <= seeds_or(60) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({8, 64, 256, 1024, 8192}));
+    if (host.random().chance(0.15)) host.world().limits().partial_cache_bytes = 512_KiB;
+    const auto route = static_cast<std::uint32_t>(seed % kRoutes);
+    const double unrest = host.random().one_of({0.0, 0.2, 0.6});
+    const std::int64_t length = 1 + host.below(2 * kSpan);
+    const std::string k = fmt::format(R"("k":{})", host.random().one_of({1, 2, 2, 40}));
+    const std::array<std::string, 2> filters{
+        "", host.random().one_of<std::string>({R"(,"least":5)", R"(,"label":"1")", R"(,"lowest_grade":90)"})};
+    std::optional<std::uint32_t> absent;
+    for (int step = 0; step < 200 && !HasFailure(); ++step) {
+      const Versions older = host.versions();
+      change_rows(host, unrest);
+      host.world().run_for(host.random().one_of<Duration>({1ms, 1ms, 1ms, 1ms, 2s, step % 50 == 0 ? 400s : 1s}));
+      if (host.random().chance(0.03)) absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+      Job job = Host::job_for(route, k + random_window(host, length) + host.random().pick(filters));
+      job.wants_receipt = host.random().chance(0.1);
+      reused[route] += host.expect_same_with_runner(job, host.versions(absent)).cached_rows > 0 ? 1 : 0;
+      // An order that was slow to reach a worker has the rows of its own versions, or of the newest.
+      if (!absent && host.random().chance(0.1)) host.expect_same_with_runner(job, older, std::array{host.versions()});
+    }
+  }
+  for (const int count : reused) EXPECT_GT(count, 500);
+  for (const char* probe :
+       {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
+        "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted", "slices.order_waited",
+        "slices.changes_forgotten", "slices.history_replaced", "slices.fixed_window_recalled", "slices.rows_taken"}) {
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+  }
+}
+
+// Their leaves are made side by side, and those of the family with the most odd windows from finer slices.
+// Up to `repeats` orders of each burst may have to be ordered once more.
+void start_families_together(std::uint64_t seed, int repeats) {
+  SCOPED_TRACE(seed);
+  Host host(seed);
+  slice_by(host, host.random().one_of<std::uint32_t>({16, 64, 256}));
+  if (host.random().chance(0.5)) host.world().limits().row_cache_bytes = 16_KiB;
+  const std::array<std::string, 4> filters{"", R"(,"least":5)", R"(,"label":"1")", R"(,"lowest_grade":90)"};
+  const auto job = [&](std::uint32_t route, const std::string& filter) {
+    return Host::job_for(route, R"("k":2)" + random_window(host, 1 + host.below(kSpan)) + filter);
+  };
+  for (int burst = 0; burst < 4; ++burst) {
+    std::vector<Job> jobs;
+    for (int i = 0; i < 8; ++i) jobs.push_back(job(seed % kRoutes, ""));
+    for (int i = 0; i < 16; ++i) jobs.push_back(job(host.below(kRoutes), host.random().pick(filters)));
+    host.expect_same_in_a_burst(jobs, repeats);
+    for (int i = 0; i < 20; ++i) change_rows(host, 0.5);
+  }
+}
+
+TEST(Slices, OneRepeatOfAnOrderIsEnough) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(1); ++seed) start_families_together(seed, INT_MAX);
+  // In the first, two orders of a burst are repeated. In the second, only its family keeps a repeat from abridging.
+  for (const std::uint64_t seed : {381, 692}) start_families_together(seed, INT_MAX);
+}
+
+TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
+  for (const char* probe : {"slices.leaf_shared", "slices.leaf_made_finely"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+}
+
+// The rows that the function got.
+std::uint64_t rows_read(Host& host, const Job& job) {
+  const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+  std::uint64_t rows = 0;
+  for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
+  return rows - outcome.cached_rows;
+}
+
+Job last_rows(const Host& host, std::uint32_t route, std::int64_t rows) {
+  return Host::job_for(route, fmt::format(R"("k":2,"from":{},"to":{})", host.clock() - rows, host.clock()));
+}
+
+// A bound on one side of a number, of any type and with any compare, beside another filter or alone.
+std::string random_threshold(Host& host, std::uint64_t kind) {
+  switch (kind % 5) {
+    case 0:
+      return fmt::format(R"(,"least":{})", host.random().chance(0.02) ? INT64_MIN : host.below(44) - 22);
+    case 1:
+      return fmt::format(R"(,"most":{})", host.random().chance(0.02) ? INT64_MAX : host.below(44) - 22);
+    case 2:
+      return fmt::format(R"(,"lowest_grade":{})", host.below(120) - 20);
+    case 3:
+      return fmt::format(R"(,"lightest":{})", static_cast<double>(host.below(40) - 20) / 8);
+    default:
+      return fmt::format(R"(,"label":"1","least":{},"most":15)", host.below(44) - 22);
+  }
+}
+
+TEST(Slices, BandsAndPagesGiveWhatAScanGivesWhileRowsChange) {
+  int orders = 0;
+  int reused = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(50) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({1024, 4096, 16384}));
+    if (host.random().chance(0.15)) host.world().limits().partial_cache_bytes = 512_KiB;
+    const double unrest = host.random().one_of({0.0, 0.02, 0.2});
+    std::optional<std::uint32_t> absent;
+    for (int step = 0; step < 300 && !HasFailure(); ++step, ++orders) {
+      const Versions older = host.versions();
+      change_rows(host, unrest);
+      host.world().run_for(host.random().chance(0.9) ? 1ms : step % 10 == 0 ? 200s : 2s);
+      if (host.random().chance(0.01)) absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
+      const std::string window = random_window(host, kSpan / 2 + host.below(kSpan));
+      Job job = Host::job_for(seed % kRoutes, R"("k":2)" + window + random_threshold(host, seed / kRoutes));
+      job.wants_receipt = host.random().chance(0.05);
+      reused += host.expect_same_with_runner(job, host.versions(absent)).cached_rows > 0 ? 1 : 0;
+      if (!absent && host.random().chance(0.1)) host.expect_same_with_runner(job, older, std::array{host.versions()});
+    }
+  }
+  EXPECT_GT(reused, orders / 4);
+  for (const char* probe : {"slices.band_cut", "slices.band_read", "slices.page_read"}) {
+    EXPECT_GT(probe_counter(probe), 100) << probe;
+  }
+}
+
+TEST(Slices, AThresholdThatNeverRepeatsCostsABand) {
+  Host host(1);
+  slice_by(host, 4096);
+  std::uint64_t rows = 0;
+  for (int step = -600; step < 100; ++step) {
+    host.insert(0);
+    const std::string bound =
+        fmt::format(R"("k":2,"from":{},"lowest_grade":{})", host.clock() - kSpan, host.below(100));
+    const std::uint64_t read = rows_read(host, Host::job_for(kSums, bound));
+    if (step >= 0) rows += read;
+  }
+  // Half of the rows match.
+  EXPECT_LT(rows / 100, kSpan / 10);
+}
+
+TEST(Slices, AWindowCostsItsEdgesAndACorrectionWhatItTouches) {
+  Host host(1);
+  slice_by(host, 2048);
+  for (int i = 0; i < 9 * kSpan; ++i) host.insert(0);
+  for (int i = 0; i < 3; ++i) rows_read(host, last_rows(host, kTotals, 8 * kSpan));
+  std::uint64_t rows = 0;
+  for (int step = 0; step < 100; ++step) {
+    host.insert(step % 10 == 0 ? host.below(kSpan) : 0);
+    if (step % 10 == 5) host.replace(step * 150, step * 150);
+    if (step == 50) host.insert_with(INT64_MAX / 2, 1);
+    // Asked once a minute.
+    host.world().run_for(1min);
+    rows += rows_read(host, last_rows(host, kTotals, 8 * kSpan));
+  }
+  EXPECT_LT(rows / 100, kSpan / 4);
+}
+
+TEST(Slices, ThoseOfAPartitionOutliveAChangeOfTheHostsPartitions) {
+  Host host(1);
+  slice_by(host, 256);
+  const Job job = last_rows(host, kTotals, kSpan);
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  const double waits = host.count("slice_waits_total");
+  EXPECT_GT(host.expect_same_with_runner(job, host.versions(1)).cached_rows, kSpan / 2);
+  EXPECT_EQ(host.count("slice_waits_total"), waits);
+}
+
+TEST(Slices, AFamilyWhoseSlicesDoNotFitIsScanned) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().partial_cache_bytes = 16_KiB;
+  const Job job = last_rows(host, kTotals, kSpan);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(rows_read(host, job), kSpan);
+  EXPECT_EQ(host.count("slice_waits_total"), 1);
+}
+
+TEST(Slices, ALoweredCapCountsTheRowsThatMatch) {
+  Host host(1);
+  slice_by(host, 256);
+  Job job = Host::job_for(kTotals, R"("k":5)");
+  job.budget.rows = std::ranges::max(host.versions(), {}, &PartitionVersion::stored_rows)->stored_rows() + 3;
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).disclosure);
+  for (int i = 0; i < 60; ++i) host.insert(0);
+  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
+}
+
+// The sum of a host's slices has more keys than any partition's top, and so may a slice.
+TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
+  for (const std::uint32_t slice_rows : {8, 256, 8192}) {
+    Host host(slice_rows);
+    slice_by(host, slice_rows);
+    Job job = Host::job_for(kSums, R"("k":5)");
+    job.budget.keys = 20;
+    for (int i = 0; i < 5; ++i) EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).disclosure);
+  }
+}
+
+TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
+  constexpr std::uint32_t kNames = 10;
+  const std::uint64_t taken_before = probe_counter("slices.texts_taken");
+  for (std::uint64_t seed = 1; seed <= seeds_or(12) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({256, 1024, 4096}));
+    for (int step = 0; step < 80 && !HasFailure(); ++step) {
+      change_rows(host, seed % 2 == 0 ? 0 : 0.3);
+      host.expect_same_with_runner(Host::job_for(kNames, R"("k":1)" + random_window(host, kSpan)), host.versions());
+    }
+  }
+  EXPECT_GT(probe_counter("slices.texts_taken"), taken_before);
+}
+
+TEST(Slices, ServeTopsOfLikeSizes) {
+  for (std::uint32_t route = 0; route < kRoutes; ++route) {
+    Host host(1);
+    slice_by(host, 64);
+    const auto job_with = [route](int k) { return Host::job_for(route, fmt::format(R"("k":{})", k)); };
+    for (int i = 0; i < 4; ++i) rows_read(host, job_with(7));
+    for (const int k : {5, 8})
+      EXPECT_GT(host.expect_same_with_runner(job_with(k), host.versions()).cached_rows, 0) << route;
+    host.expect_same_with_runner(job_with(9), host.versions());
+  }
+}
+
+TEST(Slices, StayWithinTheirBudget) {
+  constexpr std::uint64_t kBudgetBytes = 512_KiB;
+  Host host(1);
+  slice_by(host, 64);
+  host.world().limits().partial_cache_bytes = kBudgetBytes;
+  double most_bytes = 0;
+  for (int k = 1; k <= 100; ++k) {
+    const Job job = Host::job_for(k % kRoutes, fmt::format(R"("k":{},"most":{})", k, 1'000'000 + k));
+    for (int i = 0; i < 3; ++i) rows_read(host, job);
+    host.world().run_for(2s);
+    most_bytes = std::max(most_bytes, host.metric("slice_cache_bytes"));
+  }
+  EXPECT_GT(most_bytes, kBudgetBytes / 2);
+  EXPECT_LE(most_bytes, kBudgetBytes);
+}
+
+TEST(Slices, NoneAreHeldWhenIdleOrTurnedOff) {
+  Host host(1);
+  slice_by(host, 256);
+  const Job job = Host::job_for(kSums, R"("k":5)");
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.world().run_for(2s);
+  EXPECT_GT(host.metric("slice_cache_bytes"), 0);
+  host.world().run_for(3h);
+  EXPECT_EQ(host.metric("slice_cache_bytes"), 0);
+  host.world().limits().partial_cache_bytes = 0;
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(rows_read(host, job), kSpan);
+}
+
+}  // namespace
+}  // namespace th::slices

@@ -1,0 +1,166 @@
+#include "shard/tree/timeline.h"
+
+#include "base/check.h"
+#include "base/log.h"
+
+namespace th::slices {
+namespace {
+
+// A change takes about 70 bytes in the log, so this is half a byte for each stored row. It holds the erasure of all but
+// the very busiest keys.
+constexpr std::uint64_t kRowsForALoggedOne = 128;
+// For each member. A host of many partitions also has their writes, and its slices are patched every few seconds.
+constexpr std::uint64_t kLeastLoggedRows = 1024;
+// A host leads one set of partitions at a time. The others are from failovers and from orders that were repeated in
+// part.
+constexpr std::size_t kMostSetsOfATable = 8;
+
+}  // namespace
+
+Timeline::Timeline(std::uint64_t id, Members members)
+    : id_(id),
+      moment_(std::make_shared<const Moment>(std::vector(members.begin(), members.end()), nullptr)),
+      log_(moment_->position()) {
+  for (const Moment::Member& member : members) readers_.emplace_back(member.table->journal, member.table->position);
+}
+
+std::shared_ptr<const Moment> Timeline::moment() const {
+  const std::lock_guard lock(moment_mutex_);
+  return moment_;
+}
+
+std::shared_ptr<const Moment> Timeline::catch_up(Members members, std::span<const std::uint32_t> columns, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (broken_) return nullptr;
+  const Members held = moment_->members();
+  std::vector<Moment::Member> newest;
+  for (std::size_t at = 0; at < members.size(); ++at) {
+    if (!members[at].version || members[at].version == held[at].version) continue;
+    if (!readers_[at].reads(*members[at].table->journal)) return nullptr;
+    if (members[at].version->index() < held[at].version->index()) continue;
+    if (newest.empty()) newest.assign(held.begin(), held.end());
+    newest[at] = members[at];
+  }
+  if (!columns.empty() && !log_.keeps(columns)) {
+    const auto width = [](const Moment::Member& member) { return member.table->layout->shape->columns(); };
+    log_.widen(*std::ranges::max(newest.empty() ? held : Members(newest), {}, width).table->layout->shape, columns);
+  }
+  if (newest.empty()) return moment_;
+
+  std::uint64_t position = moment_->position();
+  for (std::size_t at = 0; at < held.size(); ++at) {
+    if (newest[at].version != held[at].version) take_changes(at, *newest[at].table, position, now);
+  }
+  if (broken_) return nullptr;
+  auto next = std::make_shared<const Moment>(std::move(newest), moment_.get());
+  TH_CHECK(next->position() == position);
+  const auto last = moment_;  // Its versions are freed outside the lock.
+  const std::lock_guard swap(moment_mutex_);
+  return moment_ = std::move(next);
+}
+
+void Timeline::take_changes(std::size_t member, const rows::TableVersion& table, std::uint64_t& position, Instant now) {
+  using enum rows::Change::Kind;
+  const rows::TableVersion& before = *moment_->members()[member].table;
+  std::optional<std::uint64_t> rows = before.live_rows();
+  if (table.position != before.position) {
+    for (const rows::Change& change : readers_[member].take(table.position)) {
+      position = log_.add(change, position, now);
+      if (change.kind == unlisted) rows.reset();
+      if (rows) *rows += change.kind == added ? change.rows.size() : -change.rows.size();
+    }
+  }
+  // Rows that came or went unannounced would stay wrong in every slice.
+  if (!rows || *rows == table.live_rows()) return;
+  log::warn("partition {} has {} rows where its journal accounts for {}, so its slices are made again",
+            moment_->members()[member].partition, table.live_rows(), *rows);
+  broken_ = true;
+}
+
+std::optional<ChangeLog::Patch> Timeline::patch(rows::Range orders, std::uint64_t from, std::uint64_t to) const {
+  const std::lock_guard lock(mutex_);
+  TH_CHECK(std::max(from, to) <= moment_->position());
+  return log_.patch(orders, from, to);
+}
+
+std::shared_ptr<const std::vector<std::uint32_t>> Timeline::columns() const {
+  const std::lock_guard lock(mutex_);
+  return log_.columns();
+}
+
+std::uint64_t Timeline::trim(Instant now) {
+  const std::lock_guard lock(mutex_);
+  log_.trim(moment_->position(), std::max(moment_->rows() / kRowsForALoggedOne, kLeastLoggedRows * readers_.size()),
+            now);
+  return log_.size_bytes();
+}
+
+std::shared_ptr<Timeline> Timelines::find(const Name& name, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = known_.find(name);
+  if (found == known_.end()) return nullptr;
+  found->second.reached = now;
+  return found->second.timeline;
+}
+
+std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members members, Instant now,
+                                          const Timeline* outdated) {
+  Name name{table, std::vector<PartitionId>(members.size())};
+  std::ranges::transform(members, name.partitions.begin(), &Moment::Member::partition);
+  const std::lock_guard lock(mutex_);
+  Known& known = known_[std::move(name)];
+  known.reached = now;
+  if (known.timeline && known.timeline.get() != outdated) return known.timeline;
+  auto timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
+  if (members.size() > 1) make_room();
+  return timeline;
+}
+
+Scope Timelines::reach(TableId table, Timeline::Members members, std::span<const std::uint32_t> columns, Instant now) {
+  for (auto timeline = open(table, members, now);; timeline = open(table, members, now, timeline.get())) {
+    if (auto moment = timeline->catch_up(members, columns, now)) return {std::move(timeline), std::move(moment)};
+    TH_PROBE("slices.history_replaced");
+  }
+}
+
+Scope Timelines::reach_alone(TableId table, const Moment::Member& member, std::span<const std::uint32_t> columns,
+                             Instant now) {
+  Scope scope = reach(table, {&member, 1}, columns, now);
+  if (scope.moment->members()[0].version != member.version) {
+    scope.moment = std::make_shared<const Moment>(std::vector{member}, scope.moment.get());
+  }
+  return scope;
+}
+
+void Timelines::make_room() {
+  std::map<TableId, std::vector<decltype(known_)::iterator>> sets;
+  for (auto each = known_.begin(); each != known_.end(); ++each) {
+    if (each->first.partitions.size() > 1) sets[each->first.table].push_back(each);
+  }
+  for (const auto& [table, of_table] : sets) {
+    const auto reached = [](auto each) { return each->second.reached; };
+    if (of_table.size() > kMostSetsOfATable) known_.erase(std::ranges::min(of_table, {}, reached));
+  }
+}
+
+std::vector<std::pair<Timelines::Name, std::shared_ptr<Timeline>>> Timelines::keep_since(Instant then) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, known] : known_) {
+    for (const PartitionId partition : name.partitions) {
+      const auto alone = known_.find({name.table, {partition}});
+      if (alone != known_.end()) alone->second.reached = std::max(alone->second.reached, known.reached);
+    }
+  }
+  std::erase_if(known_, [then](const auto& each) { return each.second.reached < then; });
+  std::vector<std::pair<Name, std::shared_ptr<Timeline>>> kept;
+  for (const auto& [name, known] : known_) kept.emplace_back(name, known.timeline);
+  return kept;
+}
+
+void Timelines::end(const Name& name, const Timeline& timeline) {
+  const std::lock_guard lock(mutex_);
+  const auto found = known_.find(name);
+  if (found != known_.end() && found->second.timeline.get() == &timeline) known_.erase(found);
+}
+
+}  // namespace th::slices
