@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -16,14 +17,28 @@ class KeyValueStore {
     std::optional<Bytes> value;  // Absent erases the key.
   };
 
+  struct Range {
+    Bytes from;
+    Bytes to;  // The first key beyond it.
+  };
+  using Visit = Fn<bool(std::string_view key, std::string_view value)>;
+  using NextRange = Fn<std::optional<Range>()>;
+
   virtual ~KeyValueStore() = default;
   virtual Result<std::optional<Bytes>> get(std::string_view key) = 0;
   // Atomic.
   virtual Result<> write(const std::vector<Change>& batch) = 0;
-  // Visits [from, to) in order, from one snapshot, until `visit` returns false.
-  virtual Result<> scan(std::string_view from, std::string_view to,
-                        Fn<bool(std::string_view key, std::string_view value)> visit) = 0;
+  // Visits one range after another, each in order and all from one snapshot, until `visit` returns false. A range is
+  // asked for when the last has been visited, so it may depend on what was found.
+  virtual Result<> scan_ranges(NextRange next, Visit visit) = 0;
+  Result<> scan(std::string_view from, std::string_view to, Visit visit) {
+    auto once = [range = std::optional(Range{Bytes(from), Bytes(to)})]() mutable { return std::exchange(range, {}); };
+    return scan_ranges(std::move(once), std::move(visit));
+  }
   virtual Result<> erase_range(std::string_view from, std::string_view to) = 0;
+  // Rises when a range has been erased, and as the store is set aside. While it stays the same, a key can go only by a
+  // write(), so one that was there need not be looked up again. Quick.
+  virtual std::uint64_t removals() const = 0;
   virtual Result<> flush() = 0;
   // If the disk is short of room, frees that of a range which was erased before the last flush() and stays empty.
   virtual Result<> reclaim(std::string_view /*from*/, std::string_view /*to*/) { return {}; }

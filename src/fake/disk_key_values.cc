@@ -28,13 +28,16 @@ class DiskKeyValues final : public KeyValueStore {
     return {};
   }
 
-  Result<> scan(std::string_view from, std::string_view to,
-                Fn<bool(std::string_view, std::string_view)> visit) override {
-    if (from >= to) return {};
-    const std::vector<std::pair<Bytes, Bytes>> snapshot(disk_.pairs_.lower_bound(from), disk_.pairs_.lower_bound(to));
-    for (const auto& [key, value] : snapshot) {
-      TH_TRY(check(key));
-      if (!visit(key, value)) break;
+  // Nothing else runs meanwhile, so the ranges are of one instant.
+  Result<> scan_ranges(NextRange next, Visit visit) override {
+    while (const std::optional<Range> range = next()) {
+      if (range->from >= range->to) continue;
+      const std::vector<std::pair<Bytes, Bytes>> snapshot(disk_.pairs_.lower_bound(range->from),
+                                                          disk_.pairs_.lower_bound(range->to));
+      for (const auto& [key, value] : snapshot) {
+        TH_TRY(check(key));
+        if (!visit(key, value)) return {};
+      }
     }
     return {};
   }
@@ -44,8 +47,11 @@ class DiskKeyValues final : public KeyValueStore {
     for (auto pair = disk_.pairs_.lower_bound(from); pair != disk_.pairs_.end() && pair->first < to; ++pair) {
       batch.push_back({pair->first, std::nullopt});
     }
+    ++removals_;
     return write(batch);
   }
+
+  std::uint64_t removals() const override { return removals_; }
 
   Result<> flush() override {
     if (!may_change_()) return process_ended();
@@ -61,6 +67,7 @@ class DiskKeyValues final : public KeyValueStore {
 
   Disk& disk_;
   MayChange may_change_;
+  std::uint64_t removals_ = 0;
 };
 
 std::unique_ptr<KeyValueStore> Disk::mount_key_values(MayChange may_change) {

@@ -90,6 +90,7 @@ struct OpenSnapshot {
   LogIndex at_least;
   // The random id of the backup that reads it. Absent for a node's own copy.
   std::optional<std::uint64_t> backup;
+  Bytes holding;  // See StateMachine::holding().
 };
 
 // Asks whether the receiver's replica is sound, and in no danger of deleting its own blocks to make room for a copy.

@@ -81,6 +81,13 @@ class StateMachine {
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
   virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
 
+  // What a peer must know to make a copy of only what this replica lacks, given its latest checkpoint. Empty if it
+  // needs a whole copy. Quick, and safe from any thread.
+  virtual Bytes holding(const Checkpoint& /*latest*/) const { return {}; }
+  // Freezes for a transfer to a replica with this holding(). Both that replica and this one can restore from the
+  // outcome.
+  virtual Fn<Result<Checkpoint>()> freeze_for(std::string_view /*holding*/) { return freeze(Purpose::transfer); }
+
   // Returns a job that sees to it that what has been deleted so far is in no file once the next checkpoint has replaced
   // the last. Each call does a bounded part, and returns whether that was all. It runs on Pool::storage, beside apply()
   // only, and not after a restore().

@@ -41,6 +41,13 @@ struct Pieces {
   std::uint64_t size_bytes = 0;  // Of all together.
 };
 
+// An idempotency key in its scope, and the request that used it.
+struct CallKey {
+  Digest key{};
+  Digest fingerprint{};
+  bool operator==(const CallKey&) const = default;
+};
+
 struct StoredResult {
   CallId id;
   PrincipalId principal;
@@ -49,11 +56,12 @@ struct StoredResult {
   std::optional<std::vector<PartitionReceipt>> receipt;
   std::optional<Pieces> pieces;  // Then the response has no body of its own.
   Epoch published;               // Set by the store. Zero if an earlier release or another cluster did it.
+  std::optional<CallKey> key;    // Set by the store, but for the results of earlier releases.
 
   // Whether only its id and principal are left. No service can answer with this status.
   bool erased() const { return response.status == 0; }
   StoredResult tombstone() const {
-    return {.id = id, .principal = principal, .response = {.status = 0}, .published = published};
+    return {.id = id, .principal = principal, .response = {.status = 0}, .published = published, .key = key};
   }
 };
 
@@ -61,12 +69,6 @@ struct StoredResult {
 inline std::unexpected<Error> result_gone() {
   return fail(Code::expired, "result_expired", "the call was answered once, and its result has expired or was erased");
 }
-
-// An idempotency key in its scope, and the request that used it.
-struct CallKey {
-  Digest key{};
-  Digest fingerprint{};
-};
 
 // Tells a call without a key that its node has sent again, as it does when the coordinator is slow to answer or has
 // a successor, from another like it.
@@ -83,6 +85,9 @@ struct Publish {
   // From a coordinator that may have missed a RaiseFloor: the catalog that it used.
   std::optional<std::uint64_t> catalog_version;
   std::optional<Forwarding> forwarding;
+  // From the group's leader, which has looked: the key was free after this entry. It spares each replica that look-up,
+  // and changes no outcome.
+  std::optional<LogIndex> key_free_at;
 };
 
 // Its outcome is an encoded PublishOutcome: nothing if this result was stored, else the one that was there, or

@@ -136,11 +136,10 @@ rocksdb::Status flush_memory(rocksdb::DB& database) {
 // An iterator of RocksDB 7.8 that heeds erased ranges can pass over a file that it cannot read, and still report
 // success. So the keys come from one that ignores those ranges. The other only spares a look-up for each key that is
 // not erased.
-rocksdb::Status scan_range(rocksdb::DB& database, rocksdb::Slice from, rocksdb::Slice to,
-                           Fn<bool(std::string_view key, std::string_view value)>& visit) {
-  rocksdb::ManagedSnapshot instant(&database);
+rocksdb::Status scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot, rocksdb::Slice from,
+                           rocksdb::Slice to, KeyValueStore::Visit& visit) {
   rocksdb::ReadOptions options;
-  options.snapshot = instant.snapshot();
+  options.snapshot = snapshot;
   options.iterate_upper_bound = &to;
   options.fill_cache = false;
   rocksdb::ReadOptions with_erased = options;
@@ -318,6 +317,7 @@ Result<> RocksStore::move_away(std::string_view cause) {
   TH_TRY(parent.remove(name + ".damaged"));
   TH_TRY(parent.rename(name, name + ".damaged"));
   database_.reset();
+  ++removals_;
   refused_.clear();
   return parent.sync_folder("");
 }
@@ -342,15 +342,24 @@ Result<> RocksStore::write(const std::vector<Change>& batch) {
   });
 }
 
-Result<> RocksStore::scan(std::string_view from, std::string_view to,
-                          Fn<bool(std::string_view key, std::string_view value)> visit) {
+Result<> RocksStore::scan_ranges(NextRange next, Visit visit) {
   const std::shared_lock scanning(scans_mutex_);
-  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return scan_range(database, from, to, visit); });
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
+    rocksdb::ManagedSnapshot instant(&database);
+    bool wanted = true;
+    Visit visit_and_note = [&](std::string_view key, std::string_view value) { return wanted = visit(key, value); };
+    while (const std::optional<Range> range = next()) {
+      rocksdb::Status status = scan_range(database, instant.snapshot(), range->from, range->to, visit_and_note);
+      if (!status.ok() || !wanted) return status;
+    }
+    return rocksdb::Status();
+  });
 }
 
 Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
   rocksdb::WriteBatch changes;
   TH_TRY(to_result(changes.DeleteRange(from, to)));
+  const absl::Cleanup count = [this] { ++removals_; };
   return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return write_batch(database, changes); });
 }
 

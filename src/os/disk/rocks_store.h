@@ -32,9 +32,9 @@ class RocksStore final : public KeyValueStore {
 
   Result<std::optional<Bytes>> get(std::string_view key) override;
   Result<> write(const std::vector<Change>& batch) override;
-  Result<> scan(std::string_view from, std::string_view to,
-                Fn<bool(std::string_view key, std::string_view value)> visit) override;
+  Result<> scan_ranges(NextRange next, Visit visit) override;
   Result<> erase_range(std::string_view from, std::string_view to) override;
+  std::uint64_t removals() const override { return removals_; }
   Result<> flush() override;
   Result<> reclaim(std::string_view from, std::string_view to) override;
   Result<> forget_history(const std::vector<Bytes>& prefixes) override;
@@ -68,6 +68,7 @@ class RocksStore final : public KeyValueStore {
   bool absent_ = false;
   std::optional<Error> refusal_;  // Of the last attempt to open, which stands while the store is suspect.
   std::uint64_t opened_count_ = 0;
+  std::atomic<std::uint64_t> removals_ = 0;
 
   std::mutex pacing_mutex_;
   bool compactions_paused_ = false;
