@@ -21,4 +21,4 @@ Its limits:
 - An empty optional that is computed from an absent argument has no mark either, so after a null of a like type it ends the call. The message names the spelling that passes every row.
 - Code that orders an absent argument against a null may go on to choose either. So each argument's mark has a number, and such a comparison voids it on all copies. If that would end the call, [a run with the other outcome](bugs/tested-absent-argument-is-refused.md) tells whether it only guarded an answer.
   The SDK's own `std::min`, `std::max` and both forms of `swap` keep the null and void nothing.
-- It depends on the names within libc++ 19, the only library that services are built with. If another version changes them, the SDK does not compile, or `tests/test_absent_arguments.py` fails.
+- It depends on the names within libc++ 19, the only library that services are built with. If another version changes them, the SDK does not compile, or `tests/sdk/test_absent_arguments.py` fails.

@@ -91,7 +91,7 @@ for that to be more than a hint.
 
 With eight clients on a function that loops, another service's calls all succeeded, the slowest in 79 ms. With the loop in a
 *handler*, 24 of 63 were refused and the slowest took 708 ms: handlers queued first come, first served. They now share their
-threads by route, as per-partition functions do, and `tests/test_user_code.py` floods all three places.
+threads by route, as per-partition functions do, and `tests/sdk/test_user_code.py` floods all three places.
 
 ## SIMDe is not always right
 

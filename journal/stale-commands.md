@@ -6,7 +6,7 @@ of four dropped 83 of 120 fresh rows. A revoked token worked for as long as two 
 
 The fault run missed them because its clients never gave up on a request and then undid it, it had no table with a retention, and its
 checker excused the nodes that an answer called `unheard` or that ran on an old disk, which it no longer does. The cases are now in `src/sim/stale_cases_test.cc`, and those that need real sockets in
-`tests/test_stale_requests.py`.
+`tests/access/test_stale_requests.py`.
 
 ## Every command, and what makes a late copy harmless
 

@@ -1,7 +1,7 @@
 # Wrong answers with status 200
 
 Four wrong answers were found from outside, under default settings, after 100,000 seeds and every fault run had passed. Two slips in a
-service gave wrong answers too. This records their causes, and the two guards that came of them. The tests are in `tests/test_wrong_answers.py`.
+service gave wrong answers too. This records their causes, and the two guards that came of them. The tests are in `tests/sdk/test_wrong_answers.py`.
 
 ## A merchant that does not exist
 

@@ -13,7 +13,7 @@ acknowledged since.
 a share that is on its way lapses 2 s after it was sent (longer for a large write, or after a lapse). What a leader has logged cannot be
 taken back, so only a key is a full guard.
 
-**Test:** `tests/test_late_writes.py`, the two tests of writes without a key, and `Stale.AWriteWithoutAKeyThatLayUnreadIsNotApplied`.
+**Test:** `tests/writes/test_late_writes.py`, the two tests of writes without a key, and `Stale.AWriteWithoutAKeyThatLayUnreadIsNotApplied`.
 
 **Cost:** A write without a key that reaches a node during a pause of over a second must be sent again. So must one whose client closes its
 side over 250 ms after sending.

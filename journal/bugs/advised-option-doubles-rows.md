@@ -12,7 +12,7 @@
 **Fix:** `load` reads all files through before it sends any (`CheckedFile`). A pipe is kept in a temporary file. The second reading must give
 the same checksums.
 
-**Test:** `tests/test_load_advice.py`, `test_the_option_that_a_later_file_needs_doubles_no_row`
+**Test:** `tests/loading/test_load_advice.py`, `test_the_option_that_a_later_file_needs_doubles_no_row`
 
 **Cost:** Every file is unpacked twice and parsed once on the client, before the first row is sent. A pipe needs room in `TMPDIR`, and stores
 nothing until it ends. 3 million rows of CSV into three nodes on four shared cores took 2.2 s in

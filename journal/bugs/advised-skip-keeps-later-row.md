@@ -10,6 +10,6 @@
 
 **Fix:** If a later piece was sent, the refusal advises only `replace`, or a new table.
 
-**Test:** `tests/test_load_advice.py`, `test_skip_is_not_advised_once_later_rows_were_sent`
+**Test:** `tests/loading/test_load_advice.py`, `test_skip_is_not_advised_once_later_rows_were_sent`
 
 **Cost:** None.

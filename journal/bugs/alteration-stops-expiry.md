@@ -10,6 +10,6 @@
 
 **Fix:** Expiry goes on under the job's version, by the longer of the two retentions.
 
-**Test:** `Expiry.GoesOnBesideAnAlterationThatWaitsForOnePartition`, and `tests/test_expiry_during_an_alteration.py`.
+**Test:** `Expiry.GoesOnBesideAnAlterationThatWaitsForOnePartition`, and `tests/writes/test_expiry_during_an_alteration.py`.
 
 **Cost:** None.

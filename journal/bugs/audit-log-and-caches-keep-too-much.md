@@ -11,6 +11,6 @@ token.
 
 **Fix:** Only the path is logged. Every answer has `Cache-Control: no-store`.
 
-**Test:** `tests/test_disclosure.py` and `tests/test_proxy.py`.
+**Test:** `tests/access/test_disclosure.py` and `tests/clients/test_proxy.py`.
 
 **Cost:** None.

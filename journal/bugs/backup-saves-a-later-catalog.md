@@ -11,7 +11,7 @@ Sent again after the restore, the replace counted as stale. One paused node was 
 
 **Fix:** It also starts anew if a table has been altered. Rights and services that change in that time still reach the backup early.
 
-**Test:** `tests/test_backup_saves_a_later_catalog.py`
+**Test:** `tests/backups/test_backup_saves_a_later_catalog.py`
 
 **Cost:** Tables that are altered without a moment's pause make a backup fail, as drops do.
 

@@ -10,6 +10,6 @@
 
 **Fix:** So do the removal of a principal and the loss of a right. Wider rights and changes of services may still come early. No write depends on a service, and the change replays under its key.
 
-**Test:** `test_a_right_that_is_taken_away_after_a_hold_is_not_saved_without_the_writes_that_used_it` in `tests/test_holds_under_faults.py`.
+**Test:** `test_a_right_that_is_taken_away_after_a_hold_is_not_saved_without_the_writes_that_used_it` in `tests/backups/test_holds_under_faults.py`.
 
 **Cost:** None.

@@ -19,7 +19,7 @@ voters without it (`src/node/caretaker.h`).
   stops after 12 s, and keeps everything.
 
 **Test:** `test_a_bad_sector_in_the_result_store_is_repaired_from_the_peers`, which checks health and replay again,
-`test_a_bad_sector_in_the_log_is_repaired_from_the_peers`, and `tests/test_bad_sectors.py`.
+`test_a_bad_sector_in_the_log_is_repaired_from_the_peers`, and `tests/disks/test_bad_sectors.py`.
 
 **Cost:** An error that lasts over about three seconds on one node costs it a copy of its results, or at a start of all its groups. With
 fewer than three replicas, or bad sectors on most of them, the operator still has to decide.

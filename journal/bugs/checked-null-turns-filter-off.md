@@ -10,7 +10,7 @@
 
 **Fix:** An absent argument now [carries a mark through its copies](../absent-arguments.md), so the SDK knows which empty optional a filter got, whatever the reducer tested before.
 
-**Test:** The cases `checked_null*` and `test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off` in `tests/test_unseen_slips.py`, and `tests/test_absent_arguments.py`, which has the same with a quantile.
+**Test:** The cases `checked_null*` and `test_a_checked_null_as_the_default_of_an_argument_turns_no_filter_off` in `tests/sdk/test_unseen_slips.py`, and `tests/sdk/test_absent_arguments.py`, which has the same with a quantile.
 
 **Cost:** Services must be built again. After a reducer has read a null, a filter by an empty optional that it computed from an absent argument ends the call, where 0.4.0 could answer.
 

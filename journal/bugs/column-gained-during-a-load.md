@@ -11,6 +11,6 @@ deletion of the file could match all of its rows.
 
 **Fix:** Such a load names the table's last column, as it was when the file was checked, in each piece's `numbered_through`.
 
-**Test:** `tests/test_sources.py`, `test_a_column_that_the_table_gains_during_a_load_changes_no_digest`
+**Test:** `tests/loading/test_sources.py`, `test_a_column_that_the_table_gains_during_a_load_changes_no_digest`
 
 **Cost:** None.

@@ -11,7 +11,7 @@
 **Fix:** Numbers are decimal. `drain` checks its whole list first; a change of the cluster between that check and the requests can still
 refuse a later node, and the command then has named those that drain. The others check their outcomes.
 
-**Test:** `tests/test_misreadings.py`, `test_a_drain_takes_its_numbers_as_decimal_and_all_or_none`, `test_wrong_usage_exits_with_2`,
+**Test:** `tests/loading/test_misreadings.py`, `test_a_drain_takes_its_numbers_as_decimal_and_all_or_none`, `test_wrong_usage_exits_with_2`,
 `test_rows_that_one_answer_cannot_hold_are_an_error` and `test_start_node_fails_if_the_node_cannot_open_its_folder`
 
 **Cost:** `start-node` waits until the node listens, for up to 15 s.

@@ -11,6 +11,6 @@
 **Fix:** Only a refusal of the module and the compiler's own limits are final; the rest is `503 compile_failed`. A pause of the node does
 not count against `compile_timeout`. The compiler's folder is private, too.
 
-**Test:** `tests/test_fault_refusals.py`, `test_a_killed_compiler_is_not_the_modules_fault`.
+**Test:** `tests/calls/test_fault_refusals.py`, `test_a_killed_compiler_is_not_the_modules_fault`.
 
 **Cost:** A deploy that no node can compile is retried until the client's patience ends.

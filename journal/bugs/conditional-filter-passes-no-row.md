@@ -16,6 +16,6 @@ Since e20ee09, the known issue "compares an absent argument with an empty measur
 
 **Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
 
-**Test:** `test_a_filter_that_a_condition_turns_off_passes_every_row` in `tests/test_absent_arguments.py`.
+**Test:** `test_a_filter_that_a_condition_turns_off_passes_every_row` in `tests/sdk/test_absent_arguments.py`.
 
 **Cost:** Services must be built again. After a null, `flag ? args.x : std::nullopt` ends the call if it chooses `nullopt`, with the advice to write `flag ? column == args.x : Filter{}`.

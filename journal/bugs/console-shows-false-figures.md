@@ -14,6 +14,6 @@ route never met a success.
 keeps its counts. Errors have a rate, and a node that is out of touch is not green. A success ends the refusals without a route. A receipt
 names its call and goes when another is asked for, and the browser keeps neither the page nor the id.
 
-**Test:** `tests/test_console_figures.py`, in Chromium.
+**Test:** `tests/monitoring/test_console_figures.py`, in Chromium.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** A later route wins only if it is a special case of the earlier one.
 
-**Test:** `test_of_two_routes_that_cross_the_first_serves` in `tests/test_service_checks.py`.
+**Test:** `test_of_two_routes_that_cross_the_first_serves` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** None.

@@ -23,7 +23,7 @@ The stuck moves keep their places in `arriving[id]` in `next_moves`, so four of 
 **Fix:** A leader that has not heard a wanted learner for 2 s, while the catalog takes that node to be running, hands the group to another voter 2 s later. If the move had been going on, it waits for as long again, up to twice `absent_after`. No leader gives a group back to its preferred one while it has such a learner.
 The catalog's own leader always waits that long, or turns could keep it from ever finding a dead learner absent. A leader reports the members that it does not hear, so `status` names the link.
 
-**Test:** `Repairs.ADrainEndsBesideAnyCutLink`, `Repairs.ADeadNodeIsReplacedByOneThatALeaderCannotReach` and `tests/test_moves_beside_a_cut_link.py`.
+**Test:** `Repairs.ADrainEndsBesideAnyCutLink`, `Repairs.ADeadNodeIsReplacedByOneThatALeaderCannotReach` and `tests/operations/test_moves_beside_a_cut_link.py`.
 
 **Cost:** A destination that dies can cause one or two needless hand-overs. A group with one voter has nobody to hand over to, so its move still waits for the link.
 

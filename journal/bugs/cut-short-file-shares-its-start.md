@@ -10,7 +10,7 @@
 
 **Fix:** The first row is stored first, with a [claim](../sources-of-rows.md#claims) for the whole file, so the second file is refused.
 
-**Test:** `test_a_file_that_was_cut_short_shares_no_row_with_the_next` in `tests/test_sources.py`, and `test_a_load_that_stopped_between_pieces_keeps_its_start` in
+**Test:** `test_a_file_that_was_cut_short_shares_no_row_with_the_next` in `tests/loading/test_sources.py`, and `test_a_load_that_stopped_between_pieces_keeps_its_start` in
 `tests/test_source_claims.py`
 
 **Cost:** See [the kind](files-that-start-alike-share-rows.md).

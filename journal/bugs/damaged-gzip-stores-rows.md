@@ -10,6 +10,6 @@
 
 **Fix:** Nothing is sent before every file has been read through; see [the advised option](advised-option-doubles-rows.md).
 
-**Test:** `tests/test_load_advice.py`, `test_a_damaged_gzip_file_stores_nothing`
+**Test:** `tests/loading/test_load_advice.py`, `test_a_damaged_gzip_file_stores_nothing`
 
 **Cost:** As there.

@@ -10,6 +10,6 @@
 
 **Fix:** The replica of a group with one voter only logs the damage, if its present state does not use that block. The backup fails. A replica with peers is still repaired from them, which lets the backup finish.
 
-**Test:** `test_damage_in_a_block_that_only_a_backup_holds_leaves_an_only_replica_serving` in `tests/test_holds_under_faults.py`.
+**Test:** `test_damage_in_a_block_that_only_a_backup_holds_leaves_an_only_replica_serving` in `tests/backups/test_holds_under_faults.py`.
 
 **Cost:** None.

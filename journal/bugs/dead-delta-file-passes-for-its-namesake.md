@@ -10,6 +10,6 @@
 
 **Fix:** They are matched whole, after decoding them as URIs.
 
-**Test:** `tests/test_clear_evidence.py`, `test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake`
+**Test:** `tests/loading/test_clear_evidence.py`, `test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake`
 
 **Cost:** A file that the log names by an absolute URI needs `--live-files`.

@@ -12,6 +12,6 @@ refusal took 500 ms, and a call's deadline began only then.
 **Fix:** The deadline counts from the arrival, for calls and reads too. It ends the waits for the catalog and for a thread, and an overdue
 body leaves the queue unread. The check of an unknown token before a large body may still take 500 ms.
 
-**Test:** `tests/test_fault_refusals.py`, the last three tests.
+**Test:** `tests/calls/test_fault_refusals.py`, the last three tests.
 
 **Cost:** One timer a write. A call that waited on a paused node has that much less time.

@@ -11,6 +11,6 @@ The manual says only that tables cannot be changed meanwhile.
 
 **Fix:** Expiry goes on beside a job that only repeats the table's present version.
 
-**Test:** `tests/test_expiry_after_a_declaration.py`
+**Test:** `tests/writes/test_expiry_after_a_declaration.py`
 
 **Cost:** None.

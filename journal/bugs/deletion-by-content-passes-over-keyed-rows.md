@@ -14,7 +14,7 @@ empty iterator under a key for a used one.
 one if any such row is missing, or all were kept. It refuses an empty iterator only under the key of a write that used one up in this
 process and failed.
 
-**Test:** `tests/test_sources.py`, `test_a_deletion_by_content_does_not_pass_over_keyed_rows_in_silence`
+**Test:** `tests/loading/test_sources.py`, `test_a_deletion_by_content_does_not_pass_over_keyed_rows_in_silence`
 
 **Cost:** Such a program must be changed: it deletes what `rows()` returns, or inserts with `source=""`. Deleting a file twice is now `409`,
 unless `source` is given.

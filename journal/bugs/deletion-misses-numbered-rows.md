@@ -11,6 +11,6 @@
 **Fix:** Rows without numbers are read under the table's own schema. The answer counts the `missing` ones, and the command fails if there are
 any.
 
-**Test:** `tests/test_sources.py`, `test_a_deletion_reads_a_file_as_its_load_did`
+**Test:** `tests/loading/test_sources.py`, `test_a_deletion_reads_a_file_as_its_load_did`
 
 **Cost:** Such a body is parsed twice.

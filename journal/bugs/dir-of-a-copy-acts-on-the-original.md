@@ -10,6 +10,6 @@
 
 **Fix:** With `--dir`, a URL at which a node of another folder listens is left out.
 
-**Test:** `tests/test_copied_folders.py`, `test_a_command_for_a_stopped_copy_leaves_the_original_alone`
+**Test:** `tests/disks/test_copied_folders.py`, `test_a_command_for_a_stopped_copy_leaves_the_original_alone`
 
 **Cost:** A look through `/proc` for each node that is not running.

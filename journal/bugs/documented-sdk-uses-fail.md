@@ -10,6 +10,6 @@
 
 **Fix:** A stage's budget raises the call's caps. Only the tallies of a `Partial` open dense sums. Keys always reach the reducer. `in()` takes any list that converts exactly, and `test` finds zones as a node does.
 
-**Test:** `sdk/test/doors_test.cc`, and in `tests/test_service_checks.py` the routes `roomy` and `scratch` and `test_the_test_command_takes_a_named_time_zone`.
+**Test:** `sdk/test/doors_test.cc`, and in `tests/sdk/test_service_checks.py` the routes `roomy` and `scratch` and `test_the_test_command_takes_a_named_time_zone`.
 
 **Cost:** Services must be built again. A call copies its keys once more, which takes about 15 µs for 1,000.

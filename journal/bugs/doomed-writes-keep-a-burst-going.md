@@ -11,6 +11,6 @@ Nodes took five times the usual load in writes whose clients gave up before they
 
 **Fix:** A node also counts all the shares of its unfinished writes. From 24,000 on, it refuses a write that touches a partition whose shares have waited for `suspect_after`, or longer for a large write.
 
-**Test:** `tests/test_writes_behind_a_slow_partition.py`.
+**Test:** `tests/overload/test_writes_behind_a_slow_partition.py`.
 
 **Cost:** While a partition has no leader, a busy node refuses writes to it sooner, with `503`. Writes to other partitions are taken as before.

@@ -11,6 +11,6 @@
 
 **Fix:** Each is refused with its cause, and with an option where it can be meant. Spaces are trimmed.
 
-**Test:** `tests/test_misreadings.py`, `test_a_doubtful_file_is_refused`
+**Test:** `tests/loading/test_misreadings.py`, `test_a_doubtful_file_is_refused`
 
 **Cost:** Feeds that rely on one of these readings need the option.

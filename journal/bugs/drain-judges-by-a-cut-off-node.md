@@ -12,6 +12,6 @@
 
 **Fix:** One change of the catalog names all the nodes. The command's own check is deleted.
 
-**Test:** `tests/test_drain_through_a_cut_off_node.py` and `Commands.ADrainOfSeveralNodesDrainsAllOrNone`.
+**Test:** `tests/operations/test_drain_through_a_cut_off_node.py` and `Commands.ADrainOfSeveralNodesDrainsAllOrNone`.
 
 **Cost:** None.

@@ -12,6 +12,6 @@ request also stopped the reading, and so hid any hang-up.
 **Fix:** The node sends such a client the first five bytes of the response ahead. One that has gone answers with a reset, which the node looks for
 every 20 ms. Line ends after a request are passed over at once.
 
-**Test:** `tests/test_hang_ups.py`
+**Test:** `tests/clients/test_hang_ups.py`
 
 **Cost:** A timer for each half-closed request; not measured. A client whose link is cut just after it hung up sends no reset, so only a key is a full guard.

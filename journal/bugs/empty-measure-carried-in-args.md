@@ -12,6 +12,6 @@
 
 Since 0.5.0 [a mark on absent arguments](../absent-arguments.md) has replaced those runs, and their cost below.
 
-**Test:** The cases `empty_carried` and `absent_carried`, and `test_a_null_in_the_place_of_an_absent_argument_is_refused`, in `tests/test_right_services.py`; the cases `null_*` and `narrower_null` in `tests/test_unseen_slips.py`.
+**Test:** The cases `empty_carried` and `absent_carried`, and `test_a_null_in_the_place_of_an_absent_argument_is_refused`, in `tests/sdk/test_right_services.py`; the cases `null_*` and `narrower_null` in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** Nine bytes in each plan's state. A reducer runs at least twice if it has read a null and passes on a copy of an empty optional of a like type. If it fails in that run, so does the call. One that passes an absent argument only where a measure is empty, and the measure otherwise, cannot be told from the slip.

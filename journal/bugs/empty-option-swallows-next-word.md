@@ -10,6 +10,6 @@
 
 **Fix:** `parse_arguments` splits `--null=` into two words, and refuses every other such option. `--ca ""` is refused too.
 
-**Test:** `tests/test_load_advice.py`, `test_an_empty_null_swallows_no_file` and `test_any_other_empty_option_is_wrong_usage`
+**Test:** `tests/loading/test_load_advice.py`, `test_an_empty_null_swallows_no_file` and `test_any_other_empty_option_is_wrong_usage`
 
 **Cost:** An empty partition key must be written `--key ''`.

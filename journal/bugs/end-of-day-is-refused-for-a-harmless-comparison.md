@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `test_a_fine_end_that_chooses_between_equal_ways_is_answered` in `tests/test_fine_times.py`.
+**Test:** `test_a_fine_end_that_chooses_between_equal_ways_is_answered` in `tests/sdk/test_fine_times.py`.
 
 **Cost:** None.
 

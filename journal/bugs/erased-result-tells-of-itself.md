@@ -10,6 +10,6 @@
 
 **Fix:** A read by id gets the tombstone, and the endpoint looks at its principal first. An expired result has no owner any more, and every id of its age gets `410`, used or not.
 
-**Test:** `tests/test_disclosure.py`, `test_anothers_erased_result_looks_like_no_result`.
+**Test:** `tests/access/test_disclosure.py`, `test_anothers_erased_result_looks_like_no_result`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Under that option it gets the tab.
 
-**Test:** `tests/test_escapes_in_one_column.py`.
+**Test:** `tests/loading/test_escapes_in_one_column.py`.
 
 **Cost:** Such a file is now read otherwise. A table without a key refuses it if it holds the old reading.

@@ -10,6 +10,6 @@
 
 **Fix:** It counts all rows and those below the bracket itself, and answers `409` if the percentile has left the bracket.
 
-**Test:** `test_the_exact_percentile_takes_its_rank_from_its_own_rows` in `tests/test_service_checks.py`.
+**Test:** `test_the_exact_percentile_takes_its_rank_from_its_own_rows` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** The second round reads the whole period.

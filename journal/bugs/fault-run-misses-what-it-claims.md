@@ -24,6 +24,6 @@
 
 It still does not slow a disk, repeat a write's key after a restore, change `version_by`, reboot a node beside a lost disk, or check the minute within which an unacknowledged revocation holds.
 
-**Test:** `tests/test_fault_checker.py` doctors a record for each new check of answers. On b4b186c the first run of the new clients caught the `401` for a new token with a large body.
+**Test:** `tests/tooling/test_fault_checker.py` doctors a record for each new check of answers. On b4b186c the first run of the new clients caught the `401` for a new token with a large body.
 
 **Cost:** The short run in the tests takes one more backup and purge.

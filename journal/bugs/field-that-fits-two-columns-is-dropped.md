@@ -10,6 +10,6 @@
 
 **Fix:** Such a name is refused under either option, in a header, in JSON and in a path.
 
-**Test:** `test_a_field_that_fits_two_columns_is_not_left_out` in `tests/test_names_and_keys.py`
+**Test:** `test_a_field_that_fits_two_columns_is_not_left_out` in `tests/loading/test_names_and_keys.py`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** The members of an aggregate are counted through all its bases, and the list must be that long.
 
-**Test:** `test_a_list_that_names_a_member_of_the_base_misses_no_other` in `tests/test_right_services.py`, and the assertions at the end of `sdk/test/doors_test.cc`.
+**Test:** `test_a_list_that_names_a_member_of_the_base_misses_no_other` in `tests/sdk/test_right_services.py`, and the assertions at the end of `sdk/test/doors_test.cc`.
 
 **Cost:** None.

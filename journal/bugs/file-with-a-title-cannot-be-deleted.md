@@ -10,6 +10,6 @@
 
 **Fix:** A body that is refused before its first row of keys, but reads whole as a load, is read as a load.
 
-**Test:** `tests/test_clear_evidence.py`, `test_a_file_with_a_title_can_be_deleted_as_it_was_loaded`
+**Test:** `tests/loading/test_clear_evidence.py`, `test_a_file_with_a_title_can_be_deleted_as_it_was_loaded`
 
 **Cost:** None for other bodies.

@@ -11,7 +11,7 @@
 **Fix:** A file claims its first row, and the nodes also look for a stored row that goes on otherwise. The second file is refused until it has a `source`, and a deletion keeps shared rows.
 See [the design](../sources-of-rows.md). What remains is [a deleted row in a file without a claim](fork-at-an-updated-row.md).
 
-**Test:** `tests/test_sources.py` and `tests/test_source_claims.py`
+**Test:** `tests/loading/test_sources.py` and `tests/test_source_claims.py`
 
 **Cost:** One read of the touched partitions before a body without a key, and before a file's first piece. Pieces that are stored already go
 one at a time. A grown file and a deletion by content scan the table, and need every partition. A claim takes up to 72 bytes, and reading it takes a commit. The manifest and the log have new fields.

@@ -12,6 +12,6 @@
 
 **What failed:** Backups of format 4 left out the keys of writes after the start, so that all applied again. An insert could then [conflict with its own later replacement](../backup-holds.md). And a write without a key leaves nothing by which its repeat could be known.
 
-**Test:** `test_the_start_that_restore_prints_follows_the_search_for_a_node` in `tests/test_first_moment_of_a_backup.py`. `test_a_keyed_write_that_follows_one_without_a_key_stays_in_force` there is expected to fail.
+**Test:** `test_the_start_that_restore_prints_follows_the_search_for_a_node` in `tests/backups/test_first_moment_of_a_backup.py`. `test_a_keyed_write_that_follows_one_without_a_key_stays_in_force` there is expected to fail.
 
 **Cost:** None.

@@ -11,6 +11,6 @@
 **Fix:** Such a file is refused until `--folders=columns` or `--folders=ignore` is given. Storing it unasked would give the rows of a table
 without a key other digests than an earlier load did.
 
-**Test:** `tests/test_load_advice.py`, `test_a_column_that_the_path_names_is_stored_or_refused`
+**Test:** `tests/loading/test_load_advice.py`, `test_a_column_that_the_path_names_is_stored_or_refused`
 
 **Cost:** Loads from such folders need the option.

@@ -10,6 +10,6 @@
 
 **Fix:** It is looked for at every row that is not stored, from the first stored row on.
 
-**Test:** `test_a_file_that_parts_from_another_just_after_an_erased_row_is_refused` in `tests/test_sources.py`.
+**Test:** `test_a_file_that_parts_from_another_just_after_an_erased_row_is_refused` in `tests/loading/test_sources.py`.
 
 **Cost:** The check of a file that has grown covers all its new rows; not measured.

@@ -19,7 +19,7 @@ loads `coffee, coffee`. The table is the same, and `coffee, coffee, cake` must b
 
 A fork is also missed if the first piece has gone and the shared rows that are left lie between two of the rows that are asked for. That could be fixed by sending every new file twice, which has not been tried.
 
-**Test:** `tests/test_unclaimed_files.py`; `tests/test_sources.py`, `test_a_fork_is_seen_after_its_row_was_updated`; `tests/test_source_claims.py`, `test_a_changed_row_lets_no_other_file_add_or_delete`,
+**Test:** `tests/test_unclaimed_files.py`; `tests/loading/test_sources.py`, `test_a_fork_is_seen_after_its_row_was_updated`; `tests/test_source_claims.py`, `test_a_changed_row_lets_no_other_file_add_or_delete`,
 `test_the_first_piece_speaks_for_the_whole_file` and `test_a_fork_at_an_updated_row_is_seen_without_a_claim`. `test_a_fork_at_a_deleted_row_is_seen_without_a_claim` is expected to fail.
 `tests/test_files_whose_start_has_gone.py` has the fork after a lost first piece, and its case `2200` is expected to fail.
 

@@ -10,6 +10,6 @@
 
 **Fix:** So does every 5xx but 501 and 505. A node's own refusal always has the field `retryable`, which still decides.
 
-**Test:** `tests/test_failing_gateways.py`.
+**Test:** `tests/clients/test_failing_gateways.py`.
 
 **Cost:** A gateway that always fails is tried until the client's patience ends.

@@ -12,7 +12,7 @@
 `{}`, so a node's JSON now has the header `Tallyhost-Api`, without which the commands and the Python client take no change for made. A
 field in the body would have been refused by the clients of 0.3.0.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_only_a_nodes_answer_is_a_success` and `test_a_gateways_empty_object_is_no_success`;
-`test_no_change_passes_on_a_gateways_own_answer` in `tests/test_what_clients_believe.py`.
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_only_a_nodes_answer_is_a_success` and `test_a_gateways_empty_object_is_no_success`;
+`test_no_change_passes_on_a_gateways_own_answer` in `tests/clients/test_what_clients_believe.py`.
 
 **Cost:** A new client reports an error for a change that an older node has made. The command's message says so. `drain` has done that since 0.3.0, for nodes that name no catalog version.

@@ -13,7 +13,7 @@ headers](totals-and-second-headers-become-rows.md)
 outside JSON's own numbers, and with two digits of exponent. A lone column's name as a value cannot be told from a second header, so the
 refusal now says to quote it, or to set `headers=keep`. A column with both `1.5` and `1.50` is still proposed as a string, which loses nothing.
 
-**Test:** `tests/test_clear_evidence.py`, `test_an_address_over_two_lines_is_one_value`,
+**Test:** `tests/loading/test_clear_evidence.py`, `test_an_address_over_two_lines_is_one_value`,
 `test_an_exponent_that_no_spreadsheet_wrote_is_exact` and `test_an_option_keeps_a_value_that_is_its_columns_name`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Without an answer, a file that has changed in the last 10 minutes counts as unfinished.
 
-**Test:** `tests/test_another_users_unfinished_file.py`.
+**Test:** `tests/loading/test_another_users_unfinished_file.py`.
 
 **Cost:** Such a file needs `--last-line` if its last line has no line end, also on a file system without leases.

@@ -10,6 +10,6 @@
 
 **Fix:** They send it as `%23`.
 
-**Test:** `tests/test_hash_sign_in_a_route.py`.
+**Test:** `tests/clients/test_hash_sign_in_a_route.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Both clients take a `500` for final if it announces a body of the type `application/problem+json` and has none, which happens only after `HEAD`.
 
-**Test:** `test_a_failed_function_is_final_for_any_method` in `tests/test_head_calls.py`. `GET` is its control. `test_the_command_does_not_repeat_a_failed_head_call` is beside it.
+**Test:** `test_a_failed_function_is_final_for_any_method` in `tests/clients/test_head_calls.py`. `GET` is its control. `test_the_command_does_not_repeat_a_failed_head_call` is beside it.
 
 **Cost:** None.

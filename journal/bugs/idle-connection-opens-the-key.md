@@ -10,6 +10,6 @@
 
 **Fix:** An idle connection that has something to read is dropped before it is used.
 
-**Test:** `test_a_refusal_after_a_pause_is_final` in `tests/test_right_programs.py`.
+**Test:** `test_a_refusal_after_a_pause_is_final` in `tests/sdk/test_right_programs.py`.
 
 **Cost:** One poll for each request.

@@ -10,6 +10,6 @@
 
 **Fix:** A first signal waits until they are recorded.
 
-**Test:** `tests/test_copied_folders.py`, `test_an_interrupted_start_records_every_node_that_it_started`
+**Test:** `tests/disks/test_copied_folders.py`, `test_an_interrupted_start_records_every_node_that_it_started`
 
 **Cost:** None.

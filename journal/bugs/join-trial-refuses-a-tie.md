@@ -10,6 +10,6 @@
 
 **Fix:** The rows are dealt again with each table first, and only a difference in every deal counts.
 
-**Test:** The cases `least_of_*` in `tests/test_unseen_slips.py`.
+**Test:** The cases `least_of_*` in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** More runs, only where the first deal shows a difference. Tables that are read by unlike lists of columns get unlike rows, so a tie may still show in every deal.

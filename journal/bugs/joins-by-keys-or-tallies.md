@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
 
-**Test:** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/test_right_services.py`; the case `subscript` in `tests/test_unseen_slips.py`.
+**Test:** The cases `join_by_keys` and `join_from_tally`, and `test_a_join_that_searches_a_tally_is_refused`, in `tests/sdk/test_right_services.py`; the case `subscript` in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** A store for each use of a tally's `[]`; not measured. A `find` of a constant that misses just after another input's keys were listed is refused too.

@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
 
-**Test:** `Plans.AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot`; `test_a_stage_whose_inputs_cannot_meet_is_refused` and `test_a_wrong_join_that_reads_both_partition_columns_is_refused` in `tests/test_service_checks.py`; and `tests/test_unseen_slips.py` and `tests/joins/test_joins_of_rare_values.py`, with `test_a_wrong_join_that_needs_two_rare_numbers_is_refused`.
+**Test:** `Plans.AJoinIsRefusedThoughNoPartitionHasBothSidesAndAScratchMapIsNot`; `test_a_stage_whose_inputs_cannot_meet_is_refused` and `test_a_wrong_join_that_reads_both_partition_columns_is_refused` in `tests/sdk/test_service_checks.py`; and `tests/sdk/test_unseen_slips.py` and `tests/joins/test_joins_of_rare_values.py`, with `test_a_wrong_join_that_needs_two_rare_numbers_is_refused`.
 
 **Cost:** Services must be built again. The partial of such a stage has one more small tally. A plan over two tables runs four more small invocations on the coordinator, which was not measured. A string literal of 2, 4 or 8 bytes is now compared by a call.
 

@@ -10,6 +10,6 @@
 
 **Fix:** A keyed body is numbered from a SHA-256 of its principal, key and request, whatever its values.
 
-**Test:** `tests/test_sources.py`, `test_a_bodys_source_is_its_key_or_else_its_content`
+**Test:** `tests/loading/test_sources.py`, `test_a_bodys_source_is_its_key_or_else_its_content`
 
 **Cost:** The same rows under a new key are now added. `?source=` brings back numbering by content.

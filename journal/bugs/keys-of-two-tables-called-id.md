@@ -10,6 +10,6 @@
 
 **Fix:** That no longer holds for the name `id`, so the plan must name both columns. Any other shared name, such as `account_id`, says what it numbers, and the list still applies to every input, as the manual says.
 
-**Test:** `test_keys_of_two_tables_that_are_keyed_id_must_be_named` in `tests/test_unseen_slips.py`.
+**Test:** `test_keys_of_two_tables_that_are_keyed_id_must_be_named` in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** It takes a rebuild, after which a right service over two such tables must name both columns.

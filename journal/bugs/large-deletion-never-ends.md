@@ -10,7 +10,7 @@
 
 **Fix:** For over 1,024 places, a partition first lists the row numbers that it holds, and is sent only the places with those. A round has 524,288 places.
 
-**Test:** `test_a_deletion_does_not_send_the_whole_file_to_every_partition` in `tests/test_sources.py`.
+**Test:** `test_a_deletion_does_not_send_the_whole_file_to_every_partition` in `tests/loading/test_sources.py`.
 
 **Cost:** Two requests to a partition in each round, in place of one. The traffic grows with the stored rows that have the file's numbers, so a
 table of very many large files still costs what it did.

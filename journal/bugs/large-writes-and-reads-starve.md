@@ -12,7 +12,7 @@ every 2 s.
 **Fix:** One body of each kind, large or small, is always taken, and small ones keep their quarter. A read's patience doubles each time that
 it runs out, and that of a stored result follows `Tallyhost-Deadline-Ms`.
 
-**Test:** `tests/test_request_bounds.py`, `test_small_writes_do_not_starve_a_large_one`.
+**Test:** `tests/overload/test_request_bounds.py`, `test_small_writes_do_not_starve_a_large_one`.
 `test_a_stored_result_is_awaited_for_as_long_as_the_deadline_says`. `SlowLink.AReadOfRowsIsAwaitedForLongerEachTime`, in the simulator.
 
 **Cost:** A node may hold one large body more than `write_bodies_bytes`.

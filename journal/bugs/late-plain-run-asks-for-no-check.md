@@ -12,6 +12,6 @@ The window is proved and no member is wished for, so `WholeAudit::start` returns
 
 **Fix:** If the plain run has no outcome, the check runs even on a window that is proved, and notes the members that its own rows add to.
 
-**Test:** `tests/test_first_rare_row.py`
+**Test:** `tests/windows/test_first_rare_row.py`
 
 **Cost:** None.

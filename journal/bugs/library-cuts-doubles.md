@@ -22,6 +22,6 @@ A `double` that the service's own code narrowed to a `float` was no compile erro
 
 **Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
 
-**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`.
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/sdk/test_standard_library.py`.
 
 **Cost:** Services must be built again. Building the risk example took 17.1 s of CPU in place of 15.3, once, on a busy machine. The step depends on the names of libc++ 19, which the test would show if they changed.

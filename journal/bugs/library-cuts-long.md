@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** `atol` is still checked. `strtol` and `value_or` [do what C++ says](../arguments.md#numbers).
 
-**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`. The case `cut_by_atol` in `tests/test_right_services.py`.
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/sdk/test_standard_library.py`. The case `cut_by_atol` in `tests/sdk/test_right_services.py`.
 
 **Cost:** A service that tested `errno` after `strtol` now ends the call instead, and should use `strtoll` or `from_chars`. The standard does not allow the specialisations, so a new libc++ may break their compilation.

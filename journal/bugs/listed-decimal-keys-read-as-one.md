@@ -10,6 +10,6 @@
 
 **Fix:** A decimal key may have only digits, a minus sign and one point.
 
-**Test:** `test_a_list_of_decimal_keys_deletes_no_other_key` in `tests/test_names_and_keys.py`
+**Test:** `test_a_list_of_decimal_keys_deletes_no_other_key` in `tests/loading/test_names_and_keys.py`
 
 **Cost:** A key with a decimal comma is refused.

@@ -10,6 +10,6 @@
 
 **Fix:** An integer key takes plain digits only.
 
-**Test:** `tests/test_misreadings.py`, `test_a_list_of_keys_is_not_one_number`
+**Test:** `tests/loading/test_misreadings.py`, `test_a_list_of_keys_is_not_one_number`
 
 **Cost:** None.

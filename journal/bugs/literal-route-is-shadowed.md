@@ -10,6 +10,6 @@
 
 **Fix:** A route that is a special case of an earlier one wins, and a deploy refuses two routes that match the same requests.
 
-**Test:** `test_a_literal_route_is_not_shadowed` in `tests/test_service_checks.py`.
+**Test:** `test_a_literal_route_is_not_shadowed` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** None.

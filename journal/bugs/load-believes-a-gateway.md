@@ -10,6 +10,6 @@
 
 **Fix:** One function reads the answers to all of a load's inserts and looks, and wants both counts that a node always sends.
 
-**Test:** `tests/test_load_through_a_gateway.py`.
+**Test:** `tests/loading/test_load_through_a_gateway.py`.
 
 **Cost:** None.

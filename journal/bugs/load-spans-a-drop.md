@@ -10,6 +10,6 @@
 
 **Fix:** A schema comes with the header `Tallyhost-Table-Id`, and `load` sends it back with each piece. A node that has another table under the name confirms its catalog, and answers `404`.
 
-**Test:** `tests/test_load_over_a_drop.py`.
+**Test:** `tests/loading/test_load_over_a_drop.py`.
 
 **Cost:** One header. A load that had stored nothing yet is refused too, and must be run again.

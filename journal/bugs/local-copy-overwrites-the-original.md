@@ -15,6 +15,6 @@ and what is sent to it is done there. Nothing but the operator's intent differs,
 
 **Fix:** A folder [belongs to one machine and path](../waiting-for-the-operator.md#a-folder-has-a-home), so a clone exits. One that keeps the machine id, the path and the secret is outside the assumptions.
 
-**Test:** `tests/test_copied_folders.py`, `test_a_copy_cannot_prove_itself_to_the_originals_nodes` and `test_what_is_done_through_clones_does_not_reach_the_original`.
+**Test:** `tests/disks/test_copied_folders.py`, `test_a_copy_cannot_prove_itself_to_the_originals_nodes` and `test_what_is_done_through_clones_does_not_reach_the_original`.
 
 **Cost:** A node that was joined by hand needs the new secret.

@@ -10,4 +10,4 @@
 
 **Fix:** Local statics are left out. Two clash only if their functions do, and those are compared.
 
-**Test:** `test_functions_of_two_files_may_have_local_statics_of_one_name` in `tests/test_service_checks.py`.
+**Test:** `test_functions_of_two_files_may_have_local_statics_of_one_name` in `tests/sdk/test_service_checks.py`.

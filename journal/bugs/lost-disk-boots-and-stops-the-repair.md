@@ -12,6 +12,6 @@
 
 **Fix:** Before a lost disk joins, it asks every running node whether a group there has gone on without it, and halts if one has. The question also counts as a sign of life, so no rescue can slip in between the answer and the join.
 
-**Test:** `tests/test_lost_disk_that_boots.py`, and `Rescue.IsNotTakenBackByALostDiskThatBoots`, which needs no race.
+**Test:** `tests/rescues/test_lost_disk_that_boots.py`, and `Rescue.IsNotTakenBackByALostDiskThatBoots`, which needs no race.
 
 **Cost:** A disk that was declared lost by mistake joins only once it reaches every running node.

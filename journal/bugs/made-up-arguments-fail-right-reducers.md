@@ -18,6 +18,6 @@ The documents speak of made-up values only "in the place of nulls". The last for
 
 **Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
 
-**Test:** `test_a_reducer_that_uses_an_argument_only_if_it_is_given_is_answered` in `tests/test_absent_arguments.py`.
+**Test:** `test_a_reducer_that_uses_an_argument_only_if_it_is_given_is_answered` in `tests/sdk/test_absent_arguments.py`.
 
 **Cost:** Services must be built again.

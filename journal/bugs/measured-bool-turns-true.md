@@ -10,6 +10,6 @@
 
 **Fix:** `value()` and `quantile()` give a plain optional again. It is const, so a filter knows one that comes straight from a measure.
 
-**Test:** The cases `measured_bool`, `deduced_optional` and `empty_measure` in `tests/test_right_services.py`.
+**Test:** The cases `measured_bool`, `deduced_optional` and `empty_measure` in `tests/sdk/test_right_services.py`.
 
 **Cost:** An empty value that is first kept in an `auto` variable now ends the call when a filter gets it, like any other copy.

@@ -11,7 +11,7 @@
 **Fix:** A refused body that needs over a quarter of `write_bodies_bytes` reserves its room for 3 s. Smaller bodies of over 64 KiB leave that free, so its retry fits.
 The Python client and the commands give a node that refuses a body of over 1 MiB as overloaded a second try, before they go on to the next.
 
-**Test:** `tests/test_starved_writes.py`
+**Test:** `tests/overload/test_starved_writes.py`
 
 **Cost:** Those bodies can be refused for 3 s after each such refusal, even if no retry comes. A retry that is later, or goes to another node, finds no reservation.
 

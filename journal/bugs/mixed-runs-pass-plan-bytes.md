@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `test_a_long_list_beside_two_fine_times` in `tests/test_right_programs.py`.
+**Test:** `test_a_long_list_beside_two_fine_times` in `tests/sdk/test_right_programs.py`.
 
 **Cost:** None.

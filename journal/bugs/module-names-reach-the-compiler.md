@@ -10,6 +10,6 @@
 
 **Fix:** The module is translated without its custom sections, and the glue asserts the member's type. The native format is 2, and code of format 1 never runs: `deploy::Remakes` compiles the `.wasm` again, or has a peer do it, and keeps the outcome in `remade/`. The catalog goes on naming the earlier code, so no change of the catalog is needed at the upgrade.
 
-**Test:** `CompileTest.NamesInACustomSectionChangeNothing`, `DeployTest.CodeOfAnotherReleaseIsMadeAgainByWhicheverNodeCan`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/test_service_checks.py`.
+**Test:** `CompileTest.NamesInACustomSectionChangeNothing`, `DeployTest.CodeOfAnotherReleaseIsMadeAgainByWhicheverNodeCan`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** At its first start a node compiles each live service once, before it is ready. A service whose `.wasm` is lost, or a cluster without any toolchain, needs a new deploy; `status` says so.

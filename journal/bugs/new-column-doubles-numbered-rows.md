@@ -11,6 +11,6 @@
 **Fix:** In a table that has been altered, the nodes also look for the digests of fewer columns, and refuse with the option
 `numbered_through`.
 
-**Test:** `tests/test_sources.py`, `test_a_column_that_the_table_gains_doubles_no_row`
+**Test:** `tests/loading/test_sources.py`, `test_a_column_that_the_table_gains_doubles_no_row`
 
 **Cost:** In such a table, a body that only adds nullable values to a stored one needs a `source`.

@@ -13,6 +13,6 @@ A new principal of another name got `422 key_reused` for its first use of that k
 
 Another lead proved harmless: `reconcile` may take the count of ordinals from one side and the admin that a restore made from the other. One ordinal is then passed over, and none is given twice.
 
-**Test:** `tests/test_ids_after_a_rescue.py`, `Commands.SkippedIdsOfPrincipalsTakeNoOrdinals` and `Reconcile.NoOrdinalIsGivenTwiceIfOnlyOneSideHasPutTheAdminOfARestore`.
+**Test:** `tests/rescues/test_ids_after_a_rescue.py`, `Commands.SkippedIdsOfPrincipalsTakeNoOrdinals` and `Reconcile.NoOrdinalIsGivenTwiceIfOnlyOneSideHasPutTheAdminOfARestore`.
 
 **Cost:** The entry has one more field, which 0.5.0 cannot read. A forgotten principal that is made again is a new one, so its repeats are carried out anew.

@@ -14,7 +14,7 @@ did the same command for Parquet with round floats in a string column, or with S
 Parquet, `load` runs the converter in both ways and asks for that row. If only the old one is stored, the load is refused, and names the option that reads the file as before.
 The `upgrade` tester found the header `"id", "name"` at c1e4fcb, whose texts b4b186c had not trimmed.
 
-**Test:** `tests/test_sources.py`, `test_a_file_that_was_read_plainly_is_not_doubled_by_an_option` and
+**Test:** `tests/loading/test_sources.py`, `test_a_file_that_was_read_plainly_is_not_doubled_by_an_option` and
 `test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled`; `tests/test_old_readings.py`
 
 **Cost:** More readings, up to the first row that differs. A Parquet file has them only with floats for a string column, or times and a `--timezone`. Not measured.

@@ -10,6 +10,6 @@
 
 **Fix:** It refreshes the copy before it refuses a token or a right, as the check of a small request does.
 
-**Test:** `tests/test_old_catalog.py`, the two tests with a large body.
+**Test:** `tests/operations/test_old_catalog.py`, the two tests with a large body.
 
 **Cost:** A refusal of an unknown token takes one round trip to the catalog's leader.

@@ -10,6 +10,6 @@
 
 **Fix:** A node that is down, and whose disk was declared lost, no longer counts.
 
-**Test:** `tests/test_repair_after_a_rescue.py`.
+**Test:** `tests/rescues/test_repair_after_a_rescue.py`.
 
 **Cost:** A move may be planned for a group whose lost disks were named in separate commands, which do not add up. It then waits for the group.

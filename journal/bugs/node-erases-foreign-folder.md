@@ -10,6 +10,6 @@
 
 **Fix:** A folder must be empty, but for `lost+found` and empty folders, or have a node's mark, log or catalog. A backup is refused with a pointer to `restore`.
 
-**Test:** `tests/test_data_folder.py`.
+**Test:** `tests/disks/test_data_folder.py`.
 
 **Cost:** A new node no longer starts on a folder that also holds other files, such as its settings.

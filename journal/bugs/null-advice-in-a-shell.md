@@ -10,6 +10,6 @@
 
 **Fix:** It prints `--null='\N'`. No other advice has a character that a shell reads.
 
-**Test:** `test_the_advice_for_an_escaped_null_can_be_pasted` in `tests/test_pasted_advice.py`.
+**Test:** `test_the_advice_for_an_escaped_null_can_be_pasted` in `tests/loading/test_pasted_advice.py`.
 
 **Cost:** None.

@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
 
-**Test:** `test_a_null_that_an_algorithm_passes_over_ends_the_call` in `tests/test_absent_arguments.py`.
+**Test:** `test_a_null_that_an_algorithm_passes_over_ends_the_call` in `tests/sdk/test_absent_arguments.py`.
 
 **Cost:** See that bug.

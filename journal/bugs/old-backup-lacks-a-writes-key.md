@@ -12,6 +12,6 @@ partition was copied before the write, the repeat counts as new, and its rows ge
 **Fix:** The restore of such a backup, if it has a table without a key, reads its write ids and adds the missing claim for each, in the partition that the id
 selects. Asking the rows' partitions for the old id instead would cost every keyed insert a second reading and a round of commits.
 
-**Test:** `test_writes_from_during_an_old_backup_can_be_sent_again` in `tests/test_old_keys.py`
+**Test:** `test_writes_from_during_an_old_backup_can_be_sent_again` in `tests/upgrades/test_old_keys.py`
 
 **Cost:** Such a restore reads the ids twice more, and holds about 100 bytes for each key of the backup's last day. A step of a restore has a new field.

@@ -13,7 +13,7 @@ list, `service rollback` went back two versions.
 of the body or the success of an empty one, passes through `Ingest::finish_if_current`. A refused read of a key has the same rule. Without
 confirmation the answer is `503`. `status` and `declare-lost` still work without a leader.
 
-**Test:** `tests/test_old_catalog.py`, `test_what_cannot_be_confirmed_is_not_final`.
+**Test:** `tests/operations/test_old_catalog.py`, `test_what_cannot_be_confirmed_is_not_final`.
 
 **Cost:** Without a leader of the catalog there are no lists, a bad row gets `503` after 2 s, and `load` cannot start, since it asks for the
 schema.

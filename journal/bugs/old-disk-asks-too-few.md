@@ -10,7 +10,7 @@
 
 **Fix:** Rules 3 and 6 of [the design](../doubt-and-swaps.md): it also awaits the holders in a catalog that other nodes have confirmed, and a replica keeps the configuration that removed it.
 
-**Test:** `OldCopies.*`, `Schedules.AReplicaThatReturnsToAGroupStillTellsAnOldDiskWhereTheGroupWent` and `tests/test_old_and_lost_disks.py`.
+**Test:** `OldCopies.*`, `Schedules.AReplicaThatReturnsToAGroupStillTellsAnOldDiskWhereTheGroupWent` and `tests/rescues/test_old_and_lost_disks.py`.
 
 **Cost:** Replica records have format 3. After a reboot, the only node of a cluster waits for its seeds. A reboot takes a round trip more; not measured.
 

@@ -16,7 +16,7 @@ is read as before if the key is an old one; the `upgrade` tester found that `400
 Such a key is stored under a hash of its table's id. So the first change of the catalog by release 0.5.0 notes the id of each table, in `old_tables`. For `result_retention` after a node's start, a keyed delete, replace or update
 of a later table of such a name also asks for the key under that id. A table that an earlier release has itself dropped left no name, so a repeat reaches its successor as it did under that release.
 
-**Test:** `tests/test_old_keys.py`, on a data folder of b4b186c, and `OldKeys.*`.
+**Test:** `tests/upgrades/test_old_keys.py`, on a data folder of b4b186c, and `OldKeys.*`.
 
 **Cost:** Such a repeat needs every partition. A keyed body that is refused for its text needs its key's partition, and gets `503` while that is down.
 The catalog and its entries have a new field, and the names of the tables from before the upgrade stay in it after a drop. A write to the successor of such a table needs a third partition during a node's first day.

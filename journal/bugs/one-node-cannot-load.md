@@ -10,6 +10,6 @@
 
 **Fix:** A deploy is refused if some node has no room. A node that cannot load a live service becomes ready but avoids leading, unless the service's files are lost. Services are also loaded one at a time: five that started together on a small node left each other no memory, at every retry.
 
-**Test:** `tests/test_small_nodes.py`
+**Test:** `tests/overload/test_small_nodes.py`
 
 **Cost:** If no node can load a service whose files exist, elections start 250 ms later and leaders are not balanced.

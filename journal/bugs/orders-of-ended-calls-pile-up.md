@@ -10,7 +10,7 @@
 
 **Fix:** The next wave withdraws the order, also through a relay. A host starts no further instance for it.
 
-**Test:** `tests/test_ended_calls.py`. No test shows the withdrawal through a relay by itself.
+**Test:** `tests/calls/test_ended_calls.py`. No test shows the withdrawal through a relay by itself.
 
 **Cost:** A host keeps a flag for each open order, which was not timed, and a wave has a new field. An instance that is running still runs to its end.
 

@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
 
-**Test:** `test_a_cast_in_the_services_own_initialiser_cuts` in `tests/test_right_programs.py`.
+**Test:** `test_a_cast_in_the_services_own_initialiser_cuts` in `tests/sdk/test_right_programs.py`.
 
 **Cost:** None.

@@ -11,7 +11,7 @@ folder brought back deleted rows.
 
 **Fix:** Floats are spelled in full and checked first. The others are refused. Spark's INT96 is an instant.
 
-**Test:** `tests/test_misreadings.py`, `test_parquet_values_keep_their_meaning`, `test_early_days_of_sparks_old_calendar_are_refused` and
+**Test:** `tests/loading/test_misreadings.py`, `test_parquet_values_keep_their_meaning`, `test_early_days_of_sparks_old_calendar_are_refused` and
 `test_the_files_of_a_delta_table_are_refused`
 
 **Cost:** A whole 32-bit float above 2^24 with more than six digits is refused as an integer.

@@ -10,6 +10,6 @@
 
 **Fix:** It does not compile.
 
-**Test:** `test_a_partial_by_value_does_not_compile` in `tests/test_service_checks.py`.
+**Test:** `test_a_partial_by_value_does_not_compile` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** None.

@@ -10,7 +10,7 @@
 
 **Fix:** Each is refused.
 
-**Test:** `tests/test_misreadings.py`, `test_another_charset_is_refused_unless_it_reads_the_same` and
+**Test:** `tests/loading/test_misreadings.py`, `test_another_charset_is_refused_unless_it_reads_the_same` and
 `test_a_request_that_says_more_than_would_be_read_is_refused`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** For a path of over 4 KiB they send its SHA-256.
 
-**Test:** `tests/test_long_paths.py`.
+**Test:** `tests/clients/test_long_paths.py`.
 
 **Cost:** Such a path is refused even if a proxy has only spelled it otherwise.

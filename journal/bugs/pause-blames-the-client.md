@@ -10,6 +10,6 @@
 
 **Fix:** A period in which the node was held up is not judged.
 
-**Test:** `tests/test_request_bounds.py`, `test_a_node_does_not_blame_an_upload_for_its_own_pause`.
+**Test:** `tests/overload/test_request_bounds.py`, `test_a_node_does_not_blame_an_upload_for_its_own_pause`.
 
 **Cost:** None.

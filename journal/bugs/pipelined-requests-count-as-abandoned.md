@@ -11,6 +11,6 @@
 **Fix:** A pipelined request counts as abandoned only if the connection was reset, as it is when an earlier answer meets a client that has gone.
 A write without a key still gets `504` if it waited for over a second, also behind its own connection's requests.
 
-**Test:** `test_a_client_that_pipelines_and_closes_its_side_gets_every_answer` in `tests/test_hang_ups.py`.
+**Test:** `test_a_client_that_pipelines_and_closes_its_side_gets_every_answer` in `tests/clients/test_hang_ups.py`.
 
 **Cost:** None.

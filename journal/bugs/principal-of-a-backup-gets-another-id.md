@@ -14,7 +14,7 @@
 `RestoredPrincipals.AnAdminThatCameAfterTheBackupGetsItsFirstOrdinal` is expected to fail. Step 5 of the restore has the operator remove the restore's admin first, after which the new one gets its first ordinal
 (`AnAdminGetsItsFirstOrdinalIfTheRestoresOwnWasRemovedBefore`). A fix could keep the ordinal of a key's first use with its claim. That changes the formats of the catalog and of claims, and was not built.
 
-**Test:** `tests/test_principals_after_a_restore.py`, and `RestoredPrincipals.GetTheirFirstOrdinalsAndNoIdOfAnother` for all short histories.
+**Test:** `tests/backups/test_principals_after_a_restore.py`, and `RestoredPrincipals.GetTheirFirstOrdinalsAndNoIdOfAnother` for all short histories.
 
 **Cost:** A restored cluster lists such a principal before it is made again. One that came and went while the backup ran must be made again too, as any later one must. Backups of earlier releases still skip the ordinals of principals that were made while they ran. The catalog has two more fields, within format 6.
 

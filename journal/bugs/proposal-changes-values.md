@@ -11,6 +11,6 @@ skipped.
 
 **Fix:** Such columns stay text. A declared type holds only if all files declare it. What no table can hold is refused.
 
-**Test:** `tests/test_misreadings.py`, the three tests of proposals
+**Test:** `tests/loading/test_misreadings.py`, the three tests of proposals
 
 **Cost:** Amounts that are written both as `1.5` and `1.50` are proposed as text. Only a column's first 4,096 fractions are compared.

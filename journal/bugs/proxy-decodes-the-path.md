@@ -13,7 +13,7 @@ But a client can tell it. `tallyhost call` and the Python client repeat a path w
 refuses the call if the two differ in meaning. For clients that send no such header, no fix is possible. `docs/proxies.md` gives a set-up
 that keeps the path, and a test runs that text.
 
-**Test:** `tests/test_proxy.py`, `test_the_projects_clients_get_no_answer_for_a_decoded_path`.
+**Test:** `tests/clients/test_proxy.py`, `test_the_projects_clients_get_no_answer_for_a_decoded_path`.
 `test_a_proxy_that_decodes_the_path_changes_no_answer` is expected to fail.
 
 **Cost:** The tests need nginx. Behind a proxy that rewrites paths on purpose, those clients' calls with such a path are refused.

@@ -10,6 +10,6 @@
 
 **Fix:** It has its own reason, `held_by_backup`, for which the command goes on asking for up to seven hours.
 
-**Test:** `test_a_purge_outwaits_a_hold_that_lasts_longer_than_it_bears_failures` in `tests/test_holds_under_faults.py`.
+**Test:** `test_a_purge_outwaits_a_hold_that_lasts_longer_than_it_bears_failures` in `tests/backups/test_holds_under_faults.py`.
 
 **Cost:** None.

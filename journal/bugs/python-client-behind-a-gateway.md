@@ -11,6 +11,6 @@ an empty `200`.
 
 **Fix:** It uses the path, judges an answer without `retryable` by its status, and counts one without a length or chunks as none.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_python_behind_a_gateway`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_python_behind_a_gateway`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** A `Decimal` is a bare number. Writes take the options that refusals name.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_python_sends_numbers_exactly`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_python_sends_numbers_exactly`
 
 **Cost:** A `Decimal` for a string column must be passed as `str`.

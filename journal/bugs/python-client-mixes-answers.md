@@ -10,6 +10,6 @@
 
 **Fix:** A request takes a connection out of a list, in which each has its process, and puts it back only after a whole answer.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_a_python_client_may_be_shared_by_threads_and_forks`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_a_python_client_may_be_shared_by_threads_and_forks`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** A deploy's first attempt gets half of the patience too.
 
-**Test:** `test_a_deploy_moves_on_from_a_frozen_node` in `tests/test_python_frozen_node.py`.
+**Test:** `test_a_deploy_moves_on_from_a_frozen_node` in `tests/clients/test_python_frozen_node.py`.
 
 **Cost:** A deploy that is slower than that is sent a second time, under its key.

@@ -10,6 +10,6 @@
 
 **Fix:** They define `__reduce__`.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_python_errors_cross_between_processes`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_python_errors_cross_between_processes`
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Both take `deadline_ms`.
 
-**Test:** `test_a_stored_result_is_read_under_the_deadline_that_is_asked_for` in `tests/test_failing_gateways.py`.
+**Test:** `test_a_stored_result_is_read_under_the_deadline_that_is_asked_for` in `tests/clients/test_failing_gateways.py`.
 
 **Cost:** None.

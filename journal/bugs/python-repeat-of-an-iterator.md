@@ -11,6 +11,6 @@
 **Fix:** `Unknown.rows` has the rows. An empty iterator under the key of a failed write that used one up is refused, and so is another body under a key whose outcome this
 client left open.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_python_repeats_no_write_without_its_rows`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_python_repeats_no_write_without_its_rows`
 
 **Cost:** None.

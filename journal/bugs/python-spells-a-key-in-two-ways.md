@@ -10,6 +10,6 @@
 
 **Fix:** Both go through JSON. `None` is refused.
 
-**Test:** `tests/test_python_keys_in_queries.py`.
+**Test:** `tests/clients/test_python_keys_in_queries.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** If it could, and there is another URL, the first attempt gets half of the patience.
 
-**Test:** `tests/test_python_frozen_node.py`.
+**Test:** `tests/clients/test_python_frozen_node.py`.
 
 **Cost:** A write that is slower than that is sent a second time, under its key.

@@ -10,6 +10,6 @@
 
 **Fix:** A connection that fails closes all idle ones.
 
-**Test:** `tests/test_python_dead_connections.py`.
+**Test:** `tests/clients/test_python_dead_connections.py`.
 
 **Cost:** Sound idle connections are made anew after a failure.

@@ -10,6 +10,6 @@
 
 **Fix:** A node has two reads out in each result group, and the others wait in line until their deadlines.
 
-**Test:** `tests/test_result_reads.py`.
+**Test:** `tests/overload/test_result_reads.py`.
 
 **Cost:** One node reads at most two results of a group in each round trip and fence. It was not measured. A leader can still hold two bodies for each node that asks it, and replays under a key are bounded by admission alone.

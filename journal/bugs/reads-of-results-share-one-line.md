@@ -10,6 +10,6 @@
 
 **Fix:** The principals that wait take turns.
 
-**Test:** `tests/test_result_read_turns.py`.
+**Test:** `tests/overload/test_result_read_turns.py`.
 
 **Cost:** None.

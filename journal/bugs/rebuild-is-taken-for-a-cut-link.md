@@ -17,6 +17,6 @@ So `Mover::get_out_of_the_way` takes the learner to be silent, and hands the gro
 
 **Fix:** `silent` holds members, and a link is named only for the disk that the catalog has on record.
 
-**Test:** `tests/test_rebuild_under_writes.py`.
+**Test:** `tests/disks/test_rebuild_under_writes.py`.
 
 **Cost:** None.

@@ -11,6 +11,6 @@
 **Fix:** A success is a `2xx` with a JSON object, and that of a change has no field but `unheard`. The Python client does the same, and a
 call's success must name its artifact.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_only_a_nodes_answer_is_a_success`
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_only_a_nodes_answer_is_a_success`
 
 **Cost:** Another server that answers exactly `{}` still passes. A header of our own would end that, but gateways may drop it.

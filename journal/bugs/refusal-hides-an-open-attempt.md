@@ -14,6 +14,6 @@ A gateway's answer, a `401`, a `403`, `path_changed` and a write's `500` do not.
 
 **What failed:** The first fix counted attempts, and took any JSON with a `code` for a node's. See [what that left](repeat-is-still-reported-as-refused.md).
 
-**Test:** `tests/test_refusal_after_an_open_attempt.py`, which also shows that a node's `400`, `404` and `409` stay final, and that a dead node opens no key.
+**Test:** `tests/clients/test_refusal_after_an_open_attempt.py`, which also shows that a node's `400`, `404` and `409` stay final, and that a dead node opens no key.
 
 **Cost:** If a token is revoked between two attempts, the error comes only when the client's patience ends. A verdict is that of its moment: if the table is created or altered while an earlier attempt is still on its way, that attempt can pass, for up to 30 s after it arrived.

@@ -11,7 +11,7 @@
 **Fix:** The change first commits an entry without effect in every partition, and closes the table only once all have answered. A partition that
 fails in the moment between the two rounds still keeps the table closed until it is back, for 20 s at most.
 
-**Test:** `tests/test_closed_tables.py`, `LateChanges.ADropThatCannotReachAPartitionNeverClosesItsTable`
+**Test:** `tests/writes/test_closed_tables.py`, `LateChanges.ADropThatCannotReachAPartitionNeverClosesItsTable`
 
 **Cost:** One more commit in every partition for each such try.
 

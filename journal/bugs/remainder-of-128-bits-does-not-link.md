@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** The SDK defines the two symbols of the stack protector.
 
-**Test:** `test_remainders_of_128_bits_and_doubles_as_text_link` in `tests/test_standard_library.py`.
+**Test:** `test_remainders_of_128_bits_and_doubles_as_text_link` in `tests/sdk/test_standard_library.py`.
 
 **Cost:** None.

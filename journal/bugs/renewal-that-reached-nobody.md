@@ -10,6 +10,6 @@
 
 **Fix:** It answers `503` if any partition has missed the renewal. The command then tries the next node a second later.
 
-**Test:** `test_a_renewal_that_reaches_no_leader_fails` in `tests/test_holds_under_faults.py`.
+**Test:** `test_a_renewal_that_reaches_no_leader_fails` in `tests/backups/test_holds_under_faults.py`.
 
 **Cost:** While a partition has no leader, the others get more renewals.

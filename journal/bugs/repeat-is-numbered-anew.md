@@ -10,6 +10,6 @@
 
 **Fix:** The second reading numbers the rows by the first one's columns.
 
-**Test:** `tests/test_repeats_after_changes.py`
+**Test:** `tests/writes/test_repeats_after_changes.py`
 
 **Cost:** None.

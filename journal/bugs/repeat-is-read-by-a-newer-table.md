@@ -12,7 +12,7 @@ gained `version_by`, a repeat got a final `400`.
 **Fix:** The claim keeps a note of the table as it was (`KeyNote`), and a repeat is read by that. A refused body first looks for such a
 note, which leaves its key unused. Keys of earlier releases have no note, and are read as before.
 
-**Test:** `tests/test_repeated_writes.py`, the tests of `version_by` and of an ignored field.
+**Test:** `tests/writes/test_repeated_writes.py`, the tests of `version_by` and of an ignored field.
 
 **Cost:** The log has a new kind of entry, which earlier releases cannot read. A keyed body with a bad row costs one entry if the table has
 ever been altered.

@@ -14,6 +14,6 @@
 
 **Fix:** [One rule](refusal-hides-an-open-attempt.md) decides all three. A node's refusal is known by `retryable`, `reason` and one of the documented codes together, and for `HEAD` by its content type. A request starts open if the client holds its key as open, or if it is given the `key` of an `Unknown`, which is a marked string.
 
-**Test:** `tests/test_refusals_of_repeats.py`.
+**Test:** `tests/clients/test_refusals_of_repeats.py`.
 
 **Cost:** None beyond that rule's. A new client that gets only the text of a key takes it for unused. Otherwise a wrong token would never be reported to a program that makes its own keys.

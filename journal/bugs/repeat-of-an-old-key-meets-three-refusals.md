@@ -16,6 +16,6 @@ No row was doubled. No fix caused it: [the fix](old-keys-have-no-note.md) says t
 
 **Fix:** `read_as_before` turns these three checks off too. It runs only once the key is known to be an old one.
 
-**Test:** `test_a_repeat_with_a_value_that_is_now_refused_gets_its_first_counts` in `tests/test_old_values.py`. It needs `old-values.tar.xz` in `tests/fixtures/logs/`: the folder of a node of b4b186c with 4 partitions, after `VALUES` was made as the table `values` and each `post_old_value` was sent.
+**Test:** `test_a_repeat_with_a_value_that_is_now_refused_gets_its_first_counts` in `tests/upgrades/test_old_values.py`. It needs `old-values.tar.xz` in `tests/fixtures/logs/`: the folder of a node of b4b186c with 4 partitions, after `VALUES` was made as the table `values` and each `post_old_value` was sent.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Before a change under a key is answered, its list is committed in a further entry. The first such entry wins, and every answer is read from it.
 
-**Test:** `tests/test_repeated_changes.py`
+**Test:** `tests/writes/test_repeated_changes.py`
 
 **Cost:** One more commit and one fenced read for each change under a key. Catalog format 5.

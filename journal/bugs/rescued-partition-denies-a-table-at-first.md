@@ -11,6 +11,6 @@ got `404 unknown_table` with `retryable: false`, in eight runs of eight. A clien
 
 **Fix:** A new leader [proposes the missing tables](rescued-partition-lacks-a-table.md) at its election, before the writes that have waited. A write that comes first all the same gets `503 table_pending`, unless the partition has the id among its dropped ones.
 
-**Test:** `test_a_rescued_partition_does_not_deny_a_listed_table[at_once]` in `tests/test_writes_right_after_a_rescue.py`.
+**Test:** `test_a_rescued_partition_does_not_deny_a_listed_table[at_once]` in `tests/rescues/test_writes_right_after_a_rescue.py`.
 
 **Cost:** None.

@@ -12,6 +12,6 @@ A call that read a column which the partition had missed got the same. The refus
 **Fix:** A version shares the partition's set of dropped tables. Any other missing table, and any missing column, is `503 table_pending`. Reads and look-ups ask again until their deadline.
 Writes, deletes and claims already made that difference. Backups and purges read no table by its id, and wait for a drop that a partition has missed.
 
-**Test:** `PartitionTest.AReadTellsATableThatIsYetToComeFromADroppedOne` and `tests/test_reads_right_after_a_rescue.py`.
+**Test:** `PartitionTest.AReadTellsATableThatIsYetToComeFromADroppedOne` and `tests/rescues/test_reads_right_after_a_rescue.py`.
 
 **Cost:** One pointer in each version.

@@ -12,7 +12,7 @@
 Since 0.5.0, once any disk has been declared lost, a partition's leader also compares its tables with the catalog, at its election and every `sweep_interval` (`TableKeeper`). It puts what is missing or older into the log itself.
 It never drops a table on the word of its own copy of the catalog, which an earlier release may have left split. It sends `RepeatDrop`, and the catalog's group queues the drop if that id is no longer in use.
 
-**Test:** `tests/test_tables_after_a_rescue.py`, `tests/test_rescued_tables.py` and `Commands.OnlyTheDropOfADroppedTableIsRepeated`.
+**Test:** `tests/rescues/test_tables_after_a_rescue.py`, `tests/rescues/test_rescued_tables.py` and `Commands.OnlyTheDropOfADroppedTableIsRepeated`.
 
 **Cost:** Catalog format 6. After a declaration of several nodes, tables cannot be changed until every partition has a leader again. A purge or a backup gets `503` while a partition still has a dropped table.
 

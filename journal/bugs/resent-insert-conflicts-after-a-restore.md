@@ -11,6 +11,6 @@
 **Fix:** Each partition is saved as it was at the backup's start, with exactly the keys of the writes that it had by then: see
 [backup-holds.md](../backup-holds.md). A write that is sent again then either replays or meets the rows that it first met.
 
-**Test:** `test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced`, and `tests/test_backup_holds.py`.
+**Test:** `test_an_insert_from_during_a_backup_can_be_sent_again_after_one_of_its_rows_was_replaced`, and `tests/backups/test_backup_holds.py`.
 
 **Cost:** See that entry. Backups have format 5, and manifests of format 4 have the holds.

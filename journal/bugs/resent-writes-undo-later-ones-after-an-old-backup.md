@@ -14,6 +14,6 @@ share is missing. Then the other id of the pair is only *reserved*: it has the w
 
 **What failed:** 0.5.0 left such pairs alone, since to add the other id as a write would make a repeat pass over its rows. One in as many empty deletions as there are partitions still applied again.
 
-**Test:** `tests/test_resending_after_an_old_backup.py`, and `RestoreSteps.AReservedIdTakesItsOwnWriteOnceAndNoOther`.
+**Test:** `tests/upgrades/test_resending_after_an_old_backup.py`, and `RestoreSteps.AReservedIdTakesItsOwnWriteOnceAndNoOther`.
 
 **Cost:** Every restore of a backup of a release before 0.3.0 now reads its write ids twice more. A step of a restore has a new field.

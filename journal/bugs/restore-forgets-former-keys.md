@@ -10,6 +10,6 @@
 
 **Fix:** It does.
 
-**Test:** `test_keys_are_refused_once_the_table_is_partitioned_differently` in `tests/test_service_checks.py`.
+**Test:** `test_keys_are_refused_once_the_table_is_partitioned_differently` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** None.

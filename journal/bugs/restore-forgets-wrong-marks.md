@@ -10,6 +10,6 @@
 
 **Fix:** It does.
 
-**Test:** `test_a_marked_stage_is_right_after_a_restore` in `tests/test_wrong_marks.py`.
+**Test:** `test_a_marked_stage_is_right_after_a_restore` in `tests/sdk/test_wrong_marks.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** Every declaration is noted. The last step is proposed only once the catalog has a leader, and not while the node knows of a lost disk that the catalog lacks. Disks that are lost between that check and the commit, and declared within the change's deadline, count as lost just after the restore.
 
-**Test:** `tests/test_rescues_that_a_restore_misses.py`.
+**Test:** `tests/rescues/test_rescues_that_a_restore_misses.py`.
 
 **Cost:** After any `declare-lost`, a running restore must be run again.

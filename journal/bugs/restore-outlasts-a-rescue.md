@@ -10,6 +10,6 @@
 
 **Fix:** A `declare-lost` of several nodes is noted in the running restore, whose last step is then refused. Run again, the command goes through all groups and sends what they lack.
 
-**Test:** `tests/test_rescue_during_a_restore.py`.
+**Test:** `tests/rescues/test_rescue_during_a_restore.py`.
 
 **Cost:** Such a restore must be run again even if nothing was lost. The catalog has one more field, within format 6.

@@ -14,6 +14,6 @@ With four data nodes the groups were repaired, and the same stop cost nothing.
 
 **Fix:** A dead or draining data node is left out of the plan of the results, unless the others and the gateways are too few.
 
-**Test:** `tests/test_results_of_a_dead_node.py`.
+**Test:** `tests/operations/test_results_of_a_dead_node.py`.
 
 **Cost:** None.

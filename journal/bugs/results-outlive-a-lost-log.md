@@ -10,6 +10,6 @@
 
 **Fix:** The first purge of each run clears the range of every result group that has no replica on the node. That is not done at the start, when they may be the last copy, so until a purge they keep their room.
 
-**Test:** `tests/test_stray_results.py`.
+**Test:** `tests/erasure/test_stray_results.py`.
 
 **Cost:** That purge rewrites the files around each such range. It was not measured.

@@ -10,6 +10,6 @@
 
 **Fix:** A dialler withholds its proof from any node but the one that it wants, so the other side never finishes that handshake. The wire's version stays.
 
-**Test:** `tests/test_reused_address.py`.
+**Test:** `tests/operations/test_reused_address.py`.
 
 **Cost:** None.

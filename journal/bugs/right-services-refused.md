@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** `partition` takes one `Rows` or `Groups`, and there is no trial. Tables meet in [a `key`](../shapes.md), whose answer cannot depend on where rows lie, or each has a `row`.
 
-**Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/test_right_services.py`; `test_the_right_service_is_answered` in `tests/test_unseen_slips.py`; `test_two_sums_over_unlike_tables_are_answered`.
+**Test:** `test_a_right_service_is_answered` and `test_a_copy_of_an_absent_argument_is_told_from_a_null_key` in `tests/sdk/test_right_services.py`; `test_the_right_service_is_answered` in `tests/sdk/test_unseen_slips.py`; `test_two_sums_over_unlike_tables_are_answered`.
 
 **Cost:** The speed of the smaller blocks was not measured.
 

@@ -11,6 +11,6 @@
 **Fix:** It is printed in quotes. An update of such a table marks the digest as not given, and a row without a given key is never inserted.
 Old log entries apply as before.
 
-**Test:** `tests/test_sources.py`, `test_a_correction_outlives_tools_that_round_and_invents_no_row`
+**Test:** `tests/loading/test_sources.py`, `test_a_correction_outlives_tools_that_round_and_invents_no_row`
 
 **Cost:** Programs get `_digest` as a string.

@@ -10,6 +10,6 @@
 
 **Fix:** Rounds ask for no more new keys than there is room for under the cap. A top that cannot be proved so is shuffled.
 
-**Test:** `TopK.RoundsStayWithinTheCapOnKeysHoweverTheHostsShareThem`, and `tests/test_rounds_pass_the_cap_on_keys.py`.
+**Test:** `TopK.RoundsStayWithinTheCapOnKeysHoweverTheHostsShareThem`, and `tests/calls/test_rounds_pass_the_cap_on_keys.py`.
 
 **Cost:** Under a low cap, some tops take a shuffle in place of a round. The default cap is far above what a round brings. Not measured.

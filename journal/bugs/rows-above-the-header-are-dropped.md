@@ -11,6 +11,6 @@
 **Fix:** A line above the header is refused if it names two columns, or if its fields look like the columns' values under any delimiter, one
 bad value included (`CsvShapes`). `load` says how many lines it took for a title.
 
-**Test:** `tests/test_misreadings.py`, `test_a_doubtful_file_is_refused`
+**Test:** `tests/loading/test_misreadings.py`, `test_a_doubtful_file_is_refused`
 
 **Cost:** A title that fills every column may be refused.

@@ -11,6 +11,6 @@ the creation got `200`, but a write got a final `404 unknown_table` from the par
 
 **Fix:** The partition's leader [compares its tables with the catalog](rescued-partition-lacks-a-table.md), whichever way it came to miss a change.
 
-**Test:** `test_a_rescued_partition_learns_of_an_unfinished_creation[running]` in `tests/test_rescue_during_a_table_job.py`.
+**Test:** `test_a_rescued_partition_learns_of_an_unfinished_creation[running]` in `tests/rescues/test_rescue_during_a_table_job.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** A sample whose rows are numbered by their content is refused if some of them are stored and others are new.
 
-**Test:** `tests/test_samples_that_start_alike.py`.
+**Test:** `tests/sdk/test_samples_that_start_alike.py`.
 
 **Cost:** A sample that has grown from another is refused too, until that one is left out.

@@ -10,6 +10,6 @@
 
 **Fix:** `test` and `table delete --rows` share `read_whole`.
 
-**Test:** `tests/test_samples_in_folders.py`.
+**Test:** `tests/sdk/test_samples_in_folders.py`.
 
 **Cost:** None.

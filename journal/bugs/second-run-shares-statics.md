@@ -13,7 +13,7 @@ It can give a wrong answer too, which was found by reading the code. After `stat
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` and `test_a_fine_time_that_a_static_keeps_counts_no_row_after_it` in `tests/test_fine_times.py`.
+**Test:** `test_a_fine_time_is_taken_by_a_function_with_a_static` and `test_a_fine_time_that_a_static_keeps_counts_no_row_after_it` in `tests/sdk/test_fine_times.py`.
 
 **Cost:** None.
 

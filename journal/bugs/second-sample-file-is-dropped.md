@@ -10,6 +10,6 @@
 
 **Fix:** Each load has an id of its own.
 
-**Test:** `tests/test_several_sample_files.py`.
+**Test:** `tests/sdk/test_several_sample_files.py`.
 
 **Cost:** None.

@@ -11,6 +11,6 @@
 **Fix:** It is given only until the cluster has had a table, a service, another principal or a second token, and the request is audited. The
 first token of a cluster that 0.2.0 or earlier formed follows from the secret itself, so only revoking it helps.
 
-**Test:** `tests/test_disclosure.py`, `test_the_nodes_secret_gives_the_first_token_only_until_the_cluster_is_in_use`.
+**Test:** `tests/access/test_disclosure.py`, `test_the_nodes_secret_gives_the_first_token_only_until_the_cluster_is_in_use`.
 
 **Cost:** `init` no longer recovers a lost token of a cluster in use.

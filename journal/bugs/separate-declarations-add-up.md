@@ -10,6 +10,6 @@
 
 **Fix:** `Catalog::declarations` records which lost disks each command has named, less those that have returned. A group without a majority goes on only if it loses one disk, or if one declaration has all the lost disks among its voters and holders (`Raft::is_one_loss`). Holders count because the survivor may have missed their promotion. Earlier releases recorded no declarations, so theirs do not add up either. Any lost disk still ends doubt, and no rescue waits for its answer.
 
-**Test:** `tests/test_separate_declarations.py`, `Raft.SeparateDeclarationsDoNotAddUpToARescue` and `Commands.ADeclarationHasWhatOneCommandNamedUntilADiskReturns`.
+**Test:** `tests/rescues/test_separate_declarations.py`, `Raft.SeparateDeclarationsDoNotAddUpToARescue` and `Commands.ADeclarationHasWhatOneCommandNamedUntilADiskReturns`.
 
 **Cost:** An operator who loses a second disk of a group before the first was replaced must name both, also if the first was declared before. Catalog format 5 has one more field in `Catalog` and in `DeclareLost`.

@@ -16,6 +16,6 @@ A copy of acknowledged rows is worth more than an erasure that a purge reports a
 
 **Fix:** After a `scrub_interval`, or for a purge, the replica takes a copy that is no larger, or else [gives up its files](../erasure-on-a-full-disk.md) and keeps the copy's position.
 
-**Test:** `tests/test_erasure_on_a_short_disk.py` and the cases of `FullFollower`.
+**Test:** `tests/erasure/test_erasure_on_a_short_disk.py` and the cases of `FullFollower`.
 
 **Cost:** A partition that has grown has one copy fewer until the disk has room.

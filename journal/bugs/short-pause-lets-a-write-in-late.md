@@ -11,6 +11,6 @@
 **Fix:** The kernel says when the connection last got bytes (`TCP_INFO`), and a request is at least that old. One tick of the kernel
 remains, and the manual says so.
 
-**Test:** `tests/test_late_writes.py`, `test_a_short_pause_counts_against_the_deadline`.
+**Test:** `tests/writes/test_late_writes.py`, `test_a_short_pause_counts_against_the_deadline`.
 
 **Cost:** One system call a request. Not measured.

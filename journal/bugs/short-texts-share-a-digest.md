@@ -22,7 +22,7 @@ difference. The check gets only hashes of stored rows, and one for that case has
 The refusal of the second file stays too. An earlier release may have stored either file under that digest, so each must still get it. Another hash for new tables alone would need every
 `load` to know of it, since the command numbers the later pieces, and an older one would store a file twice.
 
-**Test:** `tests/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`; `tests/test_source_claims.py`,
+**Test:** `tests/loading/test_sources.py`, `test_a_row_with_anothers_digest_neither_deletes_nor_replaces_it`; `tests/test_source_claims.py`,
 `test_a_row_with_anothers_digest_is_told_from_it_after_an_update`. `test_rows_with_short_texts_in_neighbouring_columns_get_two_digests`, which wants no refusal, is expected to fail.
 
 **Cost:** Every row of such a table is hashed twice when it is read. Not measured by itself.

@@ -10,6 +10,6 @@
 
 **Fix:** A fetch that fails is repeated through the coordinator, which has heard from every source. Fetches from that host then go that way for a minute, or until one of them fails.
 
-**Test:** `tests/test_shuffle_beside_a_cut_link.py`.
+**Test:** `tests/calls/test_shuffle_beside_a_cut_link.py`.
 
 **Cost:** During a cut, one shuffle a minute on each of the two hosts can lose half of its time, and the coordinator carries their slices. Not measured. Nodes have one new kind of message.

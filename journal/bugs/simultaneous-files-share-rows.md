@@ -10,7 +10,7 @@
 
 **Fix:** Each swaps the [claim](../sources-of-rows.md#claims) on the first row in the entry that stores that row, before it sends any other. The second swap fails, and that file stores nothing.
 
-**Test:** `tests/test_sources.py`, `test_a_file_that_lost_a_race_is_refused_when_it_is_sent_again`; `tests/test_source_claims.py`,
+**Test:** `tests/loading/test_sources.py`, `test_a_file_that_lost_a_race_is_refused_when_it_is_sent_again`; `tests/test_source_claims.py`,
 `test_of_many_files_at_once_one_is_stored_and_nothing_of_the_others`
 
 **Cost:** A second round of commits for a file's first piece and for a body without a key, now also if it has grown.

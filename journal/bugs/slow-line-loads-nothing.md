@@ -10,7 +10,7 @@
 
 **Fix:** Both clients time only spans in which no byte moves.
 
-**Test:** `tests/test_clients_under_faults.py`, `test_an_answer_that_keeps_coming_is_not_timed_out` and
+**Test:** `tests/clients/test_clients_under_faults.py`, `test_an_answer_that_keeps_coming_is_not_timed_out` and
 `test_python_times_only_the_spans_in_which_an_upload_stands_still`
 
 **Cost:** None.

@@ -13,6 +13,6 @@
 
 **Fix:** Large reads have two places of their own, beside the sixteen of small ones.
 
-**Test:** `test_steady_reads_starve_no_read_with_a_high_limit[10001]` in `tests/test_starved_reads.py`. Without the fix it fails only in some runs.
+**Test:** `test_steady_reads_starve_no_read_with_a_high_limit[10001]` in `tests/overload/test_starved_reads.py`. Without the fix it fails only in some runs.
 
 **Cost:** Beside two large reads a leader now serves sixteen small ones, and not two (not measured).

@@ -12,6 +12,6 @@ recorded a table without a schema.
 **Fix:** One linear pass checks the shape, with at most 64 fields an object. A right lists at most 1,000 names, a name in a change's path
 has at most 63 characters, and restored tables are validated.
 
-**Test:** `tests/test_request_bounds.py`. `LastStepOfARestore.RecordsNoTableWithoutASchema`, in the simulator.
+**Test:** `tests/overload/test_request_bounds.py`. `LastStepOfARestore.RecordsNoTableWithoutASchema`, in the simulator.
 
 **Cost:** A principal with over 1,000 names in a right keeps them, but cannot be put again as it is.

@@ -10,6 +10,6 @@
 
 **Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
 
-**Test:** `test_the_largest_fee_is_the_one_that_its_comparator_chooses` in `tests/test_standard_library.py`.
+**Test:** `test_the_largest_fee_is_the_one_that_its_comparator_chooses` in `tests/sdk/test_standard_library.py`.
 
 **Cost:** None.

@@ -19,6 +19,6 @@ Judged by its comparisons alone, it answered the rate, but `/ days(1)` still gav
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `test_the_span_between_two_fine_times_is_exact` and `test_a_rate_over_a_fine_span_is_exact` in `tests/test_fine_times.py`.
+**Test:** `test_the_span_between_two_fine_times_is_exact` and `test_a_rate_over_a_fine_span_is_exact` in `tests/sdk/test_fine_times.py`.
 
 **Cost:** Services must be built again. With two such times, a `partition` that takes them runs three times in place of two. The call now gets a `400` if a bound holds their span, as that of the period before does, or if a partial or a whole number in the answer depends on its last microsecond.

@@ -10,6 +10,6 @@
 
 **Fix:** Such a refusal is `503`, unless one reply alone passes the cap.
 
-**Test:** `tests/test_stalled_cell.py`.
+**Test:** `tests/calls/test_stalled_cell.py`.
 
 **Cost:** None.

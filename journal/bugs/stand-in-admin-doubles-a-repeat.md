@@ -11,6 +11,6 @@ It breaks W2 ("changes nothing"). It needs no fault. Without the `PUT` there are
 
 **Fix:** No principal's ordinal ever changes. The first `PUT` of the restore's admin only takes up a place in the count, so that later principals still get their first ordinals.
 
-**Test:** `tests/test_repeat_by_a_stand_in_admin.py`.
+**Test:** `tests/backups/test_repeat_by_a_stand_in_admin.py`.
 
 **Cost:** That admin itself [does not get its first ordinal](principal-of-a-backup-gets-another-id.md). A principal has one more field, within format 6 of the catalog.

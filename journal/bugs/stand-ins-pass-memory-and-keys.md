@@ -10,7 +10,7 @@
 
 **Fix:** An order that passes `memory_bytes` where an instance may have taken several partitions runs again plainly. If a host's merge passes a cap while any data node is absent, dead or draining, or a node is to lead more than an even share, the plan starts again with orders of half a healthy share each.
 
-**Test:** `tests/test_caps_while_away.py`.
+**Test:** `tests/calls/test_caps_while_away.py`.
 
 **What failed:** At first only the states of nodes counted. The calls fix tester found that a node which returns is active seconds before it gets partitions, and calls were refused meanwhile.
 

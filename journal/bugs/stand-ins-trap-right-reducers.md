@@ -10,7 +10,7 @@
 
 **Fix:** Reducers no longer run on made-up values: [absent arguments are marked](../absent-arguments.md).
 
-**Test:** The cases `measure_read_twice` and `many_tested_nulls`, and `test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered`, in `tests/test_unseen_slips.py`.
+**Test:** The cases `measure_read_twice` and `many_tested_nulls`, and `test_a_reducer_that_divides_only_if_a_measure_has_values_is_answered`, in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** Services must be built again.
 

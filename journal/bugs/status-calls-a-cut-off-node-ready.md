@@ -10,6 +10,6 @@
 
 **Fix:** It says `cut off`, and `cluster up` waits for that to end. During a restore the two still differ, as the manual now says.
 
-**Test:** `test_status_does_not_call_a_node_ready_that_is_out_of_touch` in `tests/test_what_clients_believe.py`
+**Test:** `test_status_does_not_call_a_node_ready_that_is_out_of_touch` in `tests/clients/test_what_clients_believe.py`
 
 **Cost:** None.

@@ -16,7 +16,7 @@ that hold more than they must, and missing or unloadable artifacts. A node is no
 that it had, or while one of its replicas waits for a repair. A leader with a damaged replica stays ready, or one ruined partition
 would take every node out of a load balancer.
 
-**Test:** `Diagnosis.*`, and the tests of status in `tests/test_machines.py`.
+**Test:** `Diagnosis.*`, and the tests of status in `tests/disks/test_machines.py`.
 
 **Cost:** A report carries each replica's members, and takes up to 0.6 s longer while a node has just gone silent. Each node looks
 at its replicas once a second. Neither was measured.

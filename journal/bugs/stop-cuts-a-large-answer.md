@@ -11,6 +11,6 @@ configuration.md says that a node answers the requests that it has taken, for up
 
 **Fix:** Once the node has given its answers, the HTTP server waits until the large ones among them have gone to the kernel, up to 17 s after the signal. Later answers do not count.
 
-**Test:** `test_a_stop_does_not_cut_a_large_answer[stops]` in `tests/test_stop_during_an_answer.py`.
+**Test:** `test_a_stop_does_not_cut_a_large_answer[stops]` in `tests/clients/test_stop_during_an_answer.py`.
 
 **Cost:** A slow reader can draw a stop out to 17 s.

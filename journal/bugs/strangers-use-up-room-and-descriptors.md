@@ -13,6 +13,6 @@ connections halted the node.
 first half. A handshake is dropped once 1,024 newer clients have come. The allowances for refused clients and unknown peers follow the limit
 on files. Framing that a proxy may read otherwise is refused as well.
 
-**Test:** `tests/test_request_bounds.py`.
+**Test:** `tests/overload/test_request_bounds.py`.
 
 **Cost:** When over half of the room is in use, a body may be refused halfway. A client may lose its handshake in a storm of over 1,024.

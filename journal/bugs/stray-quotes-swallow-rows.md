@@ -11,6 +11,6 @@
 **Fix:** A record of several lines is refused if its first and last lines have the header's width, and a later line has values of the right
 types.
 
-**Test:** `tests/test_misreadings.py`, `test_a_doubtful_file_is_refused`
+**Test:** `tests/loading/test_misreadings.py`, `test_a_doubtful_file_is_refused`
 
 **Cost:** Such a value needs `quotes=enclose`.

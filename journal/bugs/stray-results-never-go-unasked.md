@@ -13,6 +13,6 @@ No fix caused it: [the fix](results-outlive-a-lost-log.md) covers only the purge
 
 **Fix:** The `Caretaker` looks for results of groups that have no replica here, and treats them like what was set aside. Also, `ResultStore::discard` ignored a failure to erase its range, after which a purge succeeded. It now returns the error, and is tried again while the purge waits.
 
-**Test:** `test_erased_results_go_unasked_from_a_node_that_lost_its_log[lost]` in `tests/test_stray_results_unasked.py`, and `ResultTransfer.ADiscardSaysIfTheResultsStay`.
+**Test:** `test_erased_results_go_unasked_from_a_node_that_lost_its_log[lost]` in `tests/erasure/test_stray_results_unasked.py`, and `ResultTransfer.ADiscardSaysIfTheResultsStay`.
 
 **Cost:** One seek for each absent result group, twice a `scrub_interval`.

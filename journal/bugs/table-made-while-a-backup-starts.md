@@ -10,6 +10,6 @@
 
 **Fix:** A new table that is past its first version makes the command take new holds too. So does a new principal that has lost a right.
 
-**Test:** `tests/test_table_made_while_a_backup_starts.py`.
+**Test:** `tests/backups/test_table_made_while_a_backup_starts.py`.
 
 **Cost:** None.

@@ -12,7 +12,7 @@
 
 **What failed:** Starting anew each time would let a scratch table stop every backup. Dating the start on the node would lose writes if its clock is ahead. Saving the catalog without the drop's key would run the drop again, but a replace or delete that was caught in the new table then gets `422 earlier_table`, and is lost. A key that outlives its table would swallow the insert of one who makes a table again and refills it under the same keys, and a restored cluster cannot tell that insert from this one.
 
-**Test:** `test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone[holds]` in `tests/test_first_moment_of_a_backup.py` sends again from too early, and is expected to fail. The two tests `test_the_start_that_restore_prints_follows_…` show the fix.
+**Test:** `test_rows_of_a_table_that_was_dropped_in_the_first_moment_of_a_backup_stay_gone[holds]` in `tests/backups/test_first_moment_of_a_backup.py` sends again from too early, and is expected to fail. The two tests `test_the_start_that_restore_prints_follows_…` show the fix.
 
 **Cost:** At most six more rounds of holds, and about a second.
 

@@ -10,6 +10,6 @@
 
 **Fix:** Whoever drops a report releases its tallies. A host also frees those of a node whose connection breaks.
 
-**Test:** `tests/test_orphan_tallies.py`.
+**Test:** `tests/calls/test_orphan_tallies.py`.
 
 **Cost:** A top whose connection to a host breaks between two rounds orders that host's partitions again.

@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** A reducer says [`if_given`](../arguments.md#optionals), and any other empty optional ends the call. Nothing is marked or run again.
 
-**Test:** `test_an_absent_argument_that_was_tested_against_a_null_is_still_absent_in_the_next_round` and the cases `guarded_*` in `tests/test_absent_arguments.py`.
+**Test:** `test_an_absent_argument_that_was_tested_against_a_null_is_still_absent_in_the_next_round` and the cases `guarded_*` in `tests/sdk/test_absent_arguments.py`.
 
 **Cost:** Up to 32 more runs of such a reducer, which repeat its log lines. One that reads the null on the reversed way, as in `if (high > least) least = *high`, now ends with a trap for an empty optional, in place of the advice.
 

@@ -10,6 +10,6 @@
 
 **Fix:** Between tabs and under that option, a quoted field is refused until `quotes` says which it is. MySQL can write both.
 
-**Test:** `tests/test_quotes_in_the_text_format.py`.
+**Test:** `tests/loading/test_quotes_in_the_text_format.py`.
 
 **Cost:** A load of such a file that does enclose its values needs `--quotes=enclose` now.

@@ -10,6 +10,6 @@
 
 **Fix:** The rows that tie are those that hold a constant. Each table has a range of keys for them, and each deal gives another table the lowest. So one deal breaks the tie by keys as the loops do, and a join shows in all. The keys of the other rows alternate, [for joins that compare keys](trial-misses-joins-that-compare-keys.md).
 
-**Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered`, and `least_of_*` in `tests/test_unseen_slips.py`.
+**Test:** `test_the_least_row_of_two_inputs_with_unlike_columns_is_answered`, and `least_of_*` in `tests/sdk/test_unseen_slips.py`.
 
 **Cost:** None. A tie that `reduce` breaks by another column than the key can still be refused; its answer does depend on where the rows lie.

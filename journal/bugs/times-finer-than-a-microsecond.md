@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `Instant.*` and `tests/test_fine_times.py`.
+**Test:** `Instant.*` and `tests/sdk/test_fine_times.py`.
 
 **Cost:** Services must be built again. Only a call with such a time pays: its functions run twice, and the selected rows of one partition count against `memory_bytes`. That was not measured. An answer that repeats such a time now gets the `400`.
 

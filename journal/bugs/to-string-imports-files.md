@@ -10,4 +10,4 @@
 
 **Fix:** Services link the library's variant that has `long double`. So `snprintf` works too.
 
-**Test:** `test_remainders_of_128_bits_and_doubles_as_text_link` in `tests/test_standard_library.py`.
+**Test:** `test_remainders_of_128_bits_and_doubles_as_text_link` in `tests/sdk/test_standard_library.py`.

@@ -12,6 +12,6 @@ just the rows that a call matched.
 **Fix:** The state names the failed check, and only the log and `tallyhost test` quote the service. Rows, sizes, loads and every series of
 rows need `read` on `*`. Series of bytes and times are still shown, and tell roughly how much work there is.
 
-**Test:** `tests/test_disclosure.py`, the first two tests.
+**Test:** `tests/access/test_disclosure.py`, the first two tests.
 
 **Cost:** A scraper needs `read` on `*` for the series of rows.

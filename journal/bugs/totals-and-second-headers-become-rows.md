@@ -11,6 +11,6 @@
 **Fix:** A row with `Total` or an empty key and the sum of those above is refused, across pieces too. So is a row of column names. A header
 of one name gives way to a later one with more.
 
-**Test:** `tests/test_misreadings.py`, `test_a_row_of_totals_is_refused` and `test_headers_among_texts`
+**Test:** `tests/loading/test_misreadings.py`, `test_a_row_of_totals_is_refused` and `test_headers_among_texts`
 
 **Cost:** A sum for each column of a CSV body. Not measured by itself.

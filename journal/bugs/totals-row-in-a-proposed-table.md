@@ -10,6 +10,6 @@
 
 **Fix:** In a table that numbers its rows, the first gap in the first column counts as an empty key. The proposal itself still takes the row.
 
-**Test:** `tests/test_clear_evidence.py`, `test_a_totals_row_with_an_empty_key_is_refused_by_its_proposed_table`
+**Test:** `tests/loading/test_clear_evidence.py`, `test_a_totals_row_with_an_empty_key_is_refused_by_its_proposed_table`
 
 **Cost:** A real row with that gap and that sum needs `totals=keep`.

@@ -10,6 +10,6 @@
 
 **Fix:** With several files, the build reads the debug information of each, and fails if a type, function or variable with external linkage is defined at two places.
 
-**Test:** `test_two_definitions_of_one_name_fail_the_build` in `tests/test_service_checks.py`.
+**Test:** `test_two_definitions_of_one_name_fail_the_build` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** Each file of such a service is compiled once more, without optimisation. Equal copies are refused too. One header that macros make differ between files is not noticed.

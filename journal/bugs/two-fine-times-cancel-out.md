@@ -12,7 +12,7 @@
 
 **Since 0.7.0:** An [`Instant`](../arguments.md#times) keeps its digits, a `Time` refuses them, and no function runs twice.
 
-**Test:** `test_two_fine_times_count_no_row_outside_them` and the two tests after it in `tests/test_fine_times.py`.
+**Test:** `test_two_fine_times_count_no_row_outside_them` and the two tests after it in `tests/sdk/test_fine_times.py`.
 
 **Cost:** Services must be built again. Each comparison of times in a service tests one flag; that was not measured. A call with a fine time gets its `400` in a few more cases: if a row on the very edge adds nothing anyway, or equals the rounded time in a comparison by `<=>`, which optionals and tuples use.
 

@@ -12,6 +12,6 @@ trials.
 **Fix:** The undo is gone. The file that comes second is still refused, and the refusal says that its other rows are stored. Undoing only the
 rows that it had inserted would not do, as its twin may have counted them as already there.
 
-**Test:** `tests/test_sources.py`, `test_a_refused_file_takes_no_row_of_its_acknowledged_twin`
+**Test:** `tests/loading/test_sources.py`, `test_a_refused_file_takes_no_row_of_its_acknowledged_twin`
 
 **Cost:** The user must delete the refused file. Sent again as it is, it passes.

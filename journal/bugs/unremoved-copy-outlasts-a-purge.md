@@ -10,6 +10,6 @@
 
 **Fix:** A group counts as receiving until its staging folder has gone, and the removal is tried again every two seconds at least.
 
-**Test:** `tests/test_purge_after_a_broken_copy.py`.
+**Test:** `tests/erasure/test_purge_after_a_broken_copy.py`.
 
 **Cost:** A purge fails for as long as the disk refuses the removal.

@@ -11,7 +11,7 @@
 **Fix:** Answers over 64 KiB share half of `bodies_in_flight_bytes` until they are sent. One that does not fit is replaced by `503
 overloaded`.
 
-**Test:** `tests/test_request_bounds.py`, `test_answers_that_nobody_reads_are_bounded`.
+**Test:** `tests/overload/test_request_bounds.py`, `test_answers_that_nobody_reads_are_bounded`.
 
 **Cost:** Slow readers can make other large answers wait. A call that is refused so has been published, and its retry under a key is a
 replay.

@@ -12,6 +12,6 @@
 
 **Since 0.7.0:** What the library does with a service's numbers is [the service's meaning](../arguments.md#numbers), and its checks are deleted.
 
-**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/test_standard_library.py`.
+**Test:** `test_a_number_that_the_library_cuts_is_cut_as_in_any_cpp` in `tests/sdk/test_standard_library.py`.
 
 **Cost:** Services must be built again. `value_or(-1)` of an `optional<uint16_t>` now ends the call, as an implicit conversion does.

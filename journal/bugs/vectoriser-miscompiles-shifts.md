@@ -10,6 +10,6 @@
 
 **Fix:** Both vectorisers are off. The SDK's own loops, which add and compare 64-bit integers, ask for it by a pragma.
 
-**Test:** `test_a_loop_of_narrow_shifts_is_compiled_rightly` in `tests/test_service_checks.py`.
+**Test:** `test_a_loop_of_narrow_shifts_is_compiled_rightly` in `tests/sdk/test_service_checks.py`.
 
 **Cost:** Services must be built again. The SDK's loops are [as fast as before](../sdk-checks.md); a service's own were not measured.

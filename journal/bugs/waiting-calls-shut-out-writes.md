@@ -10,6 +10,6 @@
 
 **Fix:** The bodies of open calls share half of that room, and a flow may hold as much as it leaves free (`call/body_room.h`).
 
-**Test:** `tests/test_calls_with_large_bodies.py`.
+**Test:** `tests/overload/test_calls_with_large_bodies.py`.
 
 **Cost:** A flow's calls with bodies over 16 KiB are refused once they hold a quarter of the limit, which is 128 MiB on a node of 4 GiB. Speed was not measured.

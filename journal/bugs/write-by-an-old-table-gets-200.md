@@ -14,6 +14,6 @@ table, and took rows of any earlier schema.
 later column has the loose name of one of those. Refusing every older schema was rejected: reading a running write again would give a table
 without a key two digests for one file.
 
-**Test:** `tests/test_old_catalog.py`, the last two tests.
+**Test:** `tests/operations/test_old_catalog.py`, the last two tests.
 
 **Cost:** An entry has one byte more.

@@ -11,6 +11,6 @@
 **Fix:** The fingerprint comes from SHA-256. If it does not match a stored key, the old fingerprint is tried, which only a key of an earlier
 release has.
 
-**Test:** `tests/test_sources.py`, `test_a_key_tells_apart_two_bodies_with_one_quick_hash`
+**Test:** `tests/loading/test_sources.py`, `test_a_key_tells_apart_two_bodies_with_one_quick_hash`
 
 **Cost:** A SHA-256 of each keyed body, and a second parse before a `422`. Not measured.

@@ -14,7 +14,7 @@ the table's id alone.
 on a later table is `422 earlier_table`. A repeated insert stays a new request, since jobs that drop, create and seed rely on that, and it
 erases nothing.
 
-**Test:** `tests/test_repeated_writes.py`, `test_a_repeat_spares_the_next_table_of_the_name`, and
+**Test:** `tests/writes/test_repeated_writes.py`, `test_a_repeat_spares_the_next_table_of_the_name`, and
 `SpanningWrites.AWriteWithoutAKeyHasAnotherIdInTheNextTable`.
 
 **Cost:** A keyed delete, replace or update commits one more small entry, beside its first claim, and needs that partition too. Not

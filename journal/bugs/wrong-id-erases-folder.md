@@ -10,6 +10,6 @@
 
 **Fix:** An empty file, `node-ID.id`, is checked before anything is touched. A folder without one is judged by the configurations in its log, and then marked. A refused node exits with 2, which the unit does not restart. The file has no content, so it cannot be damaged.
 
-**Test:** `tests/test_data_folder.py`.
+**Test:** `tests/disks/test_data_folder.py`.
 
 **Cost:** One more file. An unmarked folder has its log opened, but not its groups, before it is refused.

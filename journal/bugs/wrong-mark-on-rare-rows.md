@@ -14,7 +14,7 @@ orders. Proof refuses the order, which makes the coordinator start the plan agai
 
 **Since 0.7.0:** The marks are not read, and only [a `row`](../shapes.md), which can keep no state, is cut.
 
-**Test:** `tests/test_wrong_marks.py`; `test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer`.
+**Test:** `tests/sdk/test_wrong_marks.py`; `test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_give_a_wrong_answer`.
 
 **Cost:** After each deploy and restart, a host checks each additive stage up to 64 times, or on about 33 million rows or its longest window, at four scans each. Calls that no habit has
 prepared run plainly meanwhile, so a long window is refused for about five times as long as before. Checks beside the orders take up to 1% of a core for each busy stage.

@@ -10,6 +10,6 @@
 
 **Fix:** Only gzip may be padded.
 
-**Test:** `tests/test_clear_evidence.py`, `test_zeros_in_place_of_a_zstd_frame_are_damage`
+**Test:** `tests/loading/test_clear_evidence.py`, `test_zeros_in_place_of_a_zstd_frame_are_damage`
 
 **Cost:** None.

@@ -1,9 +1,9 @@
 """The layering rules of src/: includes point down the tiers, and only the top tiers touch the operating system."""
 
 import re
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from harness import ROOT
+
 TEST_FILE = re.compile(r"(_test|_bench|_fuzz)\.cc$|/(testdata|testing)/|/test_[^/]*$|_(fixture|testing)\.(h|cc)$")
 SYSTEM_USE = re.compile(
     r"#include <(thread|future|filesystem|fstream|unistd\.h|fcntl\.h|sys/.*|netinet/.*|boost/(asio|beast).*)>"

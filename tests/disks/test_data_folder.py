@@ -4,11 +4,10 @@ import configparser
 import contextlib
 import subprocess
 import tarfile
-from pathlib import Path
 
 import pytest
 from format_fixtures import FIXTURES
-from harness import PATIENCE_S, TALLYHOST, Ports, eventually, send
+from harness import PATIENCE_S, ROOT, TALLYHOST, Ports, eventually, send
 
 REFUSED = 2
 
@@ -91,5 +90,5 @@ def test_a_folder_with_other_files_is_refused(run_node, tmp_path, name):
 
 def test_the_unit_does_not_restart_a_refused_node():
     unit = configparser.ConfigParser(strict=False, interpolation=None)
-    unit.read(Path(__file__).parent.parent / "packaging/tallyhost.service")
+    unit.read(ROOT / "packaging/tallyhost.service")
     assert str(REFUSED) in unit["Service"]["RestartPreventExitStatus"].split()

@@ -4,8 +4,9 @@ import lzma
 from pathlib import Path
 
 from conftest import StartCluster
+from format_fixtures import FIXTURES
 
-MODULE = Path(__file__).parent / "fixtures" / "modules" / "marks-0.6.0.wasm.xz"
+MODULE = FIXTURES / "modules" / "marks-0.6.0.wasm.xz"
 PARTITIONS, ACCOUNTS, MEMBERS, SALES = 12, 100, 40, 20_000
 # Under these, a `row` stage would soon have slices and a table copy.
 LIMITS = {"slice_rows": 64, "table_copy_price": 1}

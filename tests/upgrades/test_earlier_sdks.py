@@ -4,10 +4,11 @@ import lzma
 from pathlib import Path
 
 from conftest import StartCluster
+from format_fixtures import FIXTURES
 from harness import eventually
 
 # Release 0.3.0 built it. Its route answers json(std::strtol(args.text.c_str(), nullptr, 10)).
-MODULE = Path(__file__).parent / "fixtures" / "modules" / "strtol-0.3.0.wasm.xz"
+MODULE = FIXTURES / "modules" / "strtol-0.3.0.wasm.xz"
 
 
 def test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named(
