@@ -7,11 +7,11 @@ from pathlib import Path
 
 
 @contextlib.contextmanager
-def memory_group(cap_bytes: int) -> Iterator[Path | None]:
+def memory_group(cap_bytes: int, number: int = 0) -> Iterator[Path | None]:
     """A capped control group inside this process's own, where the kernel and our rights allow one."""
     paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
     controller, cap_file = ("memory", "memory.limit_in_bytes") if "memory" in paths else ("", "memory.max")
-    group = Path("/sys/fs/cgroup", controller, paths[controller].lstrip("/"), f"tallybench-{os.getpid()}")
+    group = Path("/sys/fs/cgroup", controller, paths[controller].lstrip("/"), f"tallybench-{os.getpid()}-{number}")
     with contextlib.ExitStack() as cleanup:
         try:
             group.mkdir()

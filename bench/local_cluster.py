@@ -10,16 +10,27 @@ import subprocess
 import sys
 import time
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+import risk_sources
 
 BENCH = Path(__file__).resolve().parent
 DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
 PATIENCE_S = 120
 WARM_UP_S = 5
 IDLE_CORES = 0.1
+# Each changes one thing, by options of the ledger and of the calls.
+VARIANTS = {
+    "string-ids": ("--string-ids", ""),
+    "500-filters": ("", "--menu 500"),
+    "flat": ("--account-skew 0 --merchant-skew 0", ""),
+    "random-ids": ("--random-ids", ""),
+    "odd-zone": ("", "--zone-minutes 345"),
+    "risky-merchants": ("--risky-merchants", ""),
+}
 
 
 def core_list(text: str) -> list[int]:
@@ -31,6 +42,7 @@ def core_list(text: str) -> list[int]:
 def add_cluster_options(parser: argparse.ArgumentParser, more_sizes: Sequence[str] = ()) -> None:
     parser.add_argument("--size", choices=["hour", "day", "full", "month", *more_sizes], default="day")
     parser.add_argument("--ledger", default="", help="more ledger options, as in --ledger='--account-skew 0'")
+    parser.add_argument("--variant", choices=VARIANTS, help="one that changes the ledger needs a --dir of its own")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--partitions", type=int, default=1200)
     parser.add_argument("--up", default="", help="more options for `cluster up`, as in --up='--tls'")
@@ -44,6 +56,8 @@ def add_cluster_options(parser: argparse.ArgumentParser, more_sizes: Sequence[st
 
 def resolve_cluster_options(args: argparse.Namespace) -> None:
     args.ledger, args.up = shlex.split(args.ledger), shlex.split(args.up)
+    of_ledger, args.traffic = map(str.split, VARIANTS.get(args.variant, ("", "")))
+    args.ledger += of_ledger
     if not any(option.startswith("--hours") for option in args.ledger):
         args.ledger += ["--size", args.size]
     if args.cpus:
@@ -129,6 +143,30 @@ class Cluster:
     def drive(self, *arguments: object) -> Any:
         subprocess.run(self._driver_command(arguments), check=True)
         return self._read("report.json")
+
+    def load_once(self, ledger: Sequence[object]) -> None:
+        """Loads the ledger, unless the folder holds it."""
+        variant, note = VARIANTS.get(self.args.variant, ("", ""))[0], self.folder / "variant"
+        if not (self.folder / "tallybench.json").exists():
+            note.write_text(variant)
+            self.drive("load", *ledger)
+            self.await_idle()
+        if (note.read_text() if note.exists() else "") != variant:
+            raise SystemExit(f"{self.folder} holds the ledger of another --variant")
+
+    def build_risk(self, change: Callable[[str], str] = str) -> Path:
+        """Builds the risk service for this ledger's type of ids, with a change to its source."""
+        source, folder = risk_sources.shipped(self.args.build), self.folder / "risk"
+        if self._read("tallybench.json")["ledger"].get("string_ids"):
+            source = risk_sources.with_string_ids(source)
+        folder.mkdir(exist_ok=True)
+        (folder / "risk.cc").write_text(change(source))
+        execute(self.tallyhost, "build", folder, cores=self.args.driver_cores)
+        return folder / "risk.wasm"
+
+    def deploy_risk(self) -> None:
+        strings = self._read("tallybench.json")["ledger"].get("string_ids")
+        self.cli("deploy", self.build_risk() if strings else self.risk_service)
 
     def warm_up(self, rate: int) -> None:
         """Fills the caches, which a load or a restart leaves empty."""
@@ -217,8 +255,7 @@ def ledger_cluster(args: argparse.Namespace, driver: Path, folder: Path, ledger:
     """Starts a cluster with the risk service. It is loaded unless the folder already holds a ledger."""
     cluster = Cluster(args, driver, folder)
     with cluster.running("--nodes", args.nodes, "--partitions", args.partitions, *args.up):
-        if not (folder / "tallybench.json").exists():
-            cluster.drive("load", *ledger)
-        cluster.cli("deploy", cluster.risk_service)
+        cluster.load_once(ledger)
+        cluster.deploy_risk()
         cluster.await_settled()
         yield cluster

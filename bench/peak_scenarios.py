@@ -1,6 +1,5 @@
 """What happens to a loaded cluster at its peak rate. Each scenario returns its line of the report."""
 
-import os
 import signal
 import statistics
 import time
@@ -8,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import risk_sources
 from local_cluster import Cluster
 
 Report = dict[str, Any]
@@ -178,17 +178,15 @@ def pause(cluster: Cluster) -> str:
 
 
 def deploys(cluster: Cluster) -> str:
-    """A custom section makes each artifact a new one, which is compiled and warmed and shares no cached work."""
-    file, times_s = cluster.folder / "risk.wasm", []
-    with cluster.under_load("--rate", cluster.args.peak, "--seconds", LEAD_S + 30, "--timeline") as load:
-        for turn in range(3):
-            section = b"\x05nonce" + os.urandom(16)
-            file.write_bytes(cluster.risk_service.read_bytes() + bytes([0, len(section)]) + section)
-            load.sleep_until(LEAD_S + 10 * turn)
-            start = time.monotonic()
-            cluster.cli("deploy", file)
-            times_s.append(f"{time.monotonic() - start:.1f}")
-    return f"live after {', '.join(times_s)} s; {describe([load.report])}"
+    def deploy(change: Callable[[str], str]) -> str:
+        service = cluster.build_risk(change)
+        with cluster.under_load("--rate", cluster.args.peak, "--seconds", cluster.args.seconds, "--timeline") as load:
+            load.sleep_until(LEAD_S)
+            cluster.cli("deploy", service)
+            live_s = load.elapsed_s() - LEAD_S
+        return f"{change.__name__} live after {live_s:.1f} s, {describe([load.report])}"
+
+    return "; ".join(map(deploy, (risk_sources.with_new_text, risk_sources.with_new_row)))
 
 
 def refusals(cluster: Cluster) -> Counter[str]:

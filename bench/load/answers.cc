@@ -7,12 +7,14 @@ struct Ranked {
   int64_t id, value;
 };
 
-Json top(std::vector<Ranked> all, const char* id_name, const char* value_name) {
+// With a `sign` of -1, the lowest come first.
+Json best(const Ledger& ledger, std::vector<Ranked> all, const char* id_name, const char* value_name, int sign = 1) {
   const auto end = all.begin() + std::min<int64_t>(kTopK, std::ssize(all));
-  std::ranges::partial_sort(all, end, {}, [](const Ranked& r) { return std::pair(-r.value, r.id); });
+  std::ranges::partial_sort(all, end, {}, [sign](const Ranked& r) { return std::pair(-sign * r.value, r.id); });
   Json list = Json::array();
-  for (auto it = all.begin(); it != end; ++it) list.push_back({{id_name, it->id}, {value_name, it->value}});
-  return {{"top", list}};
+  for (auto it = all.begin(); it != end; ++it)
+    list.push_back({{id_name, ledger.id_json(it->id)}, {value_name, it->value}});
+  return list;
 }
 
 }  // namespace
@@ -48,20 +50,61 @@ Json Summary::json() const {
 }
 
 TopSums::TopSums(const Ledger& ledger, Route route)
-    : ledger_(&ledger),
-      accounts_(route == Route::kTopAccounts),
-      sums_(size_bytes(ledger, route) / sizeof(int64_t), kAbsent) {}
+    : ledger_(&ledger), route_(route), sums_(size_bytes(ledger, route) / sizeof(int64_t), kAbsent) {}
 
 size_t TopSums::size_bytes(const Ledger& ledger, Route route) {
-  return sizeof(int64_t) * (route == Route::kTopAccounts ? ledger.held_accounts() : ledger.shape().merchants + 1);
+  if (route == Route::kTopAccounts) return sizeof(int64_t) * ledger.held_accounts();
+  return sizeof(int64_t) * (ledger.shape().merchants + 1) * (route == Route::kTopMerchantsByCountry ? kCountries : 1);
+}
+
+Json TopSums::ranking(uint32_t group, uint32_t groups) const {
+  const bool accounts = route_ == Route::kTopAccounts;
+  std::vector<Ranked> all;
+  for (uint32_t key = 0; key < sums_.size() / groups; ++key) {
+    const int64_t sum = sums_[(key * groups) + group];
+    if (sum != kAbsent) all.push_back({accounts ? ledger_->account_id(key) : ledger_->stored_merchant(key), sum});
+  }
+  return best(*ledger_, std::move(all), accounts ? "account_id" : "merchant_id",
+              route_ == Route::kMovers ? "change" : "sum", route_ == Route::kBottomMerchants ? -1 : 1);
 }
 
 Json TopSums::json() const {
-  std::vector<Ranked> all;
-  for (uint32_t key = 0; key < sums_.size(); ++key) {
-    if (sums_[key] != kAbsent) all.push_back({accounts_ ? ledger_->account_id(key) : key, sums_[key]});
+  if (route_ != Route::kTopMerchantsByCountry) return {{"top", ranking(0, 1)}};
+  Json countries = Json::object();
+  for (uint32_t country = 0; country < kCountries; ++country) {
+    if (Json list = ranking(country, kCountries); !list.empty())
+      countries[std::string(country_name(country))] = std::move(list);
   }
-  return top(std::move(all), accounts_ ? "account_id" : "merchant_id", "sum");
+  return countries;
+}
+
+Json ChargebackRates::json(const Ledger& ledger) const {
+  std::vector<std::pair<int64_t, Counts>> rated;
+  for (uint32_t id = 0; id < merchants_.size(); ++id) {
+    if (merchants_[id].count >= kMinRatedRows) rated.emplace_back(ledger.stored_merchant(id), merchants_[id]);
+  }
+  std::ranges::sort(rated, [](const auto& a, const auto& b) {
+    const auto lead =
+        (__int128_t{a.second.chargebacks} * b.second.count) - (__int128_t{b.second.chargebacks} * a.second.count);
+    return lead != 0 ? lead > 0 : a.first < b.first;
+  });
+  rated.resize(std::min<size_t>(rated.size(), kTopK));
+  Json list = Json::array();
+  for (const auto& [id, counts] : rated) {
+    list.push_back({{"merchant_id", ledger.id_json(id)}, {"count", counts.count}, {"chargebacks", counts.chargebacks}});
+  }
+  return {{"top", list}};
+}
+
+Json WidestMerchants::json(const Ledger& ledger) {
+  std::ranges::sort(visits_);
+  std::vector<Ranked> widths;
+  for (size_t i = 0; i < visits_.size(); ++i) {
+    if (i == 0 || visits_[i].first != visits_[i - 1].first)
+      widths.push_back({ledger.stored_merchant(visits_[i].first), 0});
+    if (i == 0 || visits_[i] != visits_[i - 1]) ++widths.back().value;
+  }
+  return {{"top", best(ledger, std::move(widths), "merchant_id", "accounts")}};
 }
 
 Json Velocity::json(const Ledger& ledger) {
@@ -75,7 +118,7 @@ Json Velocity::json(const Ledger& ledger) {
     while (events_[last].second - events_[first].second >= kVelocityWindowS * kSecondUs) ++first;
     peaks.back().value = std::max(peaks.back().value, static_cast<int64_t>(last - first + 1));
   }
-  return top(std::move(peaks), "account_id", "peak");
+  return {{"top", best(ledger, std::move(peaks), "account_id", "peak")}};
 }
 
 }  // namespace tallybench

@@ -27,20 +27,48 @@ class Summary {
   int32_t max_ = INT32_MIN;
 };
 
-// The accounts or the merchants with the largest sums.
+// A ranking of accounts or merchants by their sums, or one of merchants for each country.
 class TopSums {
  public:
   TopSums(const Ledger& ledger, Route route);
   static size_t size_bytes(const Ledger& ledger, Route route);
 
   void add(uint32_t key, int32_t amount) { sums_[key] = (sums_[key] == kAbsent ? 0 : sums_[key]) + amount; }
+  static uint32_t key_in_country(const Row& row) { return (row.merchant_id * kCountries) + row.country; }
   Json json() const;
 
  private:
   static constexpr int64_t kAbsent = INT64_MIN;
+  Json ranking(uint32_t group, uint32_t groups) const;
+
   const Ledger* ledger_;
-  bool accounts_;
+  Route route_;
   std::vector<int64_t> sums_;
+};
+
+class ChargebackRates {
+ public:
+  void add(const Row& row) {
+    if (row.merchant_id >= merchants_.size()) merchants_.resize(row.merchant_id + 1);
+    merchants_[row.merchant_id].count += 1;
+    merchants_[row.merchant_id].chargebacks += row.kind == kChargeback ? 1 : 0;
+  }
+  Json json(const Ledger& ledger) const;
+
+ private:
+  struct Counts {
+    int64_t count = 0, chargebacks = 0;
+  };
+  std::vector<Counts> merchants_;
+};
+
+class WidestMerchants {
+ public:
+  void add(const Row& row) { visits_.emplace_back(row.merchant_id, row.account); }
+  Json json(const Ledger& ledger);
+
+ private:
+  std::vector<std::pair<uint32_t, uint32_t>> visits_;
 };
 
 class Velocity {

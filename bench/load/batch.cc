@@ -24,49 +24,57 @@ void Span::add(const Version& version) {
   country.push_back(version.country);
 }
 
-Batch::Batch(const Ledger& ledger, int64_t oldest, int64_t newest, std::span<const uint32_t> accounts, size_t threads)
-    : ledger_(&ledger),
-      oldest_(oldest),
-      threads_(threads),
-      replacements_(ledger.replacements(0, newest)),
-      slots_(accounts.empty() ? 0 : ledger.held_accounts(), kNoSlot),
-      spans_(kSpansAChunk * kRows / kChunkRows),
-      listed_(kRows / kChunkRows),
-      by_account_(accounts.size()) {
-  std::ranges::sort(replacements_, {}, [](const Replacement& r) { return std::pair(r.target, r.with); });
-  for (uint32_t slot = 0; const uint32_t account : accounts) slots_[account] = slot++;
+KeyedVersions::KeyedVersions(uint32_t Row::* key, uint32_t key_end, std::span<const uint32_t> keys, size_t chunks)
+    : key_(key), slots_(keys.empty() ? 0 : key_end, kNoSlot), offered_(chunks), by_key_(keys.size()) {
+  for (uint32_t slot = 0; const uint32_t each : keys) slots_[each] = slot++;
 }
 
-void Batch::fill(int64_t first, int64_t end, bool by_time, bool by_account) {
-  by_account = by_account && !by_account_.empty();
-  parallel_for(listed_.size(), threads_, [&](size_t chunk) {
-    const int64_t begin = first + (static_cast<int64_t>(chunk) * kChunkRows);
-    fill_chunk(chunk, begin, std::min(end, begin + kChunkRows), by_time, by_account);
-  });
-  if (!by_account) return;
-  parallel_for(kShards, threads_, [&](size_t shard) {
-    for (size_t slot = shard; slot < by_account_.size(); slot += kShards) by_account_[slot].clear();
-    for (const auto& chunk : listed_) {
-      for (const Version& version : chunk.at(shard)) by_account_[slots_[version.account]].push_back(version);
+void KeyedVersions::gather(size_t threads) {
+  parallel_for(kShards, threads, [&](size_t shard) {
+    for (size_t slot = shard; slot < by_key_.size(); slot += kShards) by_key_[slot].clear();
+    for (auto& chunk : offered_) {
+      for (const Version& version : chunk.at(shard)) by_key_[slots_[version.*key_]].push_back(version);
+      chunk.at(shard).clear();
     }
   });
 }
 
-void Batch::fill_chunk(size_t chunk, int64_t first, int64_t end, bool by_time, bool by_account) {
+Batch::Batch(const Ledger& ledger, int64_t oldest, int64_t newest, std::span<const uint32_t> accounts,
+             std::span<const uint32_t> merchants, size_t threads)
+    : ledger_(&ledger),
+      oldest_(oldest),
+      threads_(threads),
+      replacements_(ledger.replacements(0, newest)),
+      spans_(kSpansAChunk * kRows / kChunkRows),
+      accounts_(&Row::account, ledger.held_accounts(), accounts, kRows / kChunkRows),
+      merchants_(&Row::merchant_id, ledger.shape().merchants + 1, merchants, kRows / kChunkRows) {
+  std::ranges::sort(replacements_, {}, [](const Replacement& r) { return std::pair(r.target, r.with); });
+}
+
+void Batch::fill(int64_t first, int64_t end, bool by_time) {
+  parallel_for(kRows / kChunkRows, threads_, [&](size_t chunk) {
+    const int64_t begin = first + (static_cast<int64_t>(chunk) * kChunkRows);
+    fill_chunk(chunk, begin, std::min(end, begin + kChunkRows), by_time);
+  });
+  accounts_.gather(threads_);
+  merchants_.gather(threads_);
+}
+
+void Batch::fill_chunk(size_t chunk, int64_t first, int64_t end, bool by_time) {
   Span& on_time = spans_[kSpansAChunk * chunk];
   Span& late = spans_[(kSpansAChunk * chunk) + 1];
   Span& changing = spans_[(kSpansAChunk * chunk) + 2];
   for (Span* span : {&on_time, &late, &changing}) span->clear();
-  for (std::vector<Version>& shard : listed_[chunk]) shard.clear();
   auto next = std::ranges::lower_bound(replacements_, first, {}, &Replacement::target);
   for (int64_t number = first; number < end; ++number) {
     while (next != replacements_.end() && next->target < number) ++next;
-    const uint32_t slot = by_account ? slots_[ledger_->account_of(number)] : kNoSlot;
-    if (!by_time && slot == kNoSlot) continue;
+    if (!by_time && !accounts_.wants(ledger_->account_of(number)) && !merchants_.wants(ledger_->merchant_of(number)))
+      continue;
     Span* span = ledger_->is_late(number) ? &late : &on_time;
     const auto keep = [&](const Version& version) {
       if (by_time) span->add(version);
-      if (slot != kNoSlot) listed_[chunk].at(slot % kShards).push_back(version);
+      accounts_.offer(chunk, version);
+      merchants_.offer(chunk, version);
     };
     Version version{ledger_->row(number), number};
     for (; next != replacements_.end() && next->target == number; ++next) {

@@ -34,6 +34,17 @@ void Caller::run(Arrivals arrivals, Random random, std::string_view types, int64
   client_.run();
 }
 
+void Caller::run_closed(size_t in_flight, Random random, std::string_view types, int64_t end_us) {
+  after_end_ = [&] {
+    if (now_us() >= end_us) return;
+    ++keys_;
+    begin(traffic_->draw(random, types, present_us()), now_us() - start_us_);
+  };
+  for (size_t i = 0; i < in_flight; ++i) after_end_();
+  client_.run();
+  after_end_ = nullptr;
+}
+
 Record& Caller::call(const Call& call, bool again) {
   if (!again) ++keys_;
   begin(call, now_us() - start_us_);
@@ -118,6 +129,7 @@ void Caller::end(Flight& flight, bool answered, std::string text) {
     const int64_t last_row = traffic_->ledger().first_row_at(until_us + kMaxLatenessUs) + 1;
     record.question.possible_rows = std::max(record.question.possible_rows, last_row + 1);
   }
+  if (after_end_) after_end_();
 }
 
 }  // namespace tallybench

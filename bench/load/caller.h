@@ -21,6 +21,8 @@ class Caller {
   void open(size_t connections) { client_.open(connections); }
   // One call an arrival, whether or not earlier ones were answered. Returns when all have ended.
   void run(Arrivals arrivals, Random random, std::string_view types, int64_t start_us);
+  // Keeps so many calls in flight until `end_us`.
+  void run_closed(size_t in_flight, Random random, std::string_view types, int64_t end_us);
   // Makes one call and waits for it. With `again`, it reuses the last call's key.
   Record& call(const Call& call, bool again = false);
 
@@ -54,6 +56,7 @@ class Caller {
   int64_t created_us_ = now_us();
   int64_t start_us_ = created_us_;
   bool replayed_ = false;  // the latest answer
+  std::function<void()> after_end_;
   Records records_;
 };
 

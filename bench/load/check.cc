@@ -52,7 +52,7 @@ size_t quota(const Item& item, size_t wanted) {
   constexpr int64_t kDearRows = 200'000'000;  // the oracle takes about a second to rank so many
   const Call& call = item.record->question.call;
   if (call.is_summary()) return call.type == 'B' ? wanted : 10 * wanted;
-  const bool class_has_summaries = call.type == 'H' || call.type == 'I';
+  const bool class_has_summaries = call.type == 'H' || call.type == 'I' || call.type == 'N';
   return class_has_summaries && item.bounds.low > kDearRows ? (wanted + 9) / 10 : wanted;
 }
 
@@ -92,14 +92,38 @@ std::string summary_fault(const Json& got, CountBounds bounds) {
   return counts == count && sums == got.at("sum") ? "" : "kinds that add up to the totals";
 }
 
-std::string top_fault(const Json& got, Route route, CountBounds bounds) {
-  std::vector<std::pair<int64_t, int64_t>> order;
-  for (const Json& entry : got.at("top")) {
-    order.emplace_back(-entry.at(route == Route::kVelocity ? "peak" : "sum").get<int64_t>(),
-                       entry.at(route == Route::kTopMerchants ? "merchant_id" : "account_id"));
+// Entries are in order if these are.
+std::pair<long double, Json> place_of(const Json& entry, Route route) {
+  const auto number = [&](const char* name) { return static_cast<long double>(entry.at(name).get<int64_t>()); };
+  switch (route) {
+    case Route::kTopAccounts:
+      return {-number("sum"), entry.at("account_id")};
+    case Route::kVelocity:
+      return {-number("peak"), entry.at("account_id")};
+    case Route::kChargebackRates:
+      return {-number("chargebacks") / number("count"), entry.at("merchant_id")};
+    case Route::kBottomMerchants:
+      return {number("sum"), entry.at("merchant_id")};
+    case Route::kMovers:
+      return {-number("change"), entry.at("merchant_id")};
+    case Route::kWidestMerchants:
+      return {-number("accounts"), entry.at("merchant_id")};
+    default:
+      return {-number("sum"), entry.at("merchant_id")};
   }
-  const bool sized = std::ssize(order) <= std::min<int64_t>(kTopK, bounds.high) && (bounds.low == 0 || !order.empty());
-  return sized && std::ranges::is_sorted(order) ? "" : "1 to k entries in descending order";
+}
+
+std::string top_fault(const Json& got, Route route, CountBounds bounds) {
+  bool sound = true;
+  int64_t entries = 0;
+  for (const Json& list : route == Route::kTopMerchantsByCountry ? got : Json::array({got.at("top")})) {
+    std::vector<std::pair<long double, Json>> order;
+    for (const Json& entry : list) order.push_back(place_of(entry, route));
+    sound = sound && std::ssize(order) <= kTopK && std::ranges::is_sorted(order);
+    entries += std::ssize(order);
+  }
+  const bool may_be_empty = bounds.low == 0 || route == Route::kChargebackRates;
+  return sound && entries <= bounds.high && (may_be_empty || entries > 0) ? "" : "1 to k entries in the route's order";
 }
 
 // What was expected and not found, or nothing.

@@ -39,6 +39,8 @@ struct RunOptions {
   CheckOptions check;
   std::string types{kRecentMix};
   Schedule schedule;
+  double rankings_rate = 0;  // calls a second of kRankingsMix, beside the schedule
+  std::string greedy_token;  // of a principal who asks class N meanwhile, as fast as it can
   double warmup_s = 1;
   double start_unix_s = 0;  // Of the timed part, which begins at once if that has passed.
   size_t threads = 2;
@@ -49,7 +51,7 @@ struct RunOptions {
   bool checked = true;
   int min_exact = 100;  // a class; calls after the timed part make up what it lacked
 
-  bool is_history() const { return kHistoryMix.contains(types.front()); }
+  bool is_history() const { return kHistoryClasses.contains(types.front()); }
   double rows_a_second(const LedgerShape& shape) const {
     return write_rate.value_or(20'000 / static_cast<double>(shape.slice));
   }
@@ -74,6 +76,8 @@ Json find_goodput(Setup& setup, RunOptions run, const GoodputOptions& options);
 Json measure_curve(Setup& setup, const RunOptions& options, double point_s);
 // The hosts' processor time for a new row and for the replace of a row of any age, in bodies of 1 and of 100.
 Json measure_write_costs(Setup& setup, int64_t bodies, size_t parallel);
+// The first calls with filters that pass half of the rows, over 30 days and over a year.
+Json measure_new_filters(Setup& setup, const RunOptions& options, int calls);
 Json measure_idle(Setup& setup, const RunOptions& options, int calls);
 Json export_ledger(const State& state, const RunOptions& options, const std::filesystem::path& folder, size_t calls,
                    size_t answers);

@@ -114,8 +114,7 @@ class Curve {
 
   Json new_threshold(const Shape& shape) {
     Call call = draw(shape, true, 30 * kDayUs);
-    call.filter = Filter::kMinAmount;
-    call.filter_value = traffic_->new_threshold();
+    call.filter.min_amount = traffic_->new_threshold();
     const Record& record = caller_->call(call);
     const double ms = 1000 * seconds(record.latency_us);
     const std::string outcome = record.answered ? "answered" : record.text;

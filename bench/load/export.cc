@@ -48,9 +48,10 @@ Json describe(const Call& call) {
               {"from_us", call.from_us},
               {"to_us", call.to_us}};
   if (call.listed) out["list"] = call.list;
-  if (call.filter == Filter::kMinAmount) out["min_amount"] = call.filter_value;
-  if (call.filter == Filter::kMinRisk) out["min_risk"] = call.filter_value;
-  if (call.filter == Filter::kCountry) out["country"] = call.filter_value;
+  if (call.merchant_id != 0) out["merchant"] = call.merchant_id;
+  if (call.filter.min_amount) out["min_amount"] = *call.filter.min_amount;
+  if (call.filter.min_risk) out["min_risk"] = *call.filter.min_risk;
+  if (call.filter.country) out["country"] = *call.filter.country;
   return out;
 }
 

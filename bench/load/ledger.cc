@@ -12,18 +12,25 @@ constexpr std::string_view kHeader = "txn_id,account_id,ts,merchant_id,amount,ki
 constexpr int64_t kOldestReplacedUs = 120 * kDayUs;
 constexpr uint32_t kMaxAmount = 100'000'000;
 constexpr uint8_t kRefund = 1;
+constexpr uint32_t kRiskyOneIn = 50;
+constexpr double kRiskyFactor = 10;
 
 // An hour's microseconds over its rows, in lowest terms.
 constexpr int64_t kStepUs = kHourUs / std::gcd(kHourUs, kRowsAnHour);
 constexpr int64_t kStepRows = kRowsAnHour / std::gcd(kHourUs, kRowsAnHour);
 
-Distribution kind_distribution(double refunds) {
+Distribution kind_distribution(double refunds, double chargebacks) {
   const double rest = (1 - refunds) / 92;
-  const std::array shares = {70 * rest, refunds, 12 * rest, 9 * rest, rest};
+  const std::array shares = {(71 - chargebacks) * rest, refunds, 12 * rest, 9 * rest, chargebacks * rest};
   return {kKinds.size(), [&](double kind, double) { return shares.at(static_cast<size_t>(kind)); }};
 }
 
-constexpr size_t kMostRowBytes = 128;
+constexpr size_t kMostRowBytes = 160;
+
+template <typename Out>
+Out write_string_id(Out out, int64_t id) {
+  return fmt::format_to(out, FMT_COMPILE("i{:019}"), id);
+}
 
 // Writes times in RFC 3339. Most rows have the second of the row before, so it keeps that text.
 class TimeWriter {
@@ -60,11 +67,16 @@ void append_row(std::string& out, const Ledger& ledger, TimeWriter& times, int64
     end = std::to_chars(end, text.end(), value).ptr;
     *end++ = ',';
   };
+  const auto put_id = [&](int64_t id) {
+    if (!ledger.shape().string_ids) return put(id);
+    end = write_string_id(end, id);
+    *end++ = ',';
+  };
   put(ledger.txn_id(number));
-  put(ledger.account_id(row.account));
+  put_id(ledger.account_id(row.account));
   end = times.write(end, row.ts);
   *end++ = ',';
-  put(row.merchant_id);
+  put_id(ledger.stored_merchant(row.merchant_id));
   put(row.amount);
   for (const std::string_view name : {kKinds.at(row.kind), country_name(row.country)}) {
     end = std::ranges::copy(name, end).out;
@@ -91,7 +103,8 @@ Ledger::Ledger(const LedgerShape& shape)
       accounts_(Distribution::zipf(held_accounts(), shape.account_skew, shape.first_rank, shape.rank_stride)),
       merchants_(Distribution::zipf(shape.merchants, shape.merchant_skew)),
       amounts_(Distribution::log_normal(kMaxAmount, 8.0, 1.5)),
-      kinds_(kind_distribution(shape.refund_share)),
+      kinds_(kind_distribution(shape.refund_share, 1)),
+      risky_kinds_(kind_distribution(shape.refund_share, kRiskyFactor)),
       countries_(Distribution::zipf(kCountries, 1.0)),
       merchant_ids_(shape.merchants) {
   Random random(shape.seed, 1);
@@ -108,14 +121,16 @@ int64_t Ledger::first_row_at(int64_t time_us) const {
 }
 
 Row Ledger::row(int64_t number) const {
-  const auto kind = static_cast<uint8_t>(kinds_.draw(bits(number, Field::kKind)));
+  const uint32_t merchant_id = merchant_of(number);
+  const Distribution& kinds = shape_.risky_merchants && merchant_id % kRiskyOneIn == 0 ? risky_kinds_ : kinds_;
+  const auto kind = static_cast<uint8_t>(kinds.draw(bits(number, Field::kKind)));
   const auto amount = static_cast<int32_t>(amounts_.draw(bits(number, Field::kAmount)) + 1);
   const uint64_t time = bits(number, Field::kTime);
   const int64_t offset_us = is_late(number) ? -static_cast<int64_t>(scale(time, kMaxLatenessUs))
                                             : static_cast<int64_t>(scale(time, kStepUs * shape_.slice / kStepRows));
   return {.ts = clock(number) + offset_us,
           .account = account_of(number),
-          .merchant_id = merchant_ids_[merchants_.draw(bits(number, Field::kMerchant))],
+          .merchant_id = merchant_id,
           .amount = kind == kRefund ? -amount : amount,
           .risk_score = static_cast<uint16_t>(scale(bits(number, Field::kRisk), kRiskScores)),
           .kind = kind,
@@ -126,6 +141,17 @@ int64_t Ledger::txn_id(int64_t number) const { return shape_.random_ids ? scatte
 
 int64_t Ledger::account_id(uint32_t account) const {
   return scatter(key_ + shape_.first_rank + (uint64_t{account} * shape_.rank_stride));
+}
+
+int64_t Ledger::stored_merchant(uint32_t merchant_id) const {
+  return shape_.string_ids ? scatter(mix(key_) + merchant_id) : merchant_id;
+}
+
+Json Ledger::id_json(int64_t id) const {
+  if (!shape_.string_ids) return id;
+  std::string text;
+  write_string_id(std::back_inserter(text), id);
+  return text;
 }
 
 std::optional<uint32_t> Ledger::held_account(uint32_t rank) const {

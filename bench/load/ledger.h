@@ -17,6 +17,7 @@ constexpr int64_t kMaxLatenessUs = kHourUs;
 constexpr uint32_t kCountries = 40;
 constexpr int kRiskScores = 1000;
 constexpr std::array<std::string_view, 5> kKinds = {"purchase", "refund", "transfer", "withdrawal", "chargeback"};
+constexpr uint8_t kChargeback = 4;
 
 struct LedgerShape {
   uint64_t seed = 1;
@@ -32,11 +33,13 @@ struct LedgerShape {
   uint32_t rank_stride = 1;
   int64_t origin_us = 1'767'225'600 * kSecondUs;  // 2026-01-01T00:00:00Z
   bool random_ids = false;                        // otherwise a row's txn_id is its number
+  bool string_ids = false;                        // accounts and merchants are strings of 20 bytes
+  bool risky_merchants = false;                   // one in fifty has ten times the share of chargebacks
   // The stretches [first, end) of row numbers that bring replacements with them, in ascending order.
   std::vector<std::pair<int64_t, int64_t>> replacing;
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(LedgerShape, seed, accounts, merchants, account_skew, merchant_skew,
                                               refund_share, late_share, slice, first_rank, rank_stride, origin_us,
-                                              random_ids, replacing)
+                                              random_ids, string_ids, risky_merchants, replacing)
 };
 
 // A new amount for row `target`. It is written together with the later row `with`, so one row number tells how far
@@ -77,13 +80,19 @@ class Ledger {
   // Those that come with rows [first, end), in the order in which they take effect.
   std::vector<Replacement> replacements(int64_t first, int64_t end) const;
   uint32_t account_of(int64_t number) const { return accounts_.draw(bits(number, Field::kAccount)); }
+  uint32_t merchant_of(int64_t number) const { return merchant_ids_[merchants_.draw(bits(number, Field::kMerchant))]; }
   bool is_late(int64_t number) const { return unit(bits(number, Field::kLate)) < shape_.late_share; }
   int64_t account_id(uint32_t account) const;
+  // The id that the table has for a row's `merchant_id`.
+  int64_t stored_merchant(uint32_t merchant_id) const;
+  // An account's or a merchant's id as the service takes and gives it. The strings sort as their numbers do.
+  Json id_json(int64_t id) const;
   // Rows [first, end) with a header line.
   std::string csv(int64_t first, int64_t end) const;
   std::string csv(std::span<const Replacement> replacements) const;
 
   int32_t draw_amount(Random& random) const { return static_cast<int32_t>(amounts_.draw(random.next()) + 1); }
+  uint32_t draw_busy_merchant(Random& random) const { return merchant_ids_[merchants_.draw(random.next())]; }
 
  private:
   enum class Field : uint8_t { kAccount, kLate, kTime, kMerchant, kAmount, kKind, kCountry, kRisk };
@@ -93,7 +102,7 @@ class Ledger {
 
   LedgerShape shape_;
   uint64_t key_;
-  Distribution accounts_, merchants_, amounts_, kinds_, countries_;
+  Distribution accounts_, merchants_, amounts_, kinds_, risky_kinds_, countries_;
   std::vector<uint32_t> merchant_ids_;
 };
 

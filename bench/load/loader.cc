@@ -53,9 +53,14 @@ void put_table(const Target& target, std::string_view path, std::string_view sch
   }
 }
 
-void create_table(const Target& target, const LoadOptions& options) {
+void create_table(const Target& target, const LedgerShape& shape, const LoadOptions& options) {
   if (options.in_step && options.part > 0) return await_lockstep_table(target);
-  put_table(target, "/v1/tables/activity", kSchema);
+  Json schema = Json::parse(kSchema);
+  for (Json& column : schema["columns"]) {
+    const bool is_id = column["name"] == "account_id" || column["name"] == "merchant_id";
+    if (is_id && shape.string_ids) column["type"] = "string";
+  }
+  put_table(target, "/v1/tables/activity", schema.dump());
   if (options.in_step) create_lockstep_table(target);
 }
 

@@ -19,7 +19,7 @@ struct LoadOptions {
 
 void put_table(const Target& target, std::string_view path, std::string_view schema);
 // Of parts that load in step, the first makes the tables and the others wait for it.
-void create_table(const Target& target, const LoadOptions& options = {});
+void create_table(const Target& target, const LedgerShape& shape, const LoadOptions& options);
 // Writes rows [first, end) and returns {"rows", "duplicates", "retries", "seconds", "rows_s"}.
 Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_t end, const LoadOptions& options);
 

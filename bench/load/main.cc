@@ -28,11 +28,13 @@ struct Arguments {
   bool timeline = false;
   std::string mix = "recent";
   std::string only_class = "mix";
+  double rankings_rate = 21;
   std::vector<int> through;
   double point_s = 1;
   int64_t write_bodies = 1000;
   size_t write_parallel = 1;
   int idle_calls = 100;
+  int new_filter_calls = 4;
   size_t export_calls = 10'000;
   size_t export_answers = 100;
 };
@@ -74,6 +76,8 @@ void add_ledger_options(CLI::App& app, State& state) {
                                     "For a cluster this many times smaller: every Nth account, from the busiest on")
       ->check(CLI::Range(1, 1200));
   app.add_flag("--random-ids", shape.random_ids, "Scatter the transaction ids");
+  app.add_flag("--string-ids", shape.string_ids, "Accounts and merchants are strings of 20 bytes");
+  app.add_flag("--risky-merchants", shape.risky_merchants, "One merchant in fifty has ten times the chargebacks");
   app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
 }
 
@@ -84,19 +88,26 @@ void add_traffic_options(CLI::App& app, RunOptions& run) {
 }
 
 void add_mix_option(CLI::App& app, Arguments& args) {
-  app.add_option("--mix", args.mix)->check(CLI::IsMember({"recent", "history"}));
+  app.add_option("--mix", args.mix)->check(CLI::IsMember({"recent", "history", "desk"}));
+  TrafficShape& traffic = args.run.traffic;
+  app.add_option("--menu", traffic.menu, "Filters on the menu of the history mix")->check(CLI::Range(16, 5000));
+  app.add_option("--zone-minutes", traffic.zone_minutes, "By which calendar windows are ahead of UTC")
+      ->check(CLI::Range(-1440, 1440));
 }
 
 void choose_classes(Arguments& args) {
-  args.run.types = args.mix == "history" ? kHistoryMix : kRecentMix;
+  args.run.types = args.mix == "recent" ? kRecentMix : kHistoryMix;
+  if (args.mix == "desk" && args.only_class == "mix") args.run.rankings_rate = args.rankings_rate;
   if (args.only_class != "mix") args.run.types = args.only_class;
 }
 
 void add_driver_options(CLI::App& app, Arguments& args) {
   RunOptions& run = args.run;
   add_mix_option(app, args);
-  app.add_option("--class", args.only_class, "The whole mix, one class of either mix, or V for velocity")
-      ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "E", "F", "G", "H", "I", "V"}));
+  app.add_option("--class", args.only_class, "The whole mix, one class of any mix, N for new filters or V for velocity")
+      ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "E", "F", "G", "H", "I", "J", "K", "L", "N", "V"}));
+  app.add_option("--rankings-rate", args.rankings_rate, "Calls a second of K and L that the desk mix adds to history")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--menu-seed", run.traffic.menu_seed, "Seed of the lists and the menu of filters [--seed]");
   app.add_flag("!--no-replaces", run.replaces, "Leave the replacements out of the history mix");
   app.add_flag("--whales", run.traffic.whales, "Allow the 100 busiest accounts in the lists");
@@ -154,7 +165,7 @@ Json load(Arguments& args) {
     throw std::runtime_error("--part I/N needs 0 <= I < N");
   }
   if (setup.state.ledger.accounts <= setup.state.ledger.first_rank) throw std::runtime_error("too few --accounts");
-  create_table(setup.target, args.load);
+  create_table(setup.target, setup.state.ledger, args.load);
   const Json result = load_rows(setup.target, Ledger(setup.state.ledger), 0, setup.state.rows, args.load);
   setup.state.rows_sent = setup.state.rows;
   // Where the rows were already there, so are those that earlier runs wrote after them.
@@ -206,6 +217,8 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
   command.add_flag("!--unchecked", args.run.checked, "Check no answers: a trial, whose figures do not count");
   command.add_option("--start-at", args.run.start_unix_s, "Unix time of the timed part, to keep drivers in step");
+  command.add_option("--greedy-token", args.run.greedy_token,
+                     "Of a principal who asks class N meanwhile, without pause");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
 }
@@ -257,6 +270,15 @@ void add_idle(CLI::App& app, Arguments& args, Json& result) {
   });
 }
 
+void add_new_filters(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = add_measurement(app, args, "new-filters", "Time filters that are new, over 30 days and a year");
+  command.add_option("--calls", args.new_filter_calls, "For each route and window")->check(CLI::Range(1, 30));
+  command.callback([&] {
+    open_loaded_cluster(args);
+    result = measure_new_filters(args.setup, args.run, args.new_filter_calls);
+  });
+}
+
 void add_export(CLI::App& app, Arguments& args, Json& result) {
   CLI::App& command = *app.add_subcommand("export", "Write the ledger as .npy columns, with calls and their answers");
   command.add_option("folder", args.export_folder)->required();
@@ -288,7 +310,7 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1)->option_defaults()->always_capture_default();
   Arguments args;
   Json result;
-  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_export})
+  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_new_filters, add_export})
     add(app, args, result);
   prepare_process();
   CLI11_PARSE(app, argc, argv);

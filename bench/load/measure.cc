@@ -12,6 +12,7 @@ constexpr int64_t kWriteTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kSampleEveryUs = 250 * kMillisecondUs;
 constexpr double kPooledS = 0.25;  // connections are opened beforehand for this much of the calls
 constexpr double kMaxPooled = 4000;
+constexpr size_t kGreedyCalls = 8;  // in flight
 constexpr int kMaxTopUpFailures = 20;
 constexpr int kMaxTopUpSkips = 10'000;          // every list may be empty
 constexpr int64_t kPatientDeadlineMs = 60'000;  // the longest that a node allows by default
@@ -38,7 +39,9 @@ Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
 // A short or slow run has few calls that no write raced. This adds untimed ones, now that the writes have stopped.
 void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, const Records& records) {
   Random random(options.traffic.seed, 1);
-  for (const char type : std::set(options.types.begin(), options.types.end())) {
+  std::set types(options.types.begin(), options.types.end());
+  if (options.rankings_rate > 0) types.insert(kRankingsMix.begin(), kRankingsMix.end());
+  for (const char type : types) {
     int64_t have = std::ranges::count_if(records, [&](const Record& record) {
       const auto& [call, sure_rows, possible_rows] = record.question;
       const bool still = options.is_history() ? sure_rows == possible_rows && !options.policy.foreign_writes
@@ -58,6 +61,27 @@ void top_up(Caller& caller, const Traffic& traffic, const RunOptions& options, c
 void move_records(Caller& caller, Records& records) {
   std::ranges::move(caller.records(), std::back_inserter(records));
   caller.records().clear();
+}
+
+// Each call of another principal follows the end of an earlier one. Its answers are checked, but do not count.
+Records call_greedily(Target target, const Traffic& traffic, const Progress& progress, const RunOptions& options,
+                      int64_t start_us) {
+  if (options.greedy_token.empty()) return {};
+  target.token = options.greedy_token;
+  Caller caller(target, traffic, progress, {});
+  sleep_until(start_us);
+  caller.run_closed(kGreedyCalls, Random(~options.traffic.seed, 2), "N", start_us + length_us(options.schedule));
+  for (Record& record : caller.records()) record.timed = false;
+  return std::move(caller.records());
+}
+
+Records call_rankings(const Target& target, const Traffic& traffic, const Progress& progress, const RunOptions& options,
+                      int64_t start_us) {
+  Caller caller(target, traffic, progress, options.policy);
+  const Arrivals arrivals({{options.rankings_rate, length_us(options.schedule)}}, 1,
+                          std::llround(options.warmup_s * kSecondUs), Random(~options.traffic.seed, 0));
+  caller.run(arrivals, Random(~options.traffic.seed, 1), kRankingsMix, start_us);
+  return std::move(caller.records());
 }
 
 }  // namespace
@@ -121,6 +145,11 @@ Json measure(Setup& setup, const RunOptions& options) {
   const int64_t start_us = std::max(wanted_start_us, now_us() + kLeadUs + warmup_us);
   auto writing = std::async(std::launch::async, [&] { return writer.run(start_us); });
   auto watching = std::async(std::launch::async, [&] { return watch_usage(setup, start_us, run_us); });
+  std::vector<std::future<Records>> beside;
+  beside.push_back(std::async(std::launch::async,
+                              [&] { return call_rankings(setup.target, traffic, progress, options, start_us); }));
+  beside.push_back(std::async(std::launch::async,
+                              [&] { return call_greedily(setup.target, traffic, progress, options, start_us); }));
   parallel_for(callers.size(), callers.size(), [&](size_t i) {
     const double share = 1 / static_cast<double>(callers.size());
     callers[i].run(Arrivals(options.schedule, share, warmup_us, Random(seed, 3 + (2 * i))), Random(seed, 4 + (2 * i)),
@@ -130,6 +159,12 @@ Json measure(Setup& setup, const RunOptions& options) {
   Json report = watching.get();
   Records records;
   for (Caller& caller : callers) move_records(caller, records);
+  for (auto& others : beside) std::ranges::move(others.get(), std::back_inserter(records));
+  std::map<std::string, int64_t> greedy;
+  for (const Record& record : records) {
+    if (record.question.call.type == 'N') ++greedy[record.answered ? "answered" : record.text];
+  }
+  if (!options.greedy_token.empty()) report["greedy"] = greedy;
   callers.clear();  // Under overload their connections may have taken every descriptor.
   CallPolicy patient = options.policy;
   if (options.is_history()) patient = {.deadline_ms = kPatientDeadlineMs, .foreign_writes = patient.foreign_writes};

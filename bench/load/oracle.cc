@@ -12,24 +12,24 @@
 namespace tallybench {
 namespace {
 
-// Summarising a span costs about as much as counting its rows this many times.
-constexpr size_t kSharedFrom = 20;
 constexpr size_t kMaxTallyBytes = size_t{8} << 30;
 
-// Calls use(test), where test(row) tells whether a row passes the call's filter.
+// Calls use(test), where test(row) tells whether a row passes the filter. The usual tests read one column at most.
 template <typename Use>
-[[gnu::always_inline]] inline auto with_filter(const Call& call, const Use& use) {
-  const int32_t value = call.filter_value;
-  switch (call.filter) {
-    case Filter::kMinAmount:
-      return use([value](const Row& row) { return row.amount >= value; });
-    case Filter::kMinRisk:
-      return use([value](const Row& row) { return row.risk_score >= value; });
-    case Filter::kCountry:
-      return use([value](const Row& row) { return row.country == value; });
-    default:
-      return use([](const Row&) { return true; });
+[[gnu::always_inline]] inline auto with_filter(const Filter& filter, const Use& use) {
+  const int32_t amount = filter.min_amount.value_or(INT32_MIN);
+  const auto risk = static_cast<uint16_t>(filter.min_risk.value_or(0));
+  const auto country = static_cast<uint8_t>(filter.country.value_or(0));
+  if (filter.columns() > 1) {
+    return use([=, mask = filter.country ? UINT8_MAX : 0](const Row& row) {
+      return (uint32_t{row.amount >= amount} & uint32_t{row.risk_score >= risk} &
+              uint32_t{(row.country & mask) == country}) != 0;
+    });
   }
+  if (filter.min_amount) return use([amount](const Row& row) { return row.amount >= amount; });
+  if (filter.min_risk) return use([risk](const Row& row) { return row.risk_score >= risk; });
+  if (filter.country) return use([country](const Row& row) { return row.country == country; });
+  return use([](const Row&) { return true; });
 }
 
 // These use & and not &&, so that the loops around them can be vectorised.
@@ -55,17 +55,24 @@ Reach reach_of(const Traffic& traffic, const Question& question) {
           std::min(question.possible_rows, ledger.first_row_at(call.to_us + kMaxLatenessUs) + 2)};
 }
 
+// Of each span of a batch, under one filter. A sweep fills the one that it needs.
+struct SpanTotals {
+  std::vector<uint32_t> counts;
+  std::vector<Summary> summaries;
+};
+
 // One question's view of a batch.
 struct View {
   const Traffic& traffic;
   const Question& question;
   const Batch& batch;
-  const std::vector<Summary>* summaries;  // of each span under the question's filter, if many questions have it
+  const SpanTotals* shared;  // under the question's filter, if several questions have it
 
   // Calls whole(span, i) for the spans that the call must see all of, and part(rows) for other rows that it may see.
   template <typename Whole, typename Part>
   void visit(const Whole& whole, const Part& part) const {
     const Call& call = question.call;
+    if (call.merchant_id != 0) return part(batch.of_merchant(call.merchant_id));
     if (call.listed) {
       for (const uint32_t account : traffic.lists()[call.list]) part(batch.of_account(account));
       return;
@@ -81,10 +88,9 @@ struct View {
 
   CountBounds count() const {
     CountBounds total;
-    with_filter(question.call, [&](auto passes) {
+    with_filter(question.call.filter, [&](auto passes) {
       const auto whole = [&](const Span& span, size_t number) {
-        uint32_t count = summaries != nullptr ? (*summaries)[number].count() : 0;
-        for (size_t i = 0, size = summaries != nullptr ? 0 : span.size(); i < size; ++i) count += passes(span[i]);
+        const uint32_t count = shared != nullptr ? shared->counts[number] : count_passing(span, passes);
         total = {total.low + count, total.high + count};
       };
       visit(whole, [&](const auto& rows) {
@@ -105,10 +111,10 @@ struct View {
   // Calls add(row) for each row that the call must see. With a `summary`, it merges the shared summaries instead.
   template <typename Add>
   void read(const Add& add, Summary* summary = nullptr) const {
-    with_filter(question.call, [&](auto passes) {
+    with_filter(question.call.filter, [&](auto passes) {
       const auto whole = [&](const Span& span, size_t number) {
-        if (summary != nullptr && summaries != nullptr) {
-          summary->merge((*summaries)[number]);
+        if (summary != nullptr && shared != nullptr) {
+          summary->merge(shared->summaries[number]);
         } else {
           for_passing(span, passes, add);
         }
@@ -120,6 +126,13 @@ struct View {
         for_passing(rows, matches, add);
       });
     });
+  }
+
+  template <typename Test>
+  static uint32_t count_passing(const Span& span, const Test& passes) {
+    uint32_t count = 0;
+    for (size_t i = 0, size = span.size(); i < size; ++i) count += passes(span[i]);
+    return count;
   }
 
   // It picks the rows first and adds them afterwards, because a branch for each row would often be mispredicted.
@@ -137,27 +150,37 @@ struct View {
   }
 };
 
-using FilterKey = std::pair<Filter, int32_t>;
-using SharedSummaries = std::map<FilterKey, std::vector<Summary>>;
-
-FilterKey filter_of(const Call& call) { return {call.filter, call.filter_value}; }
-
-// Summarises each span once for every filter that many of the calls have.
-SharedSummaries summarise_spans(const Batch& batch, const std::map<FilterKey, size_t>& uses, size_t threads) {
-  SharedSummaries shared;
+// Reads each span once for every filter that several calls have.
+std::map<Filter, SpanTotals> total_spans(const Batch& batch, const std::map<Filter, size_t>& uses, bool counting,
+                                         size_t threads) {
+  std::map<Filter, SpanTotals> shared;
   for (const auto& [filter, count] : uses) {
-    if (count >= kSharedFrom) shared[filter].resize(batch.spans().size());
+    if (count < 2) continue;
+    counting ? shared[filter].counts.resize(batch.spans().size())
+             : shared[filter].summaries.resize(batch.spans().size());
   }
   parallel_for(batch.spans().size(), threads, [&](size_t i) {
-    for (auto& [filter, summaries] : shared) {
-      Summary summary;
-      with_filter({.filter = filter.first, .filter_value = filter.second}, [&](auto passes) {
+    for (auto& [filter, totals] : shared) {
+      with_filter(filter, [&](auto passes) {
+        if (counting) {
+          totals.counts[i] = View::count_passing(batch.spans()[i], passes);
+          return;
+        }
+        Summary summary;
         View::for_passing(batch.spans()[i], passes, [&](const Row& row) { summary.add(row); });
+        totals.summaries[i] = summary;
       });
-      summaries[i] = summary;
     }
   });
   return shared;
+}
+
+std::vector<uint32_t> named_merchants(std::span<const Question> questions) {
+  std::set<uint32_t> merchants;
+  for (const Question& question : questions) {
+    if (question.call.merchant_id != 0) merchants.insert(question.call.merchant_id);
+  }
+  return {merchants.begin(), merchants.end()};
 }
 
 std::vector<uint32_t> listed_accounts(const Traffic& traffic, std::span<const Question> questions) {
@@ -173,7 +196,7 @@ std::vector<uint32_t> listed_accounts(const Traffic& traffic, std::span<const Qu
 }
 
 // Regenerates the rows that the questions can match. For each batch, it calls show(i, view, is_last) for the questions
-// i that can match any of it, on several threads. Tops use the shared summaries only if `counting`.
+// i that can match any of it, on several threads. Tops use the shared totals only if `counting`.
 template <typename Show>
 void sweep(const Traffic& traffic, std::span<const Question> questions, bool counting, size_t threads,
            const Show& show) {
@@ -185,26 +208,27 @@ void sweep(const Traffic& traffic, std::span<const Question> questions, bool cou
     all = {std::min(all.first, reach.first), std::max(all.end, reach.end)};
     writes = {std::min(writes.first, question.sure_rows), std::max(writes.end, question.possible_rows)};
   }
-  Batch batch(traffic.ledger(), writes.first, writes.end, listed_accounts(traffic, questions), threads);
+  Batch batch(traffic.ledger(), writes.first, writes.end, listed_accounts(traffic, questions),
+              named_merchants(questions), threads);
   for (int64_t first = all.first; first < all.end; first += Batch::kRows) {
     const int64_t end = std::min(all.end, first + Batch::kRows);
     std::vector<size_t> asking;
-    std::map<FilterKey, size_t> uses;
-    size_t listed = 0;
+    std::map<Filter, size_t> uses;
+    bool by_time = false;
     for (size_t i = 0; i < questions.size(); ++i) {
       if (reaches[i].first >= end || reaches[i].end <= first) continue;
       asking.push_back(i);
       const Call& call = questions[i].call;
-      if (call.listed) ++listed;
-      if (!call.listed && counting) uses[filter_of(call)] += 1;
-      if (!call.listed && !counting && call.is_summary()) uses[filter_of(call)] += kSharedFrom / 2;
+      if (call.is_keyed()) continue;
+      by_time = true;
+      if (counting || call.is_summary()) ++uses[call.filter];
     }
     if (asking.empty()) continue;
-    batch.fill(first, end, listed < asking.size(), listed > 0);
-    const SharedSummaries shared = summarise_spans(batch, uses, threads);
+    batch.fill(first, end, by_time);
+    const auto shared = total_spans(batch, uses, counting, threads);
     parallel_for(asking.size(), threads, [&](size_t turn) {
       const size_t i = asking[turn];
-      const auto found = shared.find(filter_of(questions[i].call));
+      const auto found = shared.find(questions[i].call.filter);
       show(i, View{traffic, questions[i], batch, found == shared.end() ? nullptr : &found->second},
            reaches[i].end <= end);
     });
@@ -218,27 +242,40 @@ class Draft {
     const Route route = view.question.call.route;
     if (route == Route::kSummary) return view.read([&](const Row& row) { summary_.add(row); }, &summary_);
     if (route == Route::kVelocity) return view.read([&](const Row& row) { velocity_.add(row); });
+    if (route == Route::kChargebackRates) return view.read([&](const Row& row) { rates_.add(row); });
+    if (route == Route::kWidestMerchants) return view.read([&](const Row& row) { widest_.add(row); });
     TopSums& sums = sums_ ? *sums_ : sums_.emplace(view.traffic.ledger(), route);
     if (route == Route::kTopAccounts) return view.read([&](const Row& row) { sums.add(row.account, row.amount); });
-    view.read([&](const Row& row) { sums.add(row.merchant_id, row.amount); });
+    if (route == Route::kTopMerchantsByCountry) {
+      return view.read([&](const Row& row) { sums.add(TopSums::key_in_country(row), row.amount); });
+    }
+    if (route != Route::kMovers) return view.read([&](const Row& row) { sums.add(row.merchant_id, row.amount); });
+    const int64_t middle_us = view.question.call.asked_from_us();
+    view.read([&](const Row& row) { sums.add(row.merchant_id, row.ts < middle_us ? -row.amount : row.amount); });
   }
 
   Json finish(const Ledger& ledger, Route route) && {
     if (route == Route::kSummary) return summary_.json();
     if (route == Route::kVelocity) return velocity_.json(ledger);
-    return sums_ ? sums_->json() : Json{{"top", Json::array()}};
+    if (route == Route::kChargebackRates) return rates_.json(ledger);
+    if (route == Route::kWidestMerchants) return widest_.json(ledger);
+    if (sums_) return sums_->json();
+    return route == Route::kTopMerchantsByCountry ? Json::object() : Json{{"top", Json::array()}};
   }
 
  private:
   Summary summary_;
   std::optional<TopSums> sums_;
   Velocity velocity_;
+  ChargebackRates rates_;
+  WidestMerchants widest_;
 };
 
 // The most memory that a question's draft can take.
 size_t draft_bytes(const Traffic& traffic, const Question& question) {
   const Reach reach = reach_of(traffic, question);
   if (question.call.is_summary() || reach.first >= reach.end) return 0;
+  if (question.call.route == Route::kWidestMerchants) return 16 * (reach.end - reach.first);
   if (question.call.route == Route::kVelocity) return 32 * (reach.end - reach.first);  // 16 a row, in a growing vector
   return TopSums::size_bytes(traffic.ledger(), question.call.route);
 }

@@ -8,9 +8,9 @@ namespace tallybench {
 namespace {
 
 constexpr uint32_t kWhales = 100;
-constexpr std::array<std::pair<Filter, size_t>, 3> kMenuParts = {
-    {{Filter::kMinAmount, 6}, {Filter::kMinRisk, 3}, {Filter::kCountry, 7}}};
-constexpr uint32_t kMenuSize = 6 + 3 + 7;
+enum class Column : uint8_t { kAmount, kRisk, kCountry };
+constexpr std::array<std::pair<Column, size_t>, 3> kMenuParts = {
+    {{Column::kAmount, 6}, {Column::kRisk, 3}, {Column::kCountry, 7}}};
 constexpr size_t kNewThresholds = 20'000;  // enough for 1,000 s at 2,000 calls a second
 
 std::vector<uint32_t> draw_accounts(const Ledger& ledger, const Distribution& activity, const TrafficShape& shape,
@@ -27,9 +27,14 @@ std::vector<uint32_t> draw_accounts(const Ledger& ledger, const Distribution& ac
   return list;
 }
 
-int32_t draw_filter_value(const Ledger& ledger, Filter filter, Random& random) {
-  if (filter == Filter::kMinAmount) return ledger.draw_amount(random);
-  return static_cast<int32_t>(random.between(0, filter == Filter::kMinRisk ? kRiskScores : kCountries));
+Column draw_column(Random& random) { return static_cast<Column>(random.between(0, kMenuParts.size())); }
+
+// Adds a test of one column to `filter`.
+Filter draw_filter(const Ledger& ledger, Column column, Random& random, Filter filter = {}) {
+  if (column == Column::kAmount) filter.min_amount = ledger.draw_amount(random);
+  if (column == Column::kRisk) filter.min_risk = random.between(0, kRiskScores);
+  if (column == Column::kCountry) filter.country = random.between(0, kCountries);
+  return filter;
 }
 
 Route draw_route(Random& random, char type) {
@@ -42,7 +47,12 @@ Route draw_route(Random& random, char type) {
       return static_cast<Route>(random.between(1, 3));
     case 'H':
     case 'I':
+    case 'N':
       return static_cast<Route>(random.between(0, 3));
+    case 'K':
+      return static_cast<Route>(std::to_underlying(Route::kChargebackRates) + random.between(0, 4));
+    case 'L':
+      return Route::kWidestMerchants;
     case 'V':
       return Route::kVelocity;
     default:
@@ -53,7 +63,10 @@ Route draw_route(Random& random, char type) {
 }  // namespace
 
 std::string_view Call::route_name() const {
-  constexpr std::array<std::string_view, 4> kNames = {"summary", "top-accounts", "top-merchants", "velocity"};
+  constexpr std::array<std::string_view, 9> kNames = {
+      "summary",          "top-accounts",     "top-merchants", "velocity",
+      "chargeback-rates", "bottom-merchants", "movers",        "top-merchants-by-country",
+      "widest-merchants"};
   return kNames.at(static_cast<size_t>(route));
 }
 
@@ -62,30 +75,38 @@ std::string Call::path() const { return fmt::format("/services/risk/{}", route_n
 Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape)
     : ledger_(&ledger),
       window_scale_(shape.window_scale),
+      zone_us_(shape.zone_minutes * kMinuteUs),
       popularity_(Distribution::zipf(shape.lists, 1.0)),
-      menu_popularity_(Distribution::zipf(kMenuSize, 1.0)) {
+      menu_popularity_(Distribution::zipf(shape.menu, 1.0)) {
   Random random(shape.menu_seed.value_or(shape.seed), 0);
   const Distribution activity = Distribution::zipf(ledger.shape().accounts, ledger.shape().account_skew);
   for (uint32_t i = 0; i < shape.lists; ++i) {
     Json ids = Json::array();
     for (const uint32_t account : lists_.emplace_back(draw_accounts(ledger, activity, shape, random))) {
-      ids.push_back(ledger.account_id(account));
+      ids.push_back(ledger.id_json(ledger.account_id(account)));
     }
     list_texts_.push_back(ids.dump());
   }
-  draw_menu(random, Random(shape.seed, UINT64_MAX));
+  draw_menu(shape.menu, random, Random(shape.seed, UINT64_MAX));
 }
 
-void Traffic::draw_menu(Random random, Random own_random) {
+void Traffic::draw_menu(uint32_t size, Random random, Random own_random) {
   std::unordered_set<int32_t> amounts;
-  for (const auto& [filter, count] : kMenuParts) {
-    for (std::unordered_set<int32_t> values; values.size() < count;) {
-      const int32_t value = draw_filter_value(*ledger_, filter, random);
-      if (!values.insert(value).second) continue;
-      if (filter == Filter::kMinAmount) amounts.insert(value);
-      menu_.emplace(menu_.begin() + random.between(0, std::ssize(menu_) + 1), filter, value);
+  const auto add = [&](size_t count, const auto& draw_one) {
+    for (const size_t end = menu_.size() + count; menu_.size() < end;) {
+      const Filter filter = draw_one();
+      if (std::ranges::count(menu_, filter) > 0) continue;
+      if (filter.min_amount) amounts.insert(*filter.min_amount);
+      menu_.insert(menu_.begin() + random.between(0, std::ssize(menu_) + 1), filter);
     }
-  }
+  };
+  for (const auto& [column, count] : kMenuParts) add(count, [&] { return draw_filter(*ledger_, column, random); });
+  add(std::min<size_t>(size / 10, size - menu_.size()), [&] {
+    Filter filter;
+    while (filter.columns() < 2) filter = draw_filter(*ledger_, draw_column(random), random, filter);
+    return filter;
+  });
+  add(size - menu_.size(), [&] { return draw_filter(*ledger_, draw_column(random), random); });
   while (new_thresholds_.size() < kNewThresholds) {
     const int32_t amount = ledger_->draw_amount(own_random);
     if (amounts.insert(amount).second) new_thresholds_.push_back(amount);
@@ -98,6 +119,11 @@ Call Traffic::draw(Random& random, std::string_view types, int64_t present_us, b
   call.listed = call.type == 'A' || call.type == 'E';
   if (kHistoryMix.contains(call.type)) {
     draw_history(random, call, present_us);
+  } else if (call.type == 'N') {
+    call.filter.min_amount = new_threshold();
+    call.set_window({ledger_->clock(0), present_us});
+  } else if (kHistoryClasses.contains(call.type)) {
+    draw_desk(random, call, present_us);
   } else {
     draw_recent(random, call, present_us, may_be_settled);
   }
@@ -112,8 +138,7 @@ void Traffic::draw_recent(Random& random, Call& call, int64_t present_us, bool m
   call.from_us = call.to_us - std::llround(static_cast<double>(length_us) * window_scale_);
   if (call.listed) call.list = draw_list(random);
   if (random.between(0, 2) == 0) return;
-  call.filter = static_cast<Filter>(random.between(1, 4));
-  call.filter_value = draw_filter_value(*ledger_, call.filter, random);
+  call.filter = draw_filter(*ledger_, draw_column(random), random);
 }
 
 void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const {
@@ -121,14 +146,14 @@ void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const
   const int64_t percent = random.between(0, 100);
   const bool unseen = percent == 0;
   if (unseen) {
-    std::tie(call.filter, call.filter_value) = std::pair(Filter::kMinAmount, new_threshold());
+    call.filter.min_amount = new_threshold();
   } else if (percent < 50) {
-    std::tie(call.filter, call.filter_value) = menu_[menu_popularity_.draw(random.next())];
+    call.filter = menu_[menu_popularity_.draw(random.next())];
   }
   const Window history{ledger_->clock(0), present_us};
   const int64_t longest_us = unseen ? std::min(kDayUs, history.length_us()) : history.length_us();
   if (call.type == 'H') {
-    call.set_window(calendar_window(random, history, unseen));
+    call.set_window(calendar_window(random, history, unseen ? Periods::kDays : Periods::kAny, zone_us_));
   } else if (call.type == 'I') {
     const double length_us = random.log_uniform(kHourUs, static_cast<double>(std::max(kHourUs, longest_us)));
     call.set_window(window_anywhere(random, history, std::llround(length_us)));
@@ -139,15 +164,39 @@ void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const
   }
 }
 
+void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
+  if (random.between(0, 4) == 0) call.filter = menu_[menu_popularity_.draw(random.next())];
+  const Window history{ledger_->clock(0), present_us};
+  const auto last = [&](size_t shortest, size_t choices) {
+    const auto lengths_us = std::span(kLastLengthsUs).subspan(shortest, choices);
+    return sliding_window(random, history, draw_length(random, lengths_us, history.length_us()));
+  };
+  if (call.type == 'J') {
+    call.merchant_id = random.between(0, 2) == 0 ? ledger_->draw_busy_merchant(random)
+                                                 : 1 + random.between(0, ledger_->shape().merchants);
+    call.set_window(last(1, 5));
+  } else if (call.type == 'K') {
+    call.set_window(random.between(0, 4) == 0 ? calendar_window(random, history, Periods::kMonths, zone_us_)
+                                              : last(1, 3));
+  } else {
+    call.set_window(last(0, 2));
+  }
+  if (call.route == Route::kMovers) call.from_us -= call.to_us - call.from_us;
+}
+
 std::string Traffic::body(const Call& call) const {
   std::string out = R"({"from":")";
-  append_rfc3339(out, call.from_us);
+  append_rfc3339(out, call.asked_from_us());
   out += R"(","to":")";
   append_rfc3339(out, call.to_us);
   out += '"';
-  if (call.filter == Filter::kMinAmount) out += fmt::format(R"(,"min_amount":{})", call.filter_value);
-  if (call.filter == Filter::kMinRisk) out += fmt::format(R"(,"min_risk":{})", call.filter_value);
-  if (call.filter == Filter::kCountry) out += fmt::format(R"(,"country":"{}")", country_name(call.filter_value));
+  const auto& [min_amount, min_risk, country] = call.filter;
+  if (min_amount) out += fmt::format(R"(,"min_amount":{})", *min_amount);
+  if (min_risk) out += fmt::format(R"(,"min_risk":{})", *min_risk);
+  if (country) out += fmt::format(R"(,"country":"{}")", country_name(*country));
+  if (call.merchant_id != 0)
+    out += R"(,"merchant":)" + ledger_->id_json(ledger_->stored_merchant(call.merchant_id)).dump();
+  if (call.route == Route::kChargebackRates) out += fmt::format(R"(,"min_count":{})", kMinRatedRows);
   if (!call.is_summary()) out += fmt::format(R"(,"k":{})", kTopK);
   if (call.route == Route::kVelocity) out += fmt::format(R"(,"window_s":{})", kVelocityWindowS);
   if (call.listed) out.append(R"(,"accounts":)").append(list_texts_[call.list]);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <numeric>
+
 #include "ledger.h"
 #include "windows.h"
 
@@ -7,25 +9,48 @@ namespace tallybench {
 
 constexpr int kTopK = 20;
 constexpr int64_t kVelocityWindowS = 60;
+constexpr int64_t kMinRatedRows = 100;
 // A letter for each class, repeated by its share of the calls. README.md describes them. V is velocity, in neither.
 constexpr std::string_view kRecentMix = "AAAAAABBCD";
 constexpr std::string_view kHistoryMix = "EEEEEEEEFFFFGGGGHHHI";
+constexpr std::string_view kRankingsMix = "KKKKKKKKKKKKKKKKKKKKL";
+// These share the writes and the menu of the history mix. N has a new filter over all history.
+constexpr std::string_view kHistoryClasses = "EFGHIJKLN";
 
-enum class Route : uint8_t { kSummary, kTopAccounts, kTopMerchants, kVelocity };
-enum class Filter : uint8_t { kNone, kMinAmount, kMinRisk, kCountry };
+enum class Route : uint8_t {
+  kSummary,
+  kTopAccounts,
+  kTopMerchants,
+  kVelocity,
+  kChargebackRates,
+  kBottomMerchants,
+  kMovers,
+  kTopMerchantsByCountry,
+  kWidestMerchants,
+};
+
+struct Filter {
+  std::optional<int32_t> min_amount, min_risk, country;
+
+  int columns() const { return int{min_amount.has_value()} + int{min_risk.has_value()} + int{country.has_value()}; }
+  auto operator<=>(const Filter&) const = default;
+};
 
 struct Call {
   char type = 'B';  // the class
   Route route = Route::kSummary;
-  Filter filter = Filter::kNone;
   bool settled = false;  // ends two hours before the present
   bool listed = false;   // asks only about the accounts of `list`
-  int32_t filter_value = 0;
+  Filter filter;
+  uint32_t merchant_id = 0;  // unless it is 0, the call asks only about this merchant
   uint32_t list = 0;
+  // The times of the rows that count. The request of `movers` names only their later half.
   int64_t from_us = 0;
   int64_t to_us = 0;
 
   bool is_summary() const { return route == Route::kSummary; }
+  bool is_keyed() const { return listed || merchant_id != 0; }
+  int64_t asked_from_us() const { return route == Route::kMovers ? std::midpoint(from_us, to_us) : from_us; }
   void set_window(Window window) { from_us = window.from_us, to_us = window.to_us; }
   std::string_view route_name() const;
   std::string path() const;
@@ -39,6 +64,8 @@ struct TrafficShape {
   uint32_t min_list = 50;
   uint32_t max_list = 1000;
   double window_scale = 1;  // for the recent mix
+  uint32_t menu = 16;       // filters; of any beyond the usual 16, so many have two columns that a tenth of all do
+  int zone_minutes = 0;     // by which the calendar is ahead of UTC
 };
 
 // The account lists and the filters of one run, and calls drawn over them. Any thread may use it.
@@ -58,16 +85,18 @@ class Traffic {
   std::string body(const Call& call) const;
 
  private:
-  void draw_menu(Random random, Random own_random);
+  void draw_menu(uint32_t size, Random random, Random own_random);
   void draw_recent(Random& random, Call& call, int64_t present_us, bool may_be_settled) const;
   void draw_history(Random& random, Call& call, int64_t present_us) const;
+  void draw_desk(Random& random, Call& call, int64_t present_us) const;
 
   const Ledger* ledger_;
   double window_scale_;
+  int64_t zone_us_;
   Distribution popularity_, menu_popularity_;
   std::vector<std::vector<uint32_t>> lists_;
   std::vector<std::string> list_texts_;
-  std::vector<std::pair<Filter, int32_t>> menu_;
+  std::vector<Filter> menu_;
   std::vector<int32_t> new_thresholds_;
   mutable std::atomic<size_t> thresholds_used_ = 0;
 };

@@ -40,13 +40,14 @@ int64_t draw_length(Random& random, std::span<const int64_t> lengths_us, int64_t
   return lengths_us[random.between(0, std::max<int64_t>(1, fitting))];
 }
 
-Window calendar_window(Random& random, Window history, bool only_days) {
+Window calendar_window(Random& random, Window history, Periods allowed, int64_t zone_us) {
+  history = {history.from_us + zone_us, history.to_us + zone_us};
   const auto is_held = [&](Period period, int nth) {
     return period_start(period, history.to_us, nth) >= history.from_us;
   };
-  std::vector periods = {Period::kDay};
+  std::vector periods = {allowed == Periods::kMonths ? Period::kMonth : Period::kDay};
   for (const Period longer : {Period::kWeek, Period::kMonth}) {
-    if (!only_days && is_held(longer, 1)) periods.push_back(longer);
+    if (allowed == Periods::kAny && is_held(longer, 1)) periods.push_back(longer);
   }
   const Period period = periods[random.between(0, std::ssize(periods))];
   // Each candidate takes the place of the choice so far with its share of the weight so far.
@@ -56,7 +57,8 @@ Window calendar_window(Random& random, Window history, bool only_days) {
     weight += 1.0 / nth;
     if (unit(random.next()) * weight * nth < 1) chosen = nth;
   }
-  return {period_start(period, history.to_us, chosen), period_start(period, history.to_us, chosen - 1)};
+  return {period_start(period, history.to_us, chosen) - zone_us,
+          period_start(period, history.to_us, chosen - 1) - zone_us};
 }
 
 }  // namespace tallybench

@@ -27,7 +27,10 @@ Window sliding_window(Random& random, Window history, int64_t length_us);
 Window window_anywhere(Random& random, Window history, int64_t length_us);
 // One of the ascending `lengths_us` that are at most `longest_us`, or else the first.
 int64_t draw_length(Random& random, std::span<const int64_t> lengths_us, int64_t longest_us);
-// A whole day, week from Monday or month in UTC, the nth latest with weight 1/n. Without any, it is yesterday.
-Window calendar_window(Random& random, Window history, bool only_days);
+
+enum class Periods : uint8_t { kAny, kDays, kMonths };
+// A whole day, week from Monday or month in a zone that is `zone_us` ahead of UTC, the nth latest with weight 1/n.
+// If the history holds none, it is yesterday or the last month.
+Window calendar_window(Random& random, Window history, Periods allowed, int64_t zone_us);
 
 }  // namespace tallybench

@@ -10,24 +10,25 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import duckdb
 import pyarrow.csv
 
-COLUMNS = (
-    "txn_id BIGINT, account_id BIGINT, ts TIMESTAMPTZ, merchant_id BIGINT, amount BIGINT, kind TEXT, country TEXT, "
-    "risk_score INT"
-)
+TYPES = {"int64": "BIGINT", "int32": "INT", "timestamp": "TIMESTAMPTZ", "string": "TEXT"}
 FILTERS = {
     "from": "ts >= ?",
     "to": "ts < ?",
     "min_amount": "amount >= ?",
     "min_risk": "risk_score >= ?",
     "country": "country = ?",
+    "merchant": "merchant_id = ?",
 }
 
 
 class Ledger:
     def __init__(self):
         self.database = duckdb.connect(config={"threads": 2})
-        self.database.execute(f"CREATE TABLE activity ({COLUMNS})")
-        self.stored = set()
+        self.stored, self.types = set(), {}
+
+    def create(self, schema):
+        self.types = {column["name"]: TYPES[column["type"]] for column in schema["columns"]}
+        self.database.execute(f"CREATE TABLE IF NOT EXISTS activity ({', '.join(map(' '.join, self.types.items()))})")
 
     def insert(self, body):
         rows = pyarrow.csv.read_csv(io.BytesIO(body))
@@ -45,10 +46,14 @@ class Ledger:
 
     def answer(self, route, args):
         args |= {name: datetime.fromisoformat(args[name]) for name in ("from", "to")}
+        middle = args["from"]
+        if route == "movers":
+            args["from"] -= args["to"] - middle
         used = [name for name in FILTERS if name in args]
         rows = "activity WHERE " + " AND ".join(FILTERS[name] for name in used)
         if "accounts" in args:
-            rows += f" AND account_id IN (SELECT unnest(from_json('{args['accounts']}', '[\"BIGINT\"]')))"
+            ids, types = json.dumps(args["accounts"]), json.dumps([self.types["account_id"]])
+            rows += f" AND account_id IN (SELECT unnest(from_json('{ids}', '{types}')))"
 
         def select(query):
             return self.database.execute(query, [args[name] for name in used]).fetchall()
@@ -62,12 +67,28 @@ class Ledger:
                 "max": max((kind[4] for kind in kinds), default=None),
                 "by_kind": {kind[0]: {"count": kind[1], "sum": kind[2]} for kind in kinds},
             }
-        key, name, value = ("merchant_id" if route == "top-merchants" else "account_id"), "sum", "sum(amount)"
+        if route == "chargeback-rates":
+            top = select(
+                f"SELECT merchant_id, count(*) AS n, count(*) FILTER (kind = 'chargeback') AS bad FROM {rows} "
+                f"GROUP BY 1 HAVING n >= {args['min_count']} ORDER BY bad / n DESC, 1 LIMIT {args['k']}"
+            )
+            return {"top": [dict(zip(("merchant_id", "count", "chargebacks"), row, strict=True)) for row in top]}
+        if route == "top-merchants-by-country":
+            lists = {}
+            for row in select(f"SELECT country, merchant_id, sum(amount) FROM {rows} GROUP BY 1, 2 ORDER BY 3 DESC, 2"):
+                lists.setdefault(row[0], []).append({"merchant_id": row[1], "sum": row[2]})
+            return {country: entries[: args["k"]] for country, entries in lists.items()}
+        key = "account_id" if route in ("top-accounts", "velocity") else "merchant_id"
+        name, value = {
+            "movers": ("change", f"sum(if(ts < '{middle}', -amount, amount))"),
+            "widest-merchants": ("accounts", "count(DISTINCT account_id)"),
+        }.get(route, ("sum", "sum(amount)"))
+        order = "ASC" if route == "bottom-merchants" else "DESC"
         if route == "velocity":
             frame = f"ORDER BY epoch_us(ts) RANGE BETWEEN CURRENT ROW AND {args['window_s'] * 10**6 - 1} FOLLOWING"
             rows = f"(SELECT account_id, count(*) OVER (PARTITION BY account_id {frame}) AS n FROM {rows})"
             name, value = "peak", "max(n)"
-        top = select(f"SELECT {key}, {value} FROM {rows} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {args['k']}")
+        top = select(f"SELECT {key}, {value} FROM {rows} GROUP BY 1 ORDER BY 2 {order}, 1 LIMIT {args['k']}")
         return {"top": [{key: row[0], name: row[1]} for row in top]}
 
 
@@ -135,6 +156,8 @@ class MockCluster:
             return {"replaced": body.count(b"\n") - 1} if self.loses_replaces else self.ledger.replace(body)
         if "/rows" in path:
             return {"inserted": body.count(b"\n") - 1} if self.loses_writes else self.ledger.insert(body)
+        if path == "/v1/tables/activity":
+            self.ledger.create(json.loads(body))
         if key and key not in self.results:
             self.results[key] = self.tamper(self.ledger.answer(path.rsplit("/", 1)[1], json.loads(body)))
         return self.results.get(key, {})

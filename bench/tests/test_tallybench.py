@@ -71,6 +71,53 @@ def test_oracle_agrees_with_duckdb_over_a_year_while_rows_are_replaced(year):
         assert all(report["check"]["classes"][name]["exact"] >= 10 for name in "EFGHI")
 
 
+@pytest.mark.parametrize("ids", [[], ["--string-ids"]])
+def test_oracle_agrees_with_duckdb_on_the_desk_mix_and_the_variants(cluster, tmp_path, ids):
+    tallybench(cluster, tmp_path, "load", *YEAR, "--risky-merchants", *ids)
+    options = [*HISTORY[2:], "--menu", 500, "--zone-minutes", 345, "--seconds", 1, "--write-rate", 500, "--rate", 10]
+    for traffic, names in ((["--mix", "desk"], "EFGHIKL"), (["--class", "J"], "J")):
+        report = tallybench(cluster, tmp_path, "run", *traffic, *options, "--min-exact", 30, "--seed", 1)
+        assert all(report["check"]["classes"][name]["exact"] >= 10 for name in names)
+    merchants = "SELECT avg((kind = 'chargeback')::INT) FROM activity GROUP BY merchant_id HAVING count(*) > 100"
+    rates = [rate for (rate,) in cluster.ledger.database.execute(merchants).fetchall()]
+    assert np.median(rates) < 0.02 < 0.06 < max(rates)
+
+
+@pytest.mark.parametrize("traffic", ["J", "K", "L"])
+def test_each_spoiled_answer_of_the_desk_mix_is_found(year, cluster, traffic):
+    spoiled = []
+
+    def spoil(answer):
+        places = [answer] if "sum" in answer else next(iter(answer.values()), [])
+        if places:
+            places[-1][next(name for name in ("sum", "count", "change", "accounts") if name in places[-1])] += 1
+            spoiled.append(answer)
+        return answer
+
+    cluster.tamper = spoil
+    options = ["--class", traffic, "--rate", 0, "--seconds", 0.1, "--write-rate", 0, "--min-exact", 30]
+    assert year("run", *HISTORY, *options, status=VOID)["check"]["wrong"] == len(spoiled)
+
+
+def test_new_filters_pass_half_of_the_rows(year):
+    checked = year("new-filters", "--calls", 1, "--check-threads", 2)["check"]["classes"]["N"]
+    assert checked["exact"] == 6
+    assert checked["rows_matched"] == pytest.approx(ROWS / 2 * (1 + 30 / 365) / 2, rel=0.12)
+
+
+def test_the_variants_of_the_calls_have_the_stated_shape(tmp_path):
+    command = [PROGRAM, "export", tmp_path, *YEAR, "--mix", "history", "--menu", 500, "--zone-minutes", 345]
+    subprocess.run([*map(str, command), "--calls", "50000", "--answers", "0"], check=True, capture_output=True)
+    calls = json.loads((tmp_path / "H.json").read_text())["calls"]
+    assert {(call["from_us"] + 345 * 60_000_000) % DAY_US for call in calls} == {0}
+    menu = {
+        tuple((name, call[name]) for name in ("min_amount", "min_risk", "country") if name in call)
+        for call in calls
+        if call["to_us"] - call["from_us"] > DAY_US
+    }
+    assert Counter(map(len, menu)) == pytest.approx({0: 1, 1: 450, 2: 50}, abs=10)
+
+
 @pytest.mark.parametrize("traffic", ["F", "G"])
 def test_lost_replacements_void_the_run(year, cluster, traffic):
     cluster.loses_replaces = True

@@ -1,0 +1,291 @@
+"""Faults, deploys and overload on one-core hosts at the peak of the history mix. Each returns its line of the report."""
+
+import contextlib
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import risk_sources
+from confinement import forget_pages
+from local_cluster import BENCH, Load, execute
+from peak_scenarios import BETWEEN_STAGES_S, STUTTER_S, Report, describe, recovery
+from pinned_cluster import Pinned
+
+HEDGE_MS = 400
+MINUTE_S = 60
+FAULT_AT_S = 10
+SHORT_FAULT_S, LONG_FAULT_S = 3, 20
+STORM_S = 15
+RESTART_S = 15  # allowed for a node to go, come back and lead again
+ON_TIME_SHARE = 0.999
+
+
+def preload_troubles(cluster: Pinned) -> None:
+    cluster.folder.mkdir(parents=True, exist_ok=True)
+    library = cluster.folder.resolve() / "troubles.so"
+    execute("clang-19", "-O2", "-shared", "-fPIC", "-o", library, BENCH / "troubles.c")
+    cluster.environment["LD_PRELOAD"] = str(library)
+
+
+def traffic(cluster: Pinned) -> list[object]:
+    """All runs on one cluster have the same menu of filters, so that one warm-up serves them."""
+    options = ["--mix", "history", "--menu-seed", cluster.args.menu_seed, "--hedge-ms", HEDGE_MS]
+    return [*options, "--check", 2000, "--exact", 100, *cluster.args.traffic]
+
+
+def warm_up(cluster: Pinned) -> None:
+    cluster.drive(
+        "run", *traffic(cluster), "--rate", cluster.args.peak, "--seconds", cluster.args.warmup, "--unchecked"
+    )
+
+
+@contextlib.contextmanager
+def at_peak(cluster: Pinned, *options: object, seconds: float = 0) -> Iterator[Load]:
+    """The block begins after some seconds of undisturbed load."""
+    seconds = max(seconds, cluster.args.seconds)
+    rate = ["--rate", cluster.args.peak, "--seconds", seconds, "--warmup", 4]
+    with cluster.under_load(*traffic(cluster), *rate, "--timeline", *options) as load:
+        load.sleep_until(FAULT_AT_S)
+        yield load
+        outlasted = load.elapsed_s() > seconds + 1
+    load.report["outlasted"] = outlasted
+
+
+def outcome(report: Report) -> str:
+    late = "; THE FAULT OUTLASTED THE LOAD: raise --seconds" if report["outlasted"] else ""
+    share = report["overall"]["on_time_share"]
+    return f"{share:.3%} on time, {recovery(report, FAULT_AT_S, FAULT_AT_S)}; {describe([report])}{late}"
+
+
+def busiest_host(cluster: Pinned) -> int:
+    return int(max(cluster.status()["partitions"], key=lambda partition: partition["rows"])["leader"])
+
+
+def a_gateway(cluster: Pinned) -> int:
+    return cluster.gateways[0]
+
+
+Victim = Callable[[Pinned], int]
+
+
+def freeze(cluster: Pinned, node: int, seconds: float) -> None:
+    cluster.send_signal(node, signal.SIGSTOP)
+    try:
+        time.sleep(seconds)
+    finally:
+        cluster.send_signal(node, signal.SIGCONT)
+
+
+def no_fault(cluster: Pinned) -> str:
+    with at_peak(cluster) as load:
+        pass
+    return outcome(load.report)
+
+
+def kill(victim: Victim, cluster: Pinned, empty_disk: bool = False) -> str:
+    node = victim(cluster)
+    with at_peak(cluster) as load:
+        cluster.stop([node], signal.SIGKILL)
+        if empty_disk:
+            shutil.rmtree(cluster.data_folder(node))
+        load.sleep_until(FAULT_AT_S + SHORT_FAULT_S)
+        cluster.start(node)
+        cluster.await_settled()
+        back_s = load.elapsed_s() - FAULT_AT_S - SHORT_FAULT_S
+    return f"leading again {back_s:.1f} s after its start; {outcome(load.report)}"
+
+
+def slow(victim: Victim, cluster: Pinned) -> str:
+    """The node runs for a fifth of the time, in stops too short to be taken for its death."""
+    node = victim(cluster)
+    with at_peak(cluster) as load:
+        while load.elapsed_s() < FAULT_AT_S + LONG_FAULT_S:
+            freeze(cluster, node, STUTTER_S)
+            time.sleep(STUTTER_S / 4)
+    return outcome(load.report)
+
+
+def trouble(name: str, seconds: float, victim: Victim, cluster: Pinned) -> str:
+    """One of those in troubles.c."""
+    switch = cluster.data_folder(victim(cluster)).with_suffix(f".{name}")
+    with at_peak(cluster) as load:
+        switch.touch()
+        try:
+            time.sleep(seconds)
+        finally:
+            switch.unlink()
+    return outcome(load.report)
+
+
+def pause_host(cluster: Pinned) -> str:
+    node = busiest_host(cluster)
+    with at_peak(cluster) as load:
+        freeze(cluster, node, SHORT_FAULT_S)
+    return outcome(load.report)
+
+
+def stalls(cluster: Pinned) -> str:
+    with at_peak(cluster) as load:
+        while load.elapsed_s() < cluster.args.seconds - 2:
+            freeze(cluster, random.choice(cluster.hosts), random.uniform(0.1, 0.3))
+            time.sleep(random.uniform(1, 2))
+    return outcome(load.report)
+
+
+def zone(cluster: Pinned) -> str:
+    lost = cluster.zone(busiest_host(cluster))
+    nodes = [node for node in cluster.hosts + cluster.gateways if cluster.zone(node) == lost]
+    return_s = FAULT_AT_S + LONG_FAULT_S
+    with at_peak(cluster) as load:
+        cluster.stop(nodes, signal.SIGKILL)
+        load.sleep_until(return_s)
+        for node in nodes:
+            cluster.start(node)
+        cluster.await_settled()
+    missed = sum(second["missed"] for second in load.report["timeline"][return_s:])
+    return f"{outcome(load.report)}; {missed} missed from its return on"
+
+
+def restart(cluster: Pinned, gateways_too: bool = False) -> str:
+    """The hosts are killed, and start without any of their files in the page cache."""
+    nodes = cluster.hosts + (cluster.gateways if gateways_too else [])
+    with at_peak(cluster) as load:
+        cluster.stop(nodes, signal.SIGKILL)
+        for node in nodes:
+            forget_pages(cluster.data_folder(node))
+        started_s = load.elapsed_s()
+        for node in nodes:
+            cluster.start(node)
+    # The first tenth of a second from which the rest of the run has its share on time.
+    tenths = load.report["tenths"]
+    allowed = (1 - ON_TIME_SHARE) * cluster.args.peak / 10
+    first = next(
+        tenth
+        for tenth in range(int(10 * started_s), len(tenths) + 1)
+        if sum(each["missed"] for each in tenths[tenth:]) <= allowed * (len(tenths) - tenth)
+    )
+    since = f"from {first / 10 - started_s:.1f} s after the start" if first < len(tenths) - 10 else "NOT IN THIS RUN"
+    return f"{ON_TIME_SHARE:.1%} on time {since}; {outcome(load.report)}"
+
+
+def rolling(cluster: Pinned) -> str:
+    nodes = cluster.hosts + cluster.gateways
+    with at_peak(cluster, seconds=FAULT_AT_S + RESTART_S * len(nodes)) as load:
+        if cluster.args.upgrade_to:
+            cluster.tallyhost = cluster.args.upgrade_to / "bin/tallyhost"
+        for node in nodes:
+            cluster.stop([node])
+            cluster.start(node)
+            cluster.await_settled()
+        took_s = load.elapsed_s() - FAULT_AT_S
+    return f"took {took_s:.0f} s; {outcome(load.report)}"
+
+
+def deploy(change: Callable[[str], str], cluster: Pinned) -> str:
+    service = cluster.build_risk(change)
+    with at_peak(cluster) as load:
+        cluster.cli("deploy", service)
+        live_s = load.elapsed_s() - FAULT_AT_S
+    return f"live after {live_s:.1f} s; {outcome(load.report)}"
+
+
+def greedy_neighbour(cluster: Pinned) -> str:
+    cluster.cli("principal", "put", "greedy", "--call", "risk")
+    command = [cluster.tallyhost, "token", "create", "greedy", "--dir", cluster.folder]
+    with at_peak(cluster, "--greedy-token", subprocess.check_output(command, text=True).strip()) as load:
+        pass
+    return f"{outcome(load.report)}; the neighbour got {load.report['greedy']}"
+
+
+def overload(factor: int, retries: bool, cluster: Pinned) -> str:
+    peak, goodput = cluster.args.peak, cluster.args.goodput
+    if not goodput:
+        search = ["--start", peak, "--probe", 3, "--hold", 15, "--precision", 0.1, "--unchecked-probes"]
+        goodput = cluster.args.goodput = round(cluster.drive("goodput", *traffic(cluster), *search)["goodput"])
+    if not goodput:
+        return "the cluster held no rate"
+    options = ["--rate", f"{peak}:{FAULT_AT_S}s,{factor * goodput}:{STORM_S}s,{peak}:{FAULT_AT_S}s", "--warmup", 4]
+    options += ["--threads", len(cluster.args.driver_cores), "--timeline", *(["--retry-refusals"] if retries else [])]
+    elections = cluster.total("elections_total")
+    report = cluster.drive("run", *traffic(cluster), *options)
+    storm = report["timeline"][FAULT_AT_S : FAULT_AT_S + STORM_S]
+    held = [second["on_time"] / goodput for second in storm]
+    return (
+        f"{statistics.mean(held):.0%} of the goodput held, {min(held):.0%} in the worst second, "
+        f"{statistics.mean(second['attempts'] for second in storm):.0f} attempts/s "
+        f"(the driver lagged {report['overall']['driver_lag']['p99_ms']:.0f} ms), "
+        f"{cluster.total('elections_total') - elections:.0f} elections, "
+        f"from its end {recovery(report, FAULT_AT_S, FAULT_AT_S + STORM_S)}"
+    )
+
+
+def gateway_away(cluster: Pinned) -> str:
+    node, return_s = a_gateway(cluster), FAULT_AT_S + cluster.args.away_seconds
+    with at_peak(cluster, seconds=return_s + MINUTE_S) as load:
+        cluster.stop([node])
+        load.sleep_until(return_s)
+        cluster.start(node)
+        cluster.await_settled()
+        back_s = load.elapsed_s() - return_s
+    return f"caught up in {back_s:.1f} s; {outcome(load.report)}"
+
+
+def resize(cluster: Pinned) -> str:
+    """Doubles the hosts, then drains the new ones at once. They stay in the cluster's folder, so this runs last."""
+    added = [len(cluster.node_ids()) + node for node in cluster.hosts]
+    with at_peak(cluster, seconds=cluster.args.resize_seconds) as growing:
+        cluster.hosts += added
+        for node in added:
+            cluster.start(node)
+        grown_s, places = growing.elapsed_s(), None
+        while growing.elapsed_s() - grown_s < BETWEEN_STAGES_S:
+            time.sleep(1)
+            latest = [(each["leader"], each["replicas"]) for each in cluster.status()["partitions"]]
+            if latest != places or cluster.total("moving_groups", cluster.hosts[: -len(added)] + cluster.gateways):
+                grown_s, places = growing.elapsed_s(), latest
+    led = sum(partition["leader"] in added for partition in cluster.status()["partitions"])
+    with at_peak(cluster, seconds=cluster.args.resize_seconds) as shrinking:
+        cluster.cli("drain", *added)
+        shrunk_s = shrinking.elapsed_s()
+    return (
+        f"the new hosts led {led} partitions after {grown_s - FAULT_AT_S:.0f} s: {outcome(growing.report)}. "
+        f"Drained in {shrunk_s - FAULT_AT_S:.0f} s: {outcome(shrinking.report)}"
+    )
+
+
+Scenarios = dict[str, Callable[[Pinned], str]]
+
+# These need no second replica.
+OF_ONE_HOST: Scenarios = {
+    "no_fault": no_fault,
+    "restart": restart,
+    "deploy_text": partial(deploy, risk_sources.with_new_text),
+    "deploy_row": partial(deploy, risk_sources.with_new_row),
+    "greedy_neighbour": greedy_neighbour,
+    "3x": partial(overload, 3, False),
+    "3x_retries": partial(overload, 3, True),
+    "10x": partial(overload, 10, False),
+    "10x_retries": partial(overload, 10, True),
+}
+OF_A_RACK: Scenarios = OF_ONE_HOST | {
+    "kill_host": partial(kill, busiest_host),
+    "kill_gateway": partial(kill, a_gateway),
+    "slow_host": partial(slow, busiest_host),
+    "slow_gateway": partial(slow, a_gateway),
+    "slow_host_syncs": partial(trouble, "slow-syncs", LONG_FAULT_S, busiest_host),
+    "slow_gateway_syncs": partial(trouble, "slow-syncs", LONG_FAULT_S, a_gateway),
+    "empty_disk": partial(kill, busiest_host, empty_disk=True),
+    "pause_host": pause_host,
+    "cut_off_host": partial(trouble, "cut-off", SHORT_FAULT_S, busiest_host),
+    "stalls": stalls,
+    "zone": zone,
+    "restart_all": partial(restart, gateways_too=True),
+    "gateway_away": gateway_away,
+    "rolling": rolling,
+    "resize": resize,
+}
