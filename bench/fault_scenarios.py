@@ -1,4 +1,4 @@
-"""Faults, deploys and overload on one-core hosts at the peak of the history mix. Each returns its line of the report."""
+"""Faults, deploys and overload on one-core hosts at the peak of the history mix. Each returns a line of the report."""
 
 import contextlib
 import random

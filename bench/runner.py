@@ -111,8 +111,8 @@ def load_options(args: argparse.Namespace, start_rate: float) -> list[object]:
 def open_cluster(args: argparse.Namespace, driver: Path, scratch: Path, *limits: str) -> Iterator[Cluster]:
     folder = args.dir or scratch / "cluster"
     if args.size in LAYOUTS:
-        with pinned_cluster(Pinned(args, driver, folder, limits)) as cluster:
-            yield cluster
+        with pinned_cluster(Pinned(args, driver, folder, limits)) as pinned:
+            yield pinned
     else:
         with (
             ledger_cluster(args, driver, folder, args.ledger) as cluster,
