@@ -90,6 +90,24 @@ The plan first had an order for each ranking too. Nothing ranks from the lowest 
 
 `key` merges its inputs inside the compiled loop, and a key may span chunks, so a huge key needs no memory of its own. Scans sort their keys only for a stage with several inputs.
 
+## Tried from outside
+
+A tester, a model that wrote none of this code, read the barrier and then tried to carry state past it at 52e0f95b. Each attempt emits a value that must be the same in every turn.
+
+| Attempt | Through | Outcome |
+|---|---|---|
+| A `static`, a `thread_local`, globals and their containers, `shared_ptr`, a mutable `std::function`, `rand`, `strtok`, `malloc`, `mutable` arguments, `memset` and `memcpy` of a global, `memory.grow` by 1 and by 0 | C++ on a node, as `row` and as `key` | Refused, naming the function |
+| Reading a measure or a tally of the `Partial`, also through a cast | the same | Refused |
+| `errno`, a global of the module, uninitialised stack, `alloca` and heap, freed blocks, the addresses of `new` and of an entry, `memory.size` after a large block | the same | The same in every turn |
+| The raw value of a null of each of seven types: in memory, in blocks, and after updates | the same | Always zero |
+| `key` by a bool, both integers, a string, a time and a decimal, alone and joined, with keys that span chunks | C++ on a node | Equal to a model |
+| A change in just one of 70 turns, at each position in the vectors: wide globals, locals, `memory.copy`, `memory.init`, stores across the window's edge | Hand-made modules, now in `turns_test.cc` | Reaches no other turn |
+| `th_prepare` drops a segment, or asks about the partition | the same | Lasts for one run; refused |
+| Heap that only an earlier turn reserved | both | Traps or reads zeros, as described above. So earlier rows decide whether such code is refused, but no value |
+| The sign of a NaN, in 45 random expressions over 203 equal rows | C++ on a node | **Three expressions gave 103 rows one sign and 100 the other.** One row had left lockstep, so later ones ran in the other copy |
+
+Thirteen NaN expressions that were chosen by thought had shown nothing. It took random ones, and a row that falls out of step.
+
 ## Deleted
 
 The literals and compared numbers that fed the trial of joins, the depths of `next_partition`, `offer_rows`, and the extremes that came with a chunk. Commit 6213fea1 was the last of this work to have them.

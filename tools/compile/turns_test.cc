@@ -212,6 +212,66 @@ TEST_P(EitherShape, NothingOfAnEarlierRunOrOfAStrayWriteIsInTheScratch) {
   EXPECT_EQ(run(*program, 0, {kThree}, 3, kAllowance, "stray").value().at("0/"), 0);
 }
 
+TEST_P(EitherShape, AChangeInOneOfManyTurnsReachesNoOther) {
+  // What every turn notes, and what the turn that the arguments name then does. The rows fill several vectors.
+  const std::string first_word = "(i32.load (call $scratch))";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"(i32.wrap_i64 (global.get $long))", "(global.set $long (i64.const 1))"},
+      {"(i64.ne (i64.reinterpret_f64 (global.get $real)) (i64.const 0))", "(global.set $real (f64.const -0))"},
+      {"(i32.ne (global.get $stack) (call $scratch))", "(global.set $stack (i32.const 0))"},
+      {"(local.get $i)", "(local.set $i (i32.const 1))"},
+      {first_word, "(memory.copy (call $scratch) (i32.const 32768) (i32.const 4))"},
+      {first_word, "(memory.init $passive (call $scratch) (i32.const 0) (i32.const 1))"},
+      {first_word, "(call $poke (call $scratch))"},
+      {"(i32.load (i32.const 64))", "(memory.fill (i32.const 67) (i32.const 1) (i32.const 1))"},
+      {"(i32.load offset=64 (call $scratch))",
+       "(call $poke (call $scratch)) (v128.store offset=49 (call $scratch) (v128.const i64x2 -1 -1))"},
+      {"(i32.load offset=12288 (call $scratch))", "(i64.store offset=12281 (call $scratch) (i64.const -1))"}};
+  std::vector<std::string> bodies(cases.size());
+  std::ranges::transform(cases, bodies.begin(), [](const auto& each) {
+    return fmt::format(
+        "{} (call $note {}) (if (i64.eq (call $cell_i64 (i32.const 0) (i32.const 0)) (i64.load8_u (i32.const 1000)))"
+        "(then {}))",
+        first_row(), each.first, each.second);
+  });
+  const auto program = load_bodies(GetParam(), bodies, R"(
+      (global $long (mut i64) (i64.const 0))
+      (global $real (mut f64) (f64.const 0))
+      (data $passive "x")
+      (func $poke (param i32) (i32.store (local.get 0) (i32.const 1))))");
+  Rows rows;
+  for (std::int64_t key = 0; key < 70; ++key) rows.push_back({key, ""});
+  for (std::size_t i = 0; i < cases.size(); ++i) {
+    for (char changer = 0; changer < 70; ++changer) {
+      ASSERT_EQ(run(*program, i, {rows}, 67, kAllowance, {&changer, 1}).value().at("0/"), 0) << bodies[i];
+    }
+  }
+}
+
+TEST_P(EitherShape, WhatOnlyAnEarlierTurnReservedTrapsOrIsZero) {
+  const auto program = load_bodies(GetParam(), {first_row() + R"(
+      (if (i64.eq (call $cell_i64 (i32.const 0) (i32.const 0)) (i64.const 1)) (then (call $reserve (i32.const 400000))))
+      (call $note (i32.load offset=300000 (call $scratch)))
+      (i32.store offset=300000 (call $scratch) (i32.const 1)))"});
+  EXPECT_THAT(refusal(run(*program, 0, {{{2, ""}}})), HasSubstr("out of bounds"));
+  for (const std::size_t chunk_rows : {3, 1}) EXPECT_EQ(run(*program, 0, {kThree}, chunk_rows).value().at("0/"), 0);
+}
+
+TEST_P(EitherShape, PreparingSeesNoRowAndLastsForOneRun) {
+  const auto program = load_bodies(
+      GetParam(),
+      {"(memory.init $passive (call $scratch) (i32.const 0) (i32.const 1)) (call $note (i32.load (call $scratch)))"},
+      R"((data $passive "\01"))", "", R"(
+      (if (i32.eq (local.get $size) (i32.const 1)) (then (data.drop $passive)))
+      (if (i32.eq (local.get $size) (i32.const 2)) (then (drop (call $next_partition))))
+      (if (i32.eq (local.get $size) (i32.const 3)) (then (drop (call $owns_int_key (i32.const 0) (i64.const 1))))))");
+  const auto with = [&](std::string_view args) { return run(*program, 0, {kThree}, 2, kAllowance, args); };
+  EXPECT_THAT(refusal(with("1")), HasSubstr("out of bounds"));
+  EXPECT_THAT(refusal(with("22")), HasSubstr("outside a per-partition function"));
+  EXPECT_THAT(refusal(with("333")), HasSubstr("without a current partition"));
+  EXPECT_EQ(with("").value().at("0/"), 3);
+}
+
 TEST_P(EitherShape, ArgumentsAreThoseOfThisRun) {
   const auto program = load_bodies(GetParam(), {"(call $note (i32.load16_u (i32.const 1000)))"});
   EXPECT_EQ(run(*program, 0, {kThree}, 2, kAllowance, "\1\1").value().at("0/"), 3 * 257);
@@ -434,6 +494,15 @@ TEST(Keys, MeetTheirRowsOfEveryInputHoweverTheChunksAreCut) {
     }
   }
   EXPECT_THAT(refusal(run(*program, 0, {{{2, 1}, {1, 1}}, {}})), HasSubstr("out of order"));
+}
+
+TEST(Keys, MayBeBools) {
+  const std::vector<abi::Input> by_bool{input_of({boolean, int64}), input_of({boolean, string})};
+  const auto program = load({stage_of(abi::Shape::key, {0}, by_bool)}, kJoin, "$by_integer").value();
+  const std::vector<Rows> inputs{{{0, 1}, {0, 2}, {1, 5}}, {{1, "a"}, {1, "b"}}};
+  const Sums expected{{"1:0", 0}, {"1:1", 0}, {"1/0", 1},     {"1/1", 1}, {"2:", 0},
+                      {"2:a", 0}, {"2:b", 0}, {"3/", 2 * 33}, {"3/a", 5}, {"3/b", 5}};
+  for (const std::size_t chunk_rows : {1, 2, 3}) EXPECT_EQ(run(*program, 0, inputs, chunk_rows).value(), expected);
 }
 
 TEST(Keys, HaveNoCellsBeforeTheirFirstRowOrAfterTheirLast) {
