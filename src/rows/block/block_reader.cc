@@ -69,6 +69,10 @@ Result<Run> BlockReader::rows_within(Range window) {
   return run;
 }
 
+void BlockReader::expect(Run rows) {
+  use_ = rows.size() <= kMostPagesOfAnEdge * page_rows_ && passing_ == nullptr ? Use::marking : Use::in_passing;
+}
+
 // The first row whose order is at least this. `page` is the one to look into, or null.
 Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t order, Page& page) {
   const std::uint32_t after = pages_before(map, order);

@@ -43,6 +43,8 @@ class BlockReader {
   // The rows whose order is in the window. It looks into one page for each end that lies inside the block. If the
   // window has more than a few pages, the reader then belongs to a long scan, and marks no page as used.
   Result<Run> rows_within(Range window);
+  // The same for a scan of these rows.
+  void expect(Run rows);
   // Fills `pages` with those from `first` on. Any that the cache lacks are read, neighbours together, and kept.
   Result<> load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages);
 

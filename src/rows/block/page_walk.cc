@@ -8,9 +8,10 @@ constexpr std::uint32_t kMostPagesOfARead = 16;
 
 }  // namespace
 
-Result<> PageWalk::open(const Block& block, Range window, std::size_t slots, PassingPages* passing) {
+Result<> PageWalk::open(const Block& block, Run rows, Range window, std::size_t slots, PassingPages* passing) {
   close();
-  rest_ = TH_TRY(reader_.emplace(block, Grain::pages, passing).rows_within(window));
+  rest_ = TH_TRY(reader_.emplace(block, Grain::pages, passing).rows_within(window)) & rows;
+  reader_->expect(rest_);
   columns_ = block.summary().columns;
   first_page_ = rest_.begin / reader_->page_rows();
   slots_.resize(slots);

@@ -10,7 +10,8 @@ class PageWalk {
  public:
   // The block outlives the walk. It will be asked for this many columns, each under a slot of its own.
   // `passing` is as for a BlockReader.
-  Result<> open(const Block& block, Range window, std::size_t slots, PassingPages* passing);
+  // Only `rows` of the window are walked.
+  Result<> open(const Block& block, Run rows, Range window, std::size_t slots, PassingPages* passing);
   void close();
 
   bool is_open() const { return reader_.has_value(); }

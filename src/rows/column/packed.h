@@ -36,6 +36,10 @@ struct Run {
   std::uint32_t end = 0;
   std::uint32_t size() const { return end - begin; }
   Run first(std::uint32_t rows) const { return {begin, begin + std::min(size(), rows)}; }
+  Run operator&(Run other) const {
+    return {std::max(begin, other.begin), std::max({begin, other.begin, std::min(end, other.end)})};
+  }
+  bool operator==(const Run&) const = default;
 };
 
 // Vector code may read and write this far past the last value of an array.
@@ -63,6 +67,11 @@ class Buffer {
     buffer.size_bytes_ = size_bytes + kVectorSlackBytes;
     buffer.bytes_ = std::make_unique_for_overwrite<std::byte[]>(buffer.size_bytes_);
     return buffer;
+  }
+
+  // Forgets its content if it has to grow.
+  void make_room(std::size_t size_bytes) {
+    if (size_bytes_ < size_bytes + kVectorSlackBytes) *this = to_overwrite(size_bytes);
   }
 
   std::byte* data() const { return bytes_.get(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "rows/column/packed.h"
@@ -13,6 +14,8 @@ class RowSet {
   bool contains(std::uint32_t row) const { return ((word(row / 64) >> (row % 64)) & 1) != 0; }
   std::uint32_t size() const { return size_; }
   void add(std::uint32_t row);
+  // Sets with the same bytes are equal.
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(words_.data()), words_.size() * 8}; }
 
   // Clears the bits that stand for members in a mask of the run.
   void clear_from(Run run, std::uint64_t* mask) const;

@@ -14,6 +14,8 @@ namespace th {
 using abi::ColumnType;
 
 inline constexpr std::size_t kMaxColumns = 256;
+// Each takes about half as much disk as its table.
+inline constexpr std::size_t kMaxIndexes = 8;
 
 struct Column {
   ColumnId id;  // From 1; never reused within a table.
@@ -30,8 +32,9 @@ struct Schema {
   ColumnId partition_by;
   ColumnId order_by;  // Or none.
   std::vector<ColumnId> primary_key;
-  std::int64_t retention_s = 0;  // Rows whose order column is older are dropped. Zero keeps them.
-  ColumnId version_by;           // Or none. A replace or update applies only if it raises this column.
+  std::int64_t retention_s = 0;   // Rows whose order column is older are dropped. Zero keeps them.
+  ColumnId version_by;            // Or none. A replace or update applies only if it raises this column.
+  std::vector<ColumnId> indexes;  // A filter on some values of one of these reads only their rows.
 
   const Column* find(std::string_view name) const;
   const Column* find(ColumnId id) const;

@@ -14,6 +14,7 @@ std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, con
   shape->partition = shape->position_of(schema.partition_by).value_or(0);
   shape->order = shape->position_of(schema.order_by);
   shape->version = shape->position_of(schema.version_by);
+  for (const ColumnId id : schema.indexes) shape->indexed.push_back(shape->position_of(id).value_or(0));
   if (relative != nullptr) shape->dictionaries = relative->dictionaries;
   shape->dictionaries.resize(std::max(shape->dictionaries.size(), schema.columns.size()));
   for (std::uint32_t position = 0; position < shape->columns(); ++position) {

@@ -27,7 +27,8 @@ struct Shape {
   std::uint32_t partition = 0;
   std::optional<std::uint32_t> order;
   std::optional<std::uint32_t> version;
-  std::vector<std::uint32_t> primary_key;                       // Ascending.
+  std::vector<std::uint32_t> primary_key;  // Ascending.
+  std::vector<std::uint32_t> indexed;
   std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
   std::uint32_t memory_row_bytes = 0;                           // At most, in a MemoryTable, without its text.
   std::shared_ptr<UnusedVersion> unused = std::make_shared<UnusedVersion>();

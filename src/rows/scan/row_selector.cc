@@ -52,6 +52,13 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   if (keys != nullptr) keyed_.open(version, *keys, window_, positions_);
 }
 
+Result<> RowSelector::open(const Segment& segment, Run rows) {
+  open(std::span<const Stretch>());
+  leave();
+  dead_ = segment.dead.get();
+  return pages_.open(*segment.block, rows, whole_window_, positions_.size(), passing_);
+}
+
 void RowSelector::open(std::span<const Stretch> stretches) {
   keys_ = nullptr;
   runs_.clear();
@@ -168,7 +175,7 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
   dead_ = segment.dead.get();
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
-    return pages_.open(*segment.block, window_, positions_.size(), passing_);
+    return pages_.open(*segment.block, {0, segment.rows}, window_, positions_.size(), passing_);
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();
 

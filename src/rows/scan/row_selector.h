@@ -46,6 +46,8 @@ class RowSelector {
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
   // `within` narrows the window.
   void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // For the live ones among these rows of a block, as far as they are in the window. The segment outlives the scan.
+  Result<> open(const Segment& segment, Run rows);
   // For these rows in place of a version's. They outlive the scan.
   void open(std::span<const Stretch> stretches);
   // For a run of a memory table alone, which has no dead rows.

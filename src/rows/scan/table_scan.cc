@@ -57,6 +57,11 @@ Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, R
   return {};
 }
 
+Result<> TableScan::open(const Segment& segment, Run rows) {
+  open(std::span<const Stretch>());
+  return selector_.open(segment, rows);
+}
+
 void TableScan::open(std::span<const Stretch> stretches) {
   located_ = false;
   selector_.open(stretches);

@@ -23,6 +23,8 @@ class TableScan {
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
   Result<> open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // See RowSelector.
+  Result<> open(const Segment& segment, Run rows);
   void open(std::span<const Stretch> stretches);
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
