@@ -80,15 +80,14 @@ Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_vi
   return std::move(output_);
 }
 
-Result<> Invocation::prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args, ThTurns& turns,
-                                   TurnHost& host) {
+Result<> Invocation::prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args,
+                                   ThTurns& turns) {
   turns.word = TH_TRY(call_with(TH_PREPARE, number, args));
   if (turns.word != 0) {
     std::memcpy(&turns.frozen_word, TH_TRY(writable_bytes(turns.word, sizeof turns.word)).data(), sizeof turns.word);
   }
   stage_ = &stage;
   turns_ = &turns;
-  turn_host_ = &host;
   instance_.wipe_past_end();
   const std::uint64_t scratch = instance_.size_bytes() + abi::kScratchStackBytes;
   TH_TRY(grow(scratch + abi::kScratchHeapBytes));
@@ -96,7 +95,15 @@ Result<> Invocation::prepare_turns(const abi::Stage& stage, std::uint32_t number
   return {};
 }
 
-Result<> Invocation::run_loop(std::uint32_t loop) {
+std::optional<std::string_view> Invocation::frozen_bytes(ThRead read) const {
+  const std::uint64_t end = std::uint64_t{read.address} + read.size_bytes;
+  if (read.address < instance_.guard().size_bytes || end > turns_->scratch - abi::kScratchStackBytes)
+    return std::nullopt;
+  return std::string_view(reinterpret_cast<const char*>(instance_.memory()) + read.address, read.size_bytes);
+}
+
+Result<> Invocation::run_loop(std::uint32_t loop, TurnHost& host) {
+  turn_host_ = &host;
   std::ignore = TH_TRY(call(TH_LOOP, loop, static_cast<std::uint32_t>(instance_.size_bytes() / TH_PAGE_BYTES)));
   return {};
 }

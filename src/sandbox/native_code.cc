@@ -45,6 +45,7 @@ Result<std::unique_ptr<NativeCode>> NativeCode::open(std::string_view library) {
     return fail(Code::failed, kOtherNativeFormat, "the service was compiled by another release");
   }
   code->loops_ = static_cast<const ThLoop*>(dlsym(code->library_, "tallyhost_loops"));
+  code->traces_ = static_cast<const ThTrace*>(dlsym(code->library_, "tallyhost_traces"));
   code->by_address_.assign(code->module_->functions, code->module_->functions + code->module_->function_count);
   std::ranges::sort(code->by_address_, {}, start_of);
   return code;
@@ -60,6 +61,13 @@ std::optional<std::uint32_t> NativeCode::loop_of(std::uint32_t function, bool by
     if (loops_[place].function == function && (loops_[place].by_key != 0) == by_key) return place;
   }
   return std::nullopt;
+}
+
+const ThTrace* NativeCode::trace_of(std::uint32_t function) const {
+  for (const ThTrace* trace = traces_; trace != nullptr && trace->reads != nullptr; ++trace) {
+    if (trace->function == function) return trace;
+  }
+  return nullptr;
 }
 
 std::string_view NativeCode::function_at(std::uintptr_t address) const {

@@ -27,6 +27,8 @@ class NativeCode {
   std::string_view callee_before(std::uintptr_t address) const;
   // The place in tallyhost_loops of the loop for this index of the module's table.
   std::optional<std::uint32_t> loop_of(std::uint32_t function, bool by_key) const;
+  // Null unless the compiler could follow the `row` function at this index of the table.
+  const ThTrace* trace_of(std::uint32_t function) const;
 
  private:
   NativeCode() = default;
@@ -35,6 +37,7 @@ class NativeCode {
   void* library_ = nullptr;
   const ThModule* module_ = nullptr;
   const ThLoop* loops_ = nullptr;
+  const ThTrace* traces_ = nullptr;
   std::vector<ThFunction> by_address_;
 };
 

@@ -9,6 +9,7 @@
 // Those that tallyhost/abi also has are asserted to be equal in turn_run.cc.
 enum {
   TH_SCRATCH_STACK_BYTES = 65536,
+  TH_SCRATCH_HEAP_BYTES = 65536,
   TH_LATEST_SLOT = 64,
   TH_MAX_ROW_EMITS = 65536,
   TH_MAX_ENTRY_KEY_BYTES = 1 << 20,
@@ -102,5 +103,19 @@ struct ThLoop {
   uint32_t function;  // In the module's table.
   uint32_t by_key;
   void (*run)(void* instance);
+};
+
+struct ThRead {
+  uint32_t address;
+  uint32_t size_bytes;
+};
+
+// Exported as the array `tallyhost_traces`, which ends with one whose `reads` is null. It lists the `row` functions
+// that the compiler could follow to every end (tools/compile/row_trace.h).
+struct ThTrace {
+  uint32_t function;  // In the module's table.
+  uint8_t digest[32];
+  uint32_t read_count;
+  const struct ThRead* reads;  // All that the function may read of the frozen memory, unless it then fails.
 };
 // NOLINTEND(modernize-*,performance-enum-size,readability-identifier-naming)

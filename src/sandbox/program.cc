@@ -24,6 +24,10 @@ namespace {
 constexpr Allowance kLoadAllowance{.budget = {.cpu_ms = 1000, .memory_bytes = 32_MiB, .partial_bytes = 1_MiB},
                                    .time_left = 1h};
 
+// Of one stage. Arguments that differ from call to call would fill any number, and a digest takes 3 µs to make again.
+constexpr std::size_t kMostKeptDigests = 256;
+constexpr std::size_t kMostKeptArgumentBytes = 1_KiB;
+
 std::unexpected<Error> failed_to_start(const Error& error) {
   if (error.retryable()) return std::unexpected(error);
   return fail(Code::bad_request, "bad_service", "the service fails as it starts: {}", error.detail);
@@ -107,6 +111,8 @@ struct Program::Parts {
     InstancePool partition;
     InstancePool reduce;
     std::vector<std::uint32_t> loops;  // For each of Stage::functions.
+    std::mutex digests_mutex;
+    std::map<Bytes, Digest, std::less<>> digests;  // By arguments.
   };
 
   Result<> start() {
@@ -167,6 +173,25 @@ struct Program::Parts {
     });
   }
 
+  // What decides the emits of a `row` stage, given its inputs and tallies.
+  Result<Bytes> describe_rows(Invocation& invocation, std::uint32_t stage, std::string_view args) const {
+    const Bytes everything = "all" + encode(native_hash) + encode(stage) + encode(args);
+    ThTurns turns{};
+    TH_TRY(invocation.prepare_turns(manifest.stages[stage], stage, args, turns));
+    Bytes reach = "traced" + encode(turns.scratch);
+    for (const std::uint32_t function : manifest.stages[stage].functions) {
+      const ThTrace* const trace = code->trace_of(function);
+      if (trace == nullptr) return everything;
+      reach += encode(std::to_array(trace->digest));
+      for (const ThRead read : std::span(trace->reads, trace->read_count)) {
+        const auto bytes = invocation.frozen_bytes(read);
+        if (!bytes) return everything;
+        reach += *bytes;
+      }
+    }
+    return reach;
+  }
+
   Result<> check_ranking(std::string_view partial) const {
     return needs_rebuild && manifest.abi_version == 1 ? check_earliest_ranking(partial) : Result<>();
   }
@@ -176,6 +201,7 @@ struct Program::Parts {
     return &stages[stage];
   }
 
+  Digest native_hash{};
   std::unique_ptr<NativeCode> code;
   Image image;
   abi::Manifest manifest;
@@ -193,6 +219,7 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Te
   const Digest hash = sha256(native);
   if (auto loaded = registry->find(hash)) return loaded;
   auto parts = std::make_unique<Parts>();
+  parts->native_hash = hash;
   parts->code = TH_TRY(NativeCode::open(native));
   TH_TRY(parts->start());
   std::uint64_t size_bytes = native.size();
@@ -246,6 +273,25 @@ Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, RowSour
                              const Allowance& allowance) const {
   ChunkSource source(rows);
   return run_shaped(stage, args, source, sink, allowance);
+}
+
+Result<Digest> Program::row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const {
+  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+  const abi::Stage& described = manifest().stages[stage];
+  if (described.shape != abi::Shape::row) return wrong_shape(stage);
+  std::unique_lock lock(pools.digests_mutex);
+  if (const auto known = pools.digests.find(args); known != pools.digests.end()) return known->second;
+  lock.unlock();
+  const Bytes reach =
+      TH_TRY(parts_->with_instance(pools.partition, args, false, allowance, [&](Invocation& invocation) {
+        return parts_->describe_rows(invocation, stage, args);
+      }));
+  const Digest digest =
+      sha256(encode(manifest().abi_version) + encode(described.inputs) + encode(described.tallies) + reach);
+  lock.lock();
+  if (pools.digests.size() == kMostKeptDigests) pools.digests.clear();
+  if (args.size() <= kMostKeptArgumentBytes) pools.digests.emplace(args, digest);
+  return digest;
 }
 
 void Program::trim() const {

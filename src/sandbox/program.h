@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "base/hash.h"
 #include "base/result.h"
 #include "sandbox/columns.h"
 #include "tallyhost/abi/messages.h"
@@ -76,6 +77,11 @@ class Program {
   // The same, with chunks that `rows` writes into buffers of the sandbox's own.
   Result<> run_shaped(std::uint32_t stage, std::string_view args, RowSource& rows, EmitSink& sink,
                       const Allowance& allowance) const;
+
+  // For a `row` stage. Where two digests are equal, also of different programs, the functions emit the same for every
+  // row and fail on the same rows. It covers the stage's inputs and tallies, and of the code, the memory and the
+  // arguments only what the function can reach, or all of them where the compiler could not tell.
+  Result<Digest> row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const;
 
   // Frees the pooled instances that have been idle since the last trim.
   void trim() const;

@@ -8,7 +8,7 @@ namespace th {
 static_assert(TH_SCRATCH_STACK_BYTES == abi::kScratchStackBytes && TH_LATEST_SLOT == abi::kLatestSlot &&
               TH_MAX_ROW_EMITS == abi::kMaxRowEmits && TH_MAX_ENTRY_KEY_BYTES == abi::kMaxEntryKeyBytes &&
               TH_MAX_STRING_BYTES == abi::kMaxStringBytes && TH_KEY_INPUT == abi::kKeyInput &&
-              TH_SCALAR == abi::kMaxTallies);
+              TH_SCRATCH_HEAP_BYTES == abi::kScratchHeapBytes && TH_SCALAR == abi::kMaxTallies);
 
 TurnRun::TurnRun(Invocation& invocation, const abi::Stage& stage, std::span<const std::uint32_t> loops,
                  ColumnSource& source, EmitSink& sink)
@@ -39,7 +39,7 @@ void TurnRun::open_key_input() {
 
 Result<> TurnRun::run(std::uint32_t number, std::string_view args) {
   TH_TRY(emitted_.allocate(stage_.tallies));
-  TH_TRY(invocation_.prepare_turns(stage_, number, args, turns_, *this));
+  TH_TRY(invocation_.prepare_turns(stage_, number, args, turns_));
   while (TH_TRY(source_.next_partition())) {
     invocation_.begin_partition();
     TH_TRY(stage_.shape == abi::Shape::key ? each_key() : each_row());
@@ -51,7 +51,7 @@ Result<> TurnRun::run(std::uint32_t number, std::string_view args) {
 Result<> TurnRun::each_row() {
   for (std::uint32_t input = 0; input < inputs_.size(); ++input) {
     while (TH_TRY(read_chunk(input, turns_.inputs[0])) != 0) {
-      TH_TRY(invocation_.run_loop(loops_[input]));
+      TH_TRY(invocation_.run_loop(loops_[input], *this));
       TH_TRY(take_emitted(0, 0));
     }
   }
@@ -60,7 +60,7 @@ Result<> TurnRun::each_row() {
 
 Result<> TurnRun::each_key() {
   for (std::uint32_t input = 0; input < inputs_.size(); ++input) TH_TRY(next_columns(0, input));
-  TH_TRY(invocation_.run_loop(loops_[0]));
+  TH_TRY(invocation_.run_loop(loops_[0], *this));
   return take_emitted(0, 0);
 }
 

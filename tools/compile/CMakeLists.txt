@@ -17,7 +17,8 @@ file(CONFIGURE OUTPUT sources.cc @ONLY
      CONTENT "#include \"sources.h\"\nth::Sources th::runtime_sources() { return {\n@embedded@}; }\n")
 
 add_executable(tallyhost-compile main.cc clang.cc module_rules.cc translate.cc barred_code.cc
-                                 call_graph.cc turn_loops.cc ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
+                                 call_graph.cc turn_loops.cc one_nan.cc row_trace.cc traced_value.cc
+                                 ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
 target_include_directories(tallyhost-compile PRIVATE . ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(tallyhost-compile SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 target_compile_definitions(tallyhost-compile PRIVATE TH_SIMDE_FOLDER="${TH_SIMDE_PARENT}/simde")
@@ -26,7 +27,7 @@ target_link_libraries(tallyhost-compile PRIVATE ${TH_CONDA_PREFIX}/lib/libwabt.a
 target_compile_options(tallyhost-compile PRIVATE -fno-sanitize=all)
 target_link_options(tallyhost-compile PRIVATE -fno-sanitize=all)
 
-add_executable(compile_test compile_test.cc instructions_test.cc turns_test.cc)
+add_executable(compile_test compile_test.cc instructions_test.cc turns_test.cc row_trace_test.cc)
 set_target_properties(compile_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
 target_include_directories(compile_test SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 target_compile_definitions(compile_test PRIVATE TH_COMPILE_TOOL="$<TARGET_FILE:tallyhost-compile>")

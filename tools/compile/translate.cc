@@ -173,6 +173,8 @@ Result<Sources> translate(std::string_view wasm) {
   wabt::Module module;
   TH_TRY(read_module(without_custom_sections(wasm), false, module));
   TH_TRY(check_module(module));
+  TH_TRY(settle_nans(module));
+  const std::string traces = TH_TRY(write_row_traces(module));
   TH_TRY(impose_names(module));
 
   wabt::MemoryStream body;
@@ -188,6 +190,7 @@ Result<Sources> translate(std::string_view wasm) {
   return Sources{{"guest.c", source},
                  {"guest.h", with_vector_type(text_of(header))},
                  {"loops.inc", loops.source},
+                 {"traces.inc", traces},
                  {"functions.inc", function_table(wasm, module, loops.symbols)}};
 }
 

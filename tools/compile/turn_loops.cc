@@ -1,8 +1,15 @@
 #include "turn_loops.h"
 
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+
+#include <array>
+
 #include "barred_code.h"
 #include "call_graph.h"
 #include "module_rules.h"
+#include "one_nan.h"
+#include "row_trace.h"
 
 namespace th {
 namespace {
@@ -95,6 +102,32 @@ Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view 
   loops.source = fmt::format("{}#pragma clang section text = \"th_guest\"\n{}#pragma clang section text = \"\"\n{}",
                              settings(module, code), text, loop_list(graph, turns, by_key));
   return loops;
+}
+
+Result<> settle_nans(wabt::Module& module) {
+  const CallGraph graph = TH_TRY(CallGraph::of(module));
+  Functions functions = marked_by("each_row", module, graph);
+  functions.merge(marked_by("each_key", module, graph));
+  functions.merge(graph.reached_from(functions));
+  for (const wabt::Index function : functions) compute_one_nan(*module.funcs[function]);
+  return {};
+}
+
+Result<std::string> write_row_traces(const wabt::Module& module) {
+  const CallGraph graph = TH_TRY(CallGraph::of(module));
+  const Functions rows = marked_by("each_row", module, graph);
+  std::string text = "__attribute__((visibility(\"protected\"))) const struct ThTrace tallyhost_traces[] = {\n";
+  for (const auto& [index, function] : graph.table()) {
+    const auto trace = rows.contains(function) ? trace_row(module, function) : std::nullopt;
+    if (!trace) continue;
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+    SHA256(reinterpret_cast<const unsigned char*>(trace->text.data()), trace->text.size(), digest.data());
+    text +=
+        fmt::format("{{{}, {{{}}}, {}, (const struct ThRead[]){{", index, fmt::join(digest, ","), trace->reads.size());
+    for (const ThRead read : trace->reads) text += fmt::format("{{{}u, {}u}}, ", read.address, read.size_bytes);
+    text += "{0}}},\n";
+  }
+  return text + "{0}};\n";
 }
 
 }  // namespace th

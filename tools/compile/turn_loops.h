@@ -24,4 +24,9 @@ struct TurnLoops {
 // reach. `source` is the module as wasm2c has written it.
 Result<TurnLoops> write_turn_loops(const wabt::Module& module, std::string_view source);
 
+// These two come before the module's names are applied. The first has all that a turn can reach compute_one_nan().
+Result<> settle_nans(wabt::Module& module);
+// Defines tallyhost_traces.
+Result<std::string> write_row_traces(const wabt::Module& module);
+
 }  // namespace th

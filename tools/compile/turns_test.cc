@@ -108,6 +108,35 @@ class EitherShape : public testing::TestWithParam<abi::Shape> {
 
 INSTANTIATE_TEST_SUITE_P(Turns, EitherShape, testing::Values(abi::Shape::row, abi::Shape::key));
 
+TEST_P(EitherShape, EveryNanThatIsComputedIsTheSame) {
+  const std::string bits = "(call $cell_i64 (i32.const 0) (i32.const 0))";
+  const std::string wide = "(f64.reinterpret_i64 " + bits + ")";
+  const std::string narrow = "(f32.reinterpret_i32 (i32.wrap_i64 " + bits + "))";
+  const std::string lanes = "(i64x2.splat " + bits + ")";
+  std::string body = first_row();
+  std::int64_t checks = 0;
+  const auto check = [&](int width, const std::string& value) {
+    body += fmt::format("(call $note (i{0}.eq (i{0}.reinterpret_f{0} {1}) (i{0}.const {2})))", width, value,
+                        width == 32 ? "0x7fc00000" : "0x7ff8000000000000");
+    ++checks;
+  };
+  for (const std::string_view name : {"add", "sub", "mul", "div", "min", "max", "sqrt", "floor", "nearest"}) {
+    const auto of = [&](std::string_view type, const std::string& operand) {
+      return fmt::format("({}.{} {} {})", type, name, operand, name.size() == 3 ? operand : "");
+    };
+    check(32, of("f32", narrow));
+    check(64, of("f64", wide));
+    check(32, "(f32x4.extract_lane 3 " + of("f32x4", lanes) + ")");
+    check(64, "(f64x2.extract_lane 1 " + of("f64x2", lanes) + ")");
+  }
+  check(32, "(f32.demote_f64 " + wide + ")");
+  check(64, "(call $promote " + narrow + ")");
+  const auto program =
+      load_bodies(GetParam(), {body}, "(func $promote (param f32) (result f64) (f64.promote_f32 (local.get 0)))");
+  // All ones are a NaN of either width, with a sign and a payload.
+  EXPECT_EQ(run(*program, 0, {{{-1, "a"}}}).value(), (Sums{{"0/", checks}}));
+}
+
 TEST_P(EitherShape, EveryWriteOutsideTheScratchTraps) {
   const std::string below_scratch = "(i32.sub (call $scratch) (i32.const 65537))";
   std::vector<std::string> bodies{

@@ -72,6 +72,7 @@ TH_ONLY_IN_TURN(void, add_sparse, u32, u32, u32, u64)
 
 #include "loops.h"
 #include "loops.inc"
+#include "traces.inc"
 
 uint64_t wasm_rt_grow_memory(wasm_rt_memory_t* memory, uint64_t pages) {
   const uint64_t before = memory->pages;
