@@ -65,6 +65,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of writes. Run `tallyhost status`."
+      - alert: TallyhostArchiveLostFiles
+        expr: max by (job) (tallyhost_archive_recent_loss) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Something has gone missing from the archive. Run `tallyhost status`."
       - alert: TallyhostDiskFilling
         expr: tallyhost_disk_free_bytes < 2 * 2^30 or predict_linear(tallyhost_disk_free_bytes[1h], 6 * 3600) < 0
         for: 15m

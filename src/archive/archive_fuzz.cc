@@ -23,7 +23,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::array<std::pair<std::string, Bytes>, 4> objects{{{kLabelName, encode(Label())},
                                                               {"heads/0", encode(head)},
                                                               {"bases/0", encode(base)},
-                                                              {"logs/0/0", encode(Segment())}}};
+                                                              {"logs/0/0/0", encode(Segment())}}};
   TH_CHECK(store.put("blocks/0/0/catalog", catalog));
   for (const auto& [name, sound] : objects)
     TH_CHECK(store.put(name, seal(name, name == objects[data[0] % objects.size()].first ? input : sound)));

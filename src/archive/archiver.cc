@@ -14,6 +14,7 @@ constexpr Duration kAskTimeout = 5s;
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
 constexpr Duration kLongestBase = 24h;
+constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
 
 // Has a node label the place, or only look for the label.
 struct VisitArchive {
@@ -30,6 +31,21 @@ struct StartOver {
 
 std::unexpected<Error> out_of_reach(std::string_view why) {
   return fail(Code::unavailable, "archive_unreached", "the archive cannot be purged: {}", why);
+}
+
+std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
+  if (report && Duration(report->lag_us) <= kNotableLag) return {};
+  if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
+  const std::string what = fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
+  if (!report->trouble.empty()) {
+    return {{"warning", fmt::format("{}: {}", what, report->trouble),
+             fmt::format("Later writes would be lost with the cluster. Every group needs a leader, and every node must "
+                         "be able to write to {}.",
+                         catalog.archive)}};
+  }
+  return {{"warning", what,
+           report->following ? "The logs grow faster than it can be written."
+                             : "It catches up once its new base is whole."}};
 }
 
 }  // namespace
@@ -137,6 +153,8 @@ void Archiver::watch_writer() {
     report_.from_us = head->spans.front().from.time_us;
     report_.until_us = head->spans.back().until.time_us;
   }
+  const bool has_lost = head && head->loss && Duration(loop.wall_us() - head->loss->found_us) < kLossShownFor;
+  if (head) report_.loss = has_lost ? head->loss->what : "";
   covered_at_ = writer_->covered_at().value_or(covered_at_);
   report_.following = writer_->covered_at() && head->growing;
   const Connection& connection = writer_->connection();
@@ -164,21 +182,22 @@ std::optional<ArchiveReport> Archiver::report() const {
 void Archiver::export_lag() const {
   context_.env.metrics.gauge("archive_lag_seconds", "How far the archive is behind, on the node that keeps it.")
       .Set(static_cast<double>(report().value_or(ArchiveReport()).lag_us) / 1e6);
+  context_.env.metrics.gauge("archive_recent_loss", "1 for a day after something went missing from the archive.")
+      .Set(report().value_or(ArchiveReport()).loss.empty() ? 0 : 1);
 }
 
 std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
-  if (catalog.archive.empty() || (report && Duration(report->lag_us) <= kNotableLag)) return {};
-  if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
-  const std::string what = fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
-  if (!report->trouble.empty()) {
-    return {{"warning", fmt::format("{}: {}", what, report->trouble),
-             fmt::format("Later writes would be lost with the cluster. Every group needs a leader, and every node must "
-                         "be able to write to {}.",
-                         catalog.archive)}};
+  if (catalog.archive.empty()) return {};
+  std::vector<Problem> problems = diagnose_lag(catalog, report);
+  if (report && !report->loss.empty()) {
+    problems.push_back(
+        {"warning", "The archive has lost " + report->loss,
+         fmt::format("{} Find out what has deleted from {}, or put an older copy there.",
+                     report->following ? "It has a new base, and earlier times may be lost."
+                                       : "It cannot be restored to the present until its new base is whole.",
+                     catalog.archive)});
   }
-  return {{"warning", what,
-           report->following ? "The logs grow faster than it can be written."
-                             : "It catches up once its new base is whole."}};
+  return problems;
 }
 
 }  // namespace th::archive

@@ -10,6 +10,8 @@
 namespace th::archive {
 namespace {
 
+constexpr double kSkewUs = 500'000;  // By which a right date may lie outside the points around it.
+
 std::string list_times(const std::vector<Span>& spans) {
   std::string text = format_timestamp(spans.front().from.time_us);
   for (std::size_t at = 1; at < spans.size(); ++at) {
@@ -25,6 +27,10 @@ Result<Span> choose_span(const Head& head, std::optional<std::int64_t> time_us) 
   for (const Span& span : head.spans | std::views::reverse) {
     if (!time_us || (span.from.time_us <= *time_us && *time_us <= span.until.time_us)) return span;
   }
+  for (const Span& span : head.spans) {
+    const bool began_by_fast_clocks = span.from.time_us > span.until.time_us;
+    if (began_by_fast_clocks && *time_us <= span.until.time_us) return span;
+  }
   return fail(Code::bad_request, "no_such_time", "it does not hold {}, but only the times {}",
               format_timestamp(*time_us), list_times(head.spans));
 }
@@ -32,40 +38,79 @@ Result<Span> choose_span(const Head& head, std::optional<std::int64_t> time_us) 
 // Up to the first that is missing, which fails whoever needs it.
 Result<std::vector<std::string>> list_segments(ObjectStore& store, const Head& head, const Span& span) {
   std::vector<std::string> names;
-  std::string folder;
-  std::vector<std::string> present;
-  for (std::uint64_t number = span.first_segment; number < span.end_segment; ++number) {
-    const std::string& name = names.emplace_back(head.segment_name(number));
-    if (const std::string own = name.substr(0, name.rfind('/')); std::exchange(folder, own) != own)
-      present = TH_TRY(store.list(folder));
-    if (!std::ranges::binary_search(present, std::to_string(number))) break;
+  for (std::uint64_t number = span.first_segment; number < span.end_segment;) {
+    std::vector<std::string> some;
+    for (; number < span.end_segment && some.size() < kSegmentsOfAFolder; ++number)
+      some.push_back(head.segment_name(number));
+    const std::size_t present = TH_TRY(count_present(store, some));
+    std::ranges::copy(some | std::views::take(present + 1), std::back_inserter(names));
+    if (present < some.size()) break;
   }
   return names;
 }
 
-// Between two points, epochs and time pass alike, and any epoch is a cut. The clocks may have been wrong for a while,
-// so the last two points around the time count. Damage beyond them does no harm.
-Result<Epoch> choose_epoch(ObjectStore& store, const Span& span, const std::vector<std::string>& segments,
-                           std::int64_t time_us) {
-  if (time_us == span.until.time_us) return span.until.epoch;
-  Point before = span.from;
-  std::optional<Point> after;
-  for (const std::string& name : segments) {
-    const Result<Segment> segment = read<Segment>(store, name);
-    if (!segment && after) break;
+// Two points in a row, and the places of the segments between them among those of their span.
+struct Interval {
+  Point before;
+  Point after;
+  std::size_t first = 0;
+  std::size_t end = 0;
+
+  double length_us() const { return static_cast<double>(after.time_us) - static_cast<double>(before.time_us); }
+  // Whether the clocks were put forward in it, or no node ran.
+  bool leaps() const { return length_us() > static_cast<double>(after.epoch.value - before.epoch.value) + kSkewUs; }
+  bool admits(std::int64_t time_us) const {
+    const double since_us = static_cast<double>(time_us) - static_cast<double>(before.time_us);
+    return -kSkewUs <= since_us && since_us <= length_us() + kSkewUs;
+  }
+};
+
+// If most clocks were wrong for a while, they have passed the time more than once. The last time counts, unless they
+// only leapt over it. Damage beyond the interval does no harm.
+Result<Interval> find_interval(ObjectStore& store, const Span& span, const std::vector<std::string>& segments,
+                               std::int64_t time_us) {
+  std::optional<Interval> found;
+  Interval last{.after = span.from, .end = span.from_segment - span.first_segment};
+  const auto reach = [&](Point point, std::size_t end) {
+    last = {last.after, point, last.end, end};
+    if (time_us < last.before.time_us || time_us >= point.time_us) return;
+    if (!found || !last.leaps() || last.length_us() < found->length_us()) found = last;
+  };
+  for (std::size_t at = last.end; at < segments.size(); ++at) {
+    const Result<Segment> segment = read<Segment>(store, segments[at]);
+    if (found && is_lost(segment)) return *found;
     if (!segment) return std::unexpected(segment.error());
-    if (!segment->point || segment->point->epoch < span.from.epoch) continue;
-    if (segment->point->time_us <= time_us) {
-      before = *segment->point;
-      after.reset();
-    } else if (!after) {
-      after = segment->point;
+    if (segment->point) reach(*segment->point, at + 1);
+  }
+  reach(span.until, segments.size());
+  if (found) return *found;
+  return fail(Code::bad_request, "no_such_time", "it does not hold {}, as the clocks were wrong then",
+              format_timestamp(time_us));
+}
+
+// The cut ends with the last command that is dated no later than the time. Epochs jump, so the points alone cannot tell
+// which that is. A leader that has only just started may not know yet that its clock is wrong, and then the next point
+// dates its commands.
+Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& segments, const Interval& interval,
+                           std::int64_t time_us) {
+  const auto is_in_time = [&](const LoggedCommand& command) {
+    if (interval.admits(command.time_us)) return command.time_us <= time_us;
+    const std::uint64_t early_us = interval.after.epoch.value - command.epoch.value;
+    const auto dated_us = static_cast<std::int64_t>(static_cast<std::uint64_t>(interval.after.time_us) - early_us);
+    return interval.admits(dated_us) && dated_us <= time_us;
+  };
+  Epoch through;
+  Epoch before_all = interval.before.epoch;
+  for (std::size_t at = 0; at < segments.size(); ++at) {
+    const Segment segment = TH_TRY(read<Segment>(store, segments[at]));
+    for (const LogPage& page : segment.pages) {
+      for (const LoggedCommand& command : page.commands) {
+        if (at < interval.first || is_in_time(command)) through = std::max(through, command.epoch);
+        before_all = std::min(before_all, Epoch(command.epoch.value - 1));
+      }
     }
   }
-  const Point next = after.value_or(span.until);
-  const auto early_us = static_cast<std::uint64_t>(next.time_us - time_us);
-  if (before.time_us == time_us || early_us >= next.epoch.value - before.epoch.value) return before.epoch;
-  return Epoch(next.epoch.value - early_us);
+  return std::max(through, before_all);
 }
 
 Result<Catalog> read_catalog(ObjectStore& store, const Image& image) {
@@ -77,17 +122,15 @@ Result<Catalog> read_catalog(ObjectStore& store, const Image& image) {
   return decode_catalog_file(bytes);
 }
 
-// Brings the catalog to the image's epoch, and leaves out the segments after it. Returns how many commands there are
-// to replay in all groups.
+// Brings the catalog to the image's epoch. Returns how many commands there are to replay in all groups.
 Result<std::uint64_t> replay_catalog(ObjectStore& store, Image& image) {
   CatalogHistory history;
   history.reset(TH_TRY(read_catalog(store, image)));
   std::vector<LogFollower> followers;
   for (const Checkpoint& group : image.groups) followers.emplace_back(group.index, image.through);
   std::uint64_t count = 0;
-  for (std::size_t at = 0; at < image.segments.size(); ++at) {
-    Segment segment = TH_TRY(read<Segment>(store, image.segments[at]));
-    if (segment.point && segment.point->epoch >= image.through) image.segments.resize(at + 1);
+  for (const std::string& name : image.segments) {
+    Segment segment = TH_TRY(read<Segment>(store, name));
     for (LogPage& page : segment.pages) {
       const GroupId group = page.group;
       if (group.value >= followers.size()) return fail(Code::corrupt, "bad_base", "its base has no group {}", group);
@@ -118,7 +161,12 @@ Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us
   image.groups = TH_TRY(read<Base>(store, name_in(kBases, span.base))).groups;
   if (image.groups.size() <= kFirstPartitionGroup) return fail(Code::corrupt, "bad_base", "its base lacks groups");
   image.segments = TH_TRY(list_segments(store, head, span));
-  image.through = TH_TRY(choose_epoch(store, span, image.segments, image.time_us));
+  image.through = span.until.epoch;
+  if (image.time_us != span.until.time_us) {
+    const Interval interval = TH_TRY(find_interval(store, span, image.segments, image.time_us));
+    image.segments.resize(interval.end);
+    image.through = TH_TRY(choose_epoch(store, image.segments, interval, image.time_us));
+  }
   const std::uint64_t commands = TH_TRY(replay_catalog(store, image));
   image.id = fmt::format("{:016x}", checksum(fmt::format("{} {}", span.base, commands), label.id));
   return image;

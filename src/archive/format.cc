@@ -18,6 +18,7 @@ struct Sealed {
 Result<Head> latest_head(ObjectStore& store) {
   Head latest;
   for (const std::string& name : TH_TRY(store.list(kHeads))) {
+    if (std::uint64_t writer = 0; !absl::SimpleAtoi(name, &writer)) continue;  // NFS keeps replaced files for a while.
     Head head = TH_TRY(read<Head>(store, fmt::format("{}/{}", kHeads, name)));
     if (head.written > latest.written) latest = std::move(head);
   }
@@ -28,7 +29,8 @@ Result<Head> latest_head(ObjectStore& store) {
 
 std::string Head::segment_name(std::uint64_t number) const {
   const auto later = writers.upper_bound(number);
-  return fmt::format("{}/{}", name_in(kLogs, later == writers.begin() ? Epoch() : std::prev(later)->second), number);
+  const Epoch writer = later == writers.begin() ? Epoch() : std::prev(later)->second;
+  return fmt::format("{}/{}/{}", name_in(kLogs, writer), number / kSegmentsOfAFolder, number);
 }
 
 std::string name_in(std::string_view folder, Epoch epoch) { return fmt::format("{}/{}", folder, epoch); }
@@ -45,6 +47,16 @@ Result<std::string_view> unseal(const std::string& name, std::string_view sealed
     return fail(Code::corrupt, "checksum", "{} is damaged", name);
   TH_TRY(check_format(parts->format, kFormat, name));
   return parts->content;
+}
+
+Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::string>& names) {
+  std::string folder;
+  std::vector<std::string> present;
+  for (std::size_t at = 0; at < names.size(); ++at) {
+    if (std::exchange(folder, folder_of(names[at])) != folder) present = TH_TRY(store.list(folder));
+    if (!std::ranges::binary_search(present, names[at].substr(folder.size() + 1))) return at;
+  }
+  return names.size();
 }
 
 // A new writer may remove its predecessor's head between the list and the read.

@@ -40,11 +40,18 @@ struct Span {
   Epoch base;
   Epoch era;  // Of its blocks.
   std::uint64_t first_segment = 0;
+  std::uint64_t from_segment = 0;  // The first after `from`.
   std::uint64_t end_segment = 0;
   Point from;
   Point until;
   std::uint64_t base_bytes = 0;
   std::uint64_t log_bytes = 0;  // Of the segments since `from`.
+};
+
+// Something that the archive was given and no longer had.
+struct Loss {
+  std::string what;
+  std::int64_t found_us = 0;
 };
 
 // Names all that the archive holds. It is written after what it names.
@@ -58,6 +65,7 @@ struct Head {
   // The logs are only continued while these stay the same.
   std::string release;
   std::vector<Member> lost;
+  std::optional<Loss> loss;  // The latest.
 
   std::string segment_name(std::uint64_t number) const;
 };
@@ -68,6 +76,9 @@ inline constexpr const char* kHeads = "heads";
 inline constexpr const char* kLogs = "logs";
 inline constexpr const char* kBases = "bases";
 inline constexpr const char* kBlocks = "blocks";
+
+// Segments lie in numbered folders of this many, which S3 lists in one answer.
+inline constexpr std::uint64_t kSegmentsOfAFolder = 1000;
 
 std::string name_in(std::string_view folder, Epoch epoch);
 std::string artifact_name(const Digest& artifact);
@@ -89,6 +100,13 @@ Result<Object> read(ObjectStore& store, const std::string& name) {
   return decode<Object>(TH_TRY(unseal(name, sealed)));
 }
 
+template <class Object>
+bool is_lost(const Result<Object>& object) {
+  return !object && (object.error().code == Code::not_found || object.error().code == Code::corrupt);
+}
+
+// How many of the objects come before the first that is missing. It lists the folder of each run of them once.
+Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::string>& names);
 // An empty head if none has been written.
 Result<Head> read_head(ObjectStore& store);
 // Labels an empty store as this cluster's archive. One that is so already is a success.

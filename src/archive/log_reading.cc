@@ -65,18 +65,15 @@ class Gathering {
 
   // `places` are those of the host's cursors among all.
   void take(const std::vector<std::size_t>& places, Result<Reading> reply) {
-    if (reply && reply->pages.size() != places.size())
+    if (reply && (reply->pages.size() != places.size() || reply->clocks.empty()))
       reply = fail(Code::unavailable, "bad_reply", "pages are missing");
-    if (reply) leads_us_.push_back(reply->time_lead_us);
+    if (reply) reading_.clocks.push_back(reply->clocks.front());
     for (std::size_t at = 0; at < places.size(); ++at) {
       Result<LogPage>& page = reading_.pages[places[at]];
       page = reply ? std::move(reply->pages[at]) : std::unexpected(reply.error());
       if (!page) router_.doubt(cursors_[places[at]].group);
     }
-    if (--open_ > 0) return;
-    std::ranges::sort(leads_us_);
-    if (!leads_us_.empty()) reading_.time_lead_us = leads_us_[(leads_us_.size() - 1) / 2];
-    done_(std::move(reading_));
+    if (--open_ == 0) done_(std::move(reading_));
   }
 
  private:
@@ -85,7 +82,6 @@ class Gathering {
   std::size_t open_;
   Fn<void(Reading)> done_;
   Reading reading_;
-  std::vector<std::int64_t> leads_us_;
 };
 
 void read_fenced(Context context, const ReadLogs& request, std::vector<Fenced> fences, Done<Reading> done) {
@@ -95,13 +91,24 @@ void read_fenced(Context context, const ReadLogs& request, std::vector<Fenced> f
       if (!fences[at].passed)
         pages[at] = fail(Code::unavailable, "no_leader", "no leader answered for group {}", cursors[at].group);
     }
-    const auto epoch_us = static_cast<std::int64_t>(context.bus.epochs().now().value);
-    done(Reading{std::move(pages), context.env.loop.wall_us() - epoch_us});
+    const EpochClock& clock = context.bus.epochs();
+    done(Reading{std::move(pages), {{clock.now(), clock.time_us()}}});
   };
   context.replicas.read_logs(request.cursors, request.through, most_read_bytes(context.env.limits), std::move(reply));
 }
 
 }  // namespace
+
+// Epochs that differ by more than the reading took have a jump between them, in which no time passed.
+Point Reading::point_at(Epoch epoch) const {
+  std::vector<std::int64_t> times_us;
+  for (const Point& clock : clocks) {
+    const auto later_us = static_cast<std::int64_t>(epoch.value - clock.epoch.value);
+    times_us.push_back(clock.time_us + std::clamp(later_us, -took_us, took_us));
+  }
+  std::ranges::sort(times_us);
+  return {epoch, times_us.at((times_us.size() - 1) / 2)};
+}
 
 void serve_logs(Context context) {
   context.bus.serve<ReadOwnLogs>([context](NodeId /*from*/, const ReadOwnLogs& request, Done<ReadOwnLogs::Reply> done) {
@@ -126,7 +133,9 @@ void read_logs(Context context, const std::vector<LogCursor>& cursors, Epoch thr
     const GroupId group = cursors[at].group;
     by_host[context.replicas.leads(group) ? Way{context.env.self} : router.way(group)].push_back(at);
   }
-  auto conclude = [context, cursors, through, done = std::move(done)](Reading reading) mutable {
+  auto conclude = [context, cursors, through, began = context.env.loop.now(),
+                   done = std::move(done)](Reading reading) mutable {
+    reading.took_us = (context.env.loop.now() - began).count();
     bridge_gaps(context, cursors, through, std::move(reading), std::move(done));
   };
   const auto gathering = std::make_shared<Gathering>(router, cursors, by_host.size(), std::move(conclude));

@@ -21,9 +21,11 @@ struct Context {
 
 struct Reading {
   std::vector<Result<LogPage>> pages;  // One for each cursor. Code::expired if the log has been cut there.
-  std::int64_t time_lead_us = 0;       // Of the time of day over the epoch: the median of the leaders.
+  std::vector<Point> clocks;           // Of the leaders that answered.
+  std::int64_t took_us = 0;
 
-  Point point_at(Epoch epoch) const { return {epoch, static_cast<std::int64_t>(epoch.value) + time_lead_us}; }
+  // For an epoch of this node's during the reading. Some leader must have answered.
+  Point point_at(Epoch epoch) const;
 };
 
 void read_logs(Context context, const std::vector<LogCursor>& cursors, Epoch through, Fn<void(Reading)> done);

@@ -15,6 +15,11 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
   for (Done<>& done : std::exchange(from, {})) to.push_back(std::move(done));
 }
 
+Result<> check_label(ObjectStore& store, const Label& label) {
+  if (TH_TRY(read_own_label(store, label.cluster)).id == label.id) return {};
+  return fail(Code::conflict, "replaced", "it was emptied and started anew");
+}
+
 std::set<Digest> listed_modules(const Catalog& catalog) {
   std::set<Digest> modules;
   for (const auto& [name, service] : catalog.services) {
@@ -90,8 +95,36 @@ void Writer::begin_round() {
       context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); }));
       return;
     }
-    drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
+    audit(epoch, [this, epoch, reading = std::move(reading)]() mutable {
+      drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
+    });
   }));
+}
+
+void Writer::audit(Epoch epoch, Task then) {
+  connection_->run(
+      [audit = audit_, head = head_, modules = stored_artifacts_,
+       label = label_](ObjectStore& store) -> Result<std::string> {
+        std::string missing;
+        const Result<Head> found = read_head(store);
+        if (is_lost(found) || TH_TRY(found).written < head.written) {
+          missing = "its latest state";
+        } else if (head.growing) {
+          missing = TH_TRY(audit->step(store, head, modules));
+        }
+        // Last, because a folder that is not mounted lacks everything and has lost nothing.
+        TH_TRY(check_label(store, label));
+        return missing;
+      },
+      [this, epoch, then = std::move(then)](const std::string& missing) mutable {
+        if (missing.empty()) return then();
+        head_.written = epoch;
+        head_.loss = {missing, context_.bus.epochs().time_us()};
+        stored_artifacts_.clear();
+        break_off("it has lost " + missing);
+        move_all(purges_before_removal_, asked_purges_);
+        store_round({}, std::nullopt, kRetryPause);
+      });
 }
 
 void Writer::drop_older(Task then) {
@@ -102,7 +135,8 @@ void Writer::drop_older(Task then) {
         TH_TRY(remove_before(store, kBases, kept.base.value));
         TH_TRY(remove_before(store, kBlocks, kept.era.value));
         TH_TRY(remove_before(store, kLogs, writer.value));
-        return remove_before(store, name_in(kLogs, writer), kept.first_segment);
+        TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
+        return remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment);
       },
       [this, then = std::move(then)]() mutable {
         for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
@@ -154,14 +188,15 @@ void Writer::take(Epoch epoch, Reading reading) {
 
 void Writer::extend(Point point) {
   if (head_.growing) {
-    head_.spans.back().until = point;
-    head_.spans.back().end_segment = head_.segments;
+    Span& span = head_.spans.back();
+    span.until = point;
+    span.end_segment = head_.segments;
   }
   if (!coming_ || !coming_->stored_at || point.epoch < *coming_->stored_at) return;
   ComingBase base = *std::exchange(coming_, std::nullopt);
   if (!std::exchange(coming_follows_logs_, false)) return move_all(base.purges, purges_before_round_);
   base.span.from = base.span.until = point;
-  base.span.end_segment = head_.segments;
+  base.span.from_segment = base.span.end_segment = head_.segments;
   if (!base.purges.empty()) {
     head_.spans.clear();
     head_.writers = {{base.span.first_segment, id_}};
@@ -190,8 +225,7 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
        writer = id_](ObjectStore& store) -> Result<> {
-        if (TH_TRY(read_own_label(store, label.cluster)).id != label.id)
-          return fail(Code::conflict, "replaced", "it was emptied and started anew");
+        TH_TRY(check_label(store, label));
         if (name) TH_TRY(write(store, *name, segment));
         TH_TRY(write(store, name_in(kHeads, writer), head));
         return remove_before(store, kHeads, writer.value);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/audit.h"
 #include "archive/base_copy.h"
 #include "deploy/blobs.h"
 
@@ -10,6 +11,9 @@ namespace th::archive {
 // Each round reads all logs up to the present epoch, and stores a segment and then the head. When the logs follow no
 // base, or have outgrown theirs, a new one is copied beside the rounds. It counts from the first complete round after
 // the copy, whose epoch follows all of its checkpoints.
+//
+// The store is not trusted to keep what it took. A round builds on the earlier ones only after a step of the audit, and
+// whatever has gone missing costs a new base.
 //
 // A deposed writer may still be at work. It does no harm: it writes only committed entries, under names of its own, and
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
@@ -42,6 +46,7 @@ class Writer {
 
   void resume(Label label, Head head);
   void begin_round();
+  void audit(Epoch epoch, Task then);
   void take(Epoch epoch, Reading reading);
   void break_off(std::string_view why);
   void extend(Point point);
@@ -53,6 +58,7 @@ class Writer {
   Context context_;
   deploy::Blobs& blobs_;
   const std::shared_ptr<Connection> connection_;
+  const std::shared_ptr<Audit> audit_ = std::make_shared<Audit>();
   const std::string release_;
   const Term term_;
 

@@ -1,11 +1,8 @@
 #include "env/object_store.h"
 
 namespace th {
-namespace {
 
 std::string folder_of(const std::string& name) { return name.substr(0, name.contains('/') ? name.rfind('/') : 0); }
-
-}  // namespace
 
 Result<> FolderStore::put(const std::string& name, std::string_view bytes) {
   if (Result<> written = write_file(files_, name, bytes); written || written.error().code != Code::not_found)

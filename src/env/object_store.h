@@ -22,6 +22,9 @@ class ObjectStore {
   virtual Result<> remove(const std::string& name) = 0;
 };
 
+// "logs/7" for "logs/7/12".
+std::string folder_of(const std::string& name);
+
 // Gives the store at a place that an operator has named. It does not block.
 using StoreOpener = std::function<Result<std::shared_ptr<ObjectStore>>(const std::string& place)>;
 

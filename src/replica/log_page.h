@@ -17,6 +17,7 @@ struct LogCursor {
 struct LoggedCommand {
   LogIndex index;
   Epoch epoch;
+  std::int64_t time_us = 0;
   Bytes bytes;
 };
 

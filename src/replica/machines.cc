@@ -244,7 +244,8 @@ bool Machines::has_backlog(const Replica& replica) const {
 void Machines::propose(Replica& replica, std::string_view command, Instant deadline, Done<Bytes> done) {
   const std::uint64_t weight = command.size() + raft::Log::kEntryOverheadBytes;
   proposed_weight_ += weight;
-  const raft::Position position{replica.raft.term(), replica.raft.propose(stamp(store_.epoch(), command))};
+  const raft::Position position{replica.raft.term(),
+                                replica.raft.propose(stamp(store_.epoch(), store_.time_us(), command))};
   replica.proposals.push_back({position, weight, std::move(done)});
   replica.deadlines.add(position.index, deadline);
   groups_.touch(replica);

@@ -46,7 +46,8 @@ Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch t
       page.complete = true;
       break;
     }
-    if (!command.bytes.empty()) page.commands.push_back({index, command.epoch, Bytes(command.bytes)});
+    if (!command.bytes.empty())
+      page.commands.push_back({index, command.epoch, replica::stamped_time_us(*entry.payload), Bytes(command.bytes)});
   }
   return std::move(page);
 }

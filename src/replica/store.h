@@ -32,6 +32,7 @@ class Store {
   Member self() const { return {env_.self, node_.incarnation}; }
   // No earlier than the stamp of any entry that this disk has had.
   Epoch epoch() const { return epochs_.now(); }
+  std::int64_t time_us() const { return epochs_.time_us(); }
   const Tombstone* tombstone(GroupId group) const;
 
   Generation generation(Member member) const;

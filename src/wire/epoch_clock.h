@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/ids.h"
 #include "env/loop.h"
@@ -31,11 +32,20 @@ class EpochClock {
     lead_us_ = std::max(lead_us_, seen_us - loop_.now().time_since_epoch().count());
   }
 
+  // The time of day, by most nodes' clocks.
+  std::int64_t time_us() const {
+    return agreed_lead_us_ ? loop_.now().time_since_epoch().count() + *agreed_lead_us_ : loop_.wall_us();
+  }
+  // While this node's clock is wrong: what the others showed at that instant.
+  void follow_time(std::int64_t time_us, Instant at) { agreed_lead_us_ = time_us - at.time_since_epoch().count(); }
+  void follow_own_time() { agreed_lead_us_.reset(); }
+
  private:
   static constexpr Epoch kLatest{1ULL << 62};  // Leaves room to run on without overflow.
 
   const Loop& loop_;
   std::int64_t lead_us_ = INT64_MIN;
+  std::optional<std::int64_t> agreed_lead_us_;
 };
 
 }  // namespace th

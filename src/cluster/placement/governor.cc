@@ -157,9 +157,12 @@ void Governor::sweep() {
                           .to_lead = notice_.to_lead(),
                           .round = ++round_,
                           .missed = liveness_.missed(),
-                          .detoured = sweeper_.detoured()};
+                          .detoured = sweeper_.detoured(),
+                          .took_us = last_sweep_.count()};
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
-                 [this, before = context_.catalog.shared(), wants_samples](const Sweeper::Beats& beats) {
+                 [this, before = context_.catalog.shared(), wants_samples,
+                  began = context_.env.loop.now()](const Sweeper::Beats& beats) {
+                   last_sweep_ = context_.env.loop.now() - began;
                    swept(*before, beats, wants_samples);
                  });
 }

@@ -44,6 +44,7 @@ class Governor {
   Liveness liveness_;
   Timekeeper timekeeper_;
   std::uint64_t round_ = 0;
+  Duration last_sweep_{};
   LeaderPlanner leader_planner_;
   LeaderNotice notice_;
   std::map<std::uint64_t, Instant> intents_seen_;

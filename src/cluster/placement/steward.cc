@@ -80,6 +80,18 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
   timer_.start(0ms, [this] { tick(); });
 }
 
+// The entries that this node dates choose what a restore to a time holds, so a wrong clock here yields to the others.
+void Steward::compare_clocks(const Bulletin& bulletin, std::int64_t wall_us) {
+  constexpr Duration kTolerance = 50ms;  // NTP does better.
+  const std::int64_t shown_us = std::exchange(shown_us_, wall_us);
+  const bool was_counted = bulletin_ && bulletin_->leader.term == bulletin.leader.term &&
+                           bulletin_->round + 1 == bulletin.round && !contains(bulletin.missed, context_.env.self);
+  if (!was_counted || !bulletin.wall_us) return;
+  const bool is_wrong = std::abs(shown_us - *bulletin.wall_us) > bulletin.took_us + kTolerance.count();
+  EpochClock& clock = context_.bus.epochs();
+  is_wrong ? clock.follow_time(*bulletin.wall_us, bulletin_at_) : clock.follow_own_time();
+}
+
 Beat Steward::hear(const News& news) {
   Loop& loop = context_.env.loop;
   for (const Member& member : news.lost) declared_lost_[member] = loop.now();
@@ -99,6 +111,7 @@ Beat Steward::hear(const News& news) {
     return beat;
   }
 
+  compare_clocks(*news.bulletin, beat.wall_us);
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
   mover_.report(beat);

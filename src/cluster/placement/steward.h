@@ -42,6 +42,7 @@ class Steward {
   void follow_rebuild();
   void update_willing();
   void update_lost();
+  void compare_clocks(const Bulletin& bulletin, std::int64_t wall_us);
   void check_strays();
   std::size_t leaderships_to_hand_over() const;
   void await_handover(std::size_t fewest, Instant deadline, Task done);
@@ -56,6 +57,7 @@ class Steward {
   std::function<Stock()> stock_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
+  std::int64_t shown_us_ = 0;                // The time of day in the beat that answered it.
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
   // What each open request declares lost, and when it last said so.
   std::map<std::vector<Member>, Instant> declarations_;

@@ -95,6 +95,7 @@ struct Bulletin {
   std::uint64_t round = 0;       // Counts the leader's sweeps. Each has its own fence, begun after the last one ended.
   std::vector<NodeId> missed;    // Those whose beats the last round did not bring.
   std::vector<NodeId> detoured;  // Those whose beats it brought only through a third node.
+  std::int64_t took_us = 0;      // The last round. Right clocks may have differed by as much in it.
 };
 
 struct News {
