@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "base/log.h"
 #include "base/path.h"
+#include "ingest/read/table_reader.h"
 
 namespace th {
 namespace {
@@ -139,7 +140,8 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
          archive::Archiver& archiver, ApiOptions options)
     : parts_(new Parts{
           {env, bus, replicas, cluster, calls, deployer, Ingest(env, bus, replicas, cluster, options.find_zone),
-           KeyReader(env, bus, replicas, cluster), CallMetrics(env.metrics), options.formation_token, archiver},
+           KeyReader(env, bus, replicas, cluster), std::make_shared<TableReader>(env, bus, replicas, cluster),
+           CallMetrics(env.metrics), options.formation_token, archiver},
           Access(options.formation_token)}) {
   serve_backups(parts_->shared);
   serve_purges(parts_->shared);

@@ -15,6 +15,7 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/tables/{name}/deletions", Need::write, delete_rows, Query::taken, &Limits::body_bytes},
       {"DELETE", "/v1/tables/{name}/rows", Need::write, delete_key, Query::taken},
       {"GET", "/v1/tables/{name}/rows", Need::read, read_key, Query::taken},
+      {"POST", "/v1/tables/{name}/pages", Need::read, read_page},
       {"GET", "/v1/tables/{name}/sources", Need::any_token, list_sources, Query::taken},
       {"POST", "/v1/tables/{name}/sources", Need::write, post_sources},
       {"POST", "/v1/tables/{name}/sweeps", Need::write, sweep_source},

@@ -16,6 +16,8 @@ namespace archive {
 class Archiver;
 }
 
+class TableReader;
+
 // What the endpoints work on.
 struct ApiParts {
   Env& env;
@@ -26,6 +28,7 @@ struct ApiParts {
   Deployer& deployer;
   Ingest ingest;
   KeyReader key_reader;
+  std::shared_ptr<TableReader> table_reader;
   CallMetrics call_metrics;
   Digest formation_token;  // See ApiOptions.
   archive::Archiver& archiver;
@@ -60,6 +63,9 @@ HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
 // Of the header Tallyhost-Table-Id.
 Result<std::optional<TableId>> table_id_of(const Exchange& exchange);
+// The table of the path, unless that header names another.
+Result<TableId> table_of(const Exchange& exchange);
+std::unexpected<Error> foreign_body();
 HttpResponse render_unheard(const Unheard& unheard);
 std::unexpected<Error> unknown_call();
 
@@ -73,6 +79,7 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 Handler call_service, get_call, get_receipt;                                              // call_endpoints.cc
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
+Handler read_page;                                                                        // page_endpoints.cc
 Handler list_sources, post_sources, sweep_source;                                         // source_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;       // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc

@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "cluster/routing/ask_all.h"
 #include "cluster/routing/proposer.h"
+#include "ingest/read/table_reader.h"
 #include "shard/tree/habit.h"
 
 namespace th {
@@ -174,7 +175,8 @@ void serve_purges(ApiParts& parts) {
     auto purge_replicas = [&parts, before = stamp(), through = std::move(request.through),
                            done = std::move(done)](Result<bool> forgotten) mutable {
       if (!forgotten) return done(std::unexpected(std::move(forgotten).error()));
-      parts.replicas.purge(std::move(through), [before, done = std::move(done)](Result<> purged) mutable {
+      parts.replicas.purge(std::move(through), [&parts, before, done = std::move(done)](Result<> purged) mutable {
+        parts.table_reader->unpin_all();
         purged ? done(before) : done(std::unexpected(std::move(purged).error()));
       });
     };

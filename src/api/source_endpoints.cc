@@ -9,15 +9,6 @@
 namespace th {
 namespace {
 
-Result<TableId> table_of(const Exchange& exchange) {
-  const std::string& name = exchange.parameters[0];
-  const std::optional<TableId> meant = TH_TRY(table_id_of(exchange));
-  const auto table = exchange.caller.catalog->tables.find(name);
-  if (table != exchange.caller.catalog->tables.end() && table->second.id == meant.value_or(table->second.id))
-    return table->second.id;
-  return meant ? dropped_table(name) : no_such_table(name);
-}
-
 Result<Instant> deadline_of(const ApiParts& parts, const Exchange& exchange) {
   const Duration longest = parts.env.limits.write_deadline;
   const Duration allowed = TH_TRY(exchange.deadline(parts.env.limits)).value_or(longest);
@@ -33,10 +24,6 @@ Result<WriteId> write_id_of(const ApiParts& parts, const Exchange& exchange, Tab
       fmt::format("sources {} {} {} {}", exchange.caller.principal->id, table, checksum(exchange.request.body), *key));
   std::ranges::copy_n(digest.begin(), write.id.size(), write.id.begin());
   return write;
-}
-
-std::unexpected<Error> foreign_body() {
-  return fail(Code::bad_request, "bad_source", "this body is not one that `tallyhost` sends");
 }
 
 template <class Request>
@@ -69,6 +56,19 @@ HttpResponse render_list(const SourceRecords& records) {
 }
 
 }  // namespace
+
+Result<TableId> table_of(const Exchange& exchange) {
+  const std::string& name = exchange.parameters[0];
+  const std::optional<TableId> meant = TH_TRY(table_id_of(exchange));
+  const auto table = exchange.caller.catalog->tables.find(name);
+  if (table != exchange.caller.catalog->tables.end() && table->second.id == meant.value_or(table->second.id))
+    return table->second.id;
+  return meant ? dropped_table(name) : no_such_table(name);
+}
+
+std::unexpected<Error> foreign_body() {
+  return fail(Code::bad_request, "bad_source", "this body is not one that `tallyhost` sends");
+}
 
 Result<> list_sources(ApiParts& parts, Exchange& exchange) {
   const std::string& name = exchange.parameters[0];

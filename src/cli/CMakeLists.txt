@@ -1,4 +1,5 @@
-th_module(cli DEPS th_fake th_os th_node z zstd)
+th_module(cli DEPS th_fake th_os th_node pg_query z zstd)
+th_fuzzer(where th_cli)
 
 add_executable(tallyhost main.cc)
 target_link_libraries(tallyhost PRIVATE th_cli)

@@ -105,9 +105,10 @@ Code code_of(unsigned status) {
 Result<HttpResponse> successful(const HttpRequest& request, Result<HttpResponse> response) {
   if (!response) return response;
   if (response->status >= 300) return std::unexpected(to_error(*response));
-  // Those of a backup and a restore have formats of their own, which their readers check.
+  // Those of a backup, a restore and an export have formats of their own, which their readers check.
   const bool is_json = request.target.starts_with("/v1/") && !request.target.starts_with("/v1/backup") &&
-                       !request.target.starts_with("/v1/restores");
+                       !request.target.starts_with("/v1/restores") &&
+                       !(request.method == "POST" && request.target.ends_with("/pages"));
   if (is_json && !(response->body.starts_with('{') && nlohmann::json::accept(response->body))) return not_from_a_node();
   return response;
 }

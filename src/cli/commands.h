@@ -42,6 +42,7 @@ void add_build_command(CLI::App& app);
 void add_test_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_load_command(CLI::App& app);
+void add_export_command(CLI::App& app);
 void add_source_command(CLI::App& app);
 void add_table_command(CLI::App& app);
 void add_call_command(CLI::App& app);

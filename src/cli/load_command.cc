@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/load/file_sender.h"
 #include "cli/load/open_sources.h"
+#include "cli/load/places.h"
 #include "cli/load/progress.h"
 #include "ingest/formats/schema_json.h"
 #include "ingest/proposal/propose_schema.h"
@@ -43,6 +44,7 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   if (paths.empty() || options.table == "-" || options.table.find_first_of("./") != std::string::npos ||
       (access(options.table.c_str(), F_OK) == 0 && !std::filesystem::is_directory(options.table)))
     paths.insert(paths.begin(), options.table);
+  paths = TH_TRY(load::expand_folders(paths));
   load::Reading reading = options.reading;
   reading.file.live_files = true;  // A schema that holds removed rows too does no harm.
   SchemaProposer proposer(read);
@@ -65,10 +67,12 @@ Result<> run_load(const LoadOptions& options) {
   const ReadOptions read = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
-  if (options.files.size() > 1 && read.source)
+  const std::vector<std::string> paths = TH_TRY(load::expand_folders(options.files));
+  if (paths.size() > 1 && read.source)
     return fail(Code::bad_request, "usage", "--source names one file, so load each by itself");
-  for (const std::string& path : options.files) {
-    if (path != "-" && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
+  for (const std::string& path : paths) {
+    if (path != "-" && !load::is_remote(path) && access(path.c_str(), R_OK) != 0)
+      return system_failure("read", path, errno);
   }
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
@@ -77,7 +81,7 @@ Result<> run_load(const LoadOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
   if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
-  const auto files = TH_TRY(check_files(client, table, reading, options.files, load::UnknownFiles::refuse));
+  const auto files = TH_TRY(check_files(client, table, reading, paths, load::UnknownFiles::refuse));
   for (const load::NamedFile& named : files) {
     if (const std::uint64_t lines = named.file.title_lines())
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", named.file.path(), lines);
@@ -130,7 +134,8 @@ void add_load_command(CLI::App& app) {
   const auto options = std::make_shared<LoadOptions>();
   CLI::App& command = *app.add_subcommand("load", "Insert the rows of CSV, TSV, JSON or Parquet files into a table");
   command.add_option("TABLE", options->table, "A table that exists")->required();
-  command.add_option("FILE", options->files, "Files, perhaps in gzip or zstd; - is standard input");
+  command.add_option("FILE", options->files,
+                     "Files, perhaps in gzip or zstd, or folders; both also under s3://. - is standard input");
   command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
   command.add_option("--on-conflict", options->on_conflict, "For a primary key that is stored with other values")
       ->check(CLI::IsMember({"reject", "skip", "replace", "update"}));

@@ -20,6 +20,7 @@ int run(int argc, char** argv) {
   th::add_test_command(app);
   th::add_deploy_command(app);
   th::add_load_command(app);
+  th::add_export_command(app);
   th::add_source_command(app);
   th::add_table_command(app);
   th::add_call_command(app);

@@ -1,6 +1,6 @@
 #include "ingest/key_reader.h"
 
-#include "ingest/formats/cells.h"
+#include "ingest/formats/cell_text.h"
 #include "ingest/ingest.h"
 #include "ingest/read/stored_rows.h"
 

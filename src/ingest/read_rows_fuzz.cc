@@ -1,6 +1,7 @@
 // No input crashes a reader, a row that is accepted reads back the same from JSON, and cutting changes no row or line.
 
 #include "base/check.h"
+#include "ingest/formats/cell_text.h"
 #include "ingest/formats/test_reading.h"
 
 namespace th {

@@ -1,4 +1,4 @@
-// Reads the Parquet file on standard input for `tallyhost load`.
+// Reads the Parquet file on standard input for `tallyhost load`. With `write` first, see writing.h.
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "spelling.h"
+#include "writing.h"
 
 namespace th::parquet_text {
 namespace {
@@ -190,6 +191,10 @@ Writer writer_of(const parquet::FileMetaData& file, bool int96) {
 }
 
 arrow::Status run(std::span<char*> targets) {
+  if (!targets.empty() && std::string_view(targets[0]) == "write") {
+    write_file(targets.subspan(1));
+    return arrow::Status::OK();
+  }
   ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(STDIN_FILENO));
   // Spark's old INT96 timestamps fit no 64 bits: nanoseconds wrap around outside the years 1677 to 2262, and
   // microseconds drop digits. So they are read in both units.

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/hash.h"
+#include "cli/export/layout.h"
 #include "os/process/time_zones.h"
 
 namespace th::load {
@@ -15,9 +16,11 @@ constexpr std::size_t kPieceBytes = 8_MiB;
 // A node lets the rows of one write take at least 128 MiB when whole, which is 64 times as much.
 constexpr std::size_t kUpdatePieceBytes = 2_MiB;
 
-Result<Bytes> read_start(Input& input, std::size_t size_bytes) {
+// An empty text is refused, unless it is all that an export of no rows has.
+Result<Bytes> read_start(const std::string& path, Input& input, std::size_t size_bytes) {
   Bytes start = TH_TRY(input.text->read(size_bytes));
-  return input.parquet && start.empty() ? "[]" : start;
+  return start.empty() && (input.parquet || (exports::is_exported(path) && path.ends_with("-000001.ndjson"))) ? "[]"
+                                                                                                              : start;
 }
 
 std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow& row) {
@@ -67,7 +70,7 @@ Result<> CheckedFile::settle_options(const Input& input) {
 Result<> CheckedFile::survey(std::uint64_t likely_rows) {
   Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
   TH_TRY(settle_options(input));
-  Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
+  Bytes start = TH_TRY(read_start(path(), input, reading_.piece_bytes()));
   format_ = reading_.format_of(path(), input, start);
 
   std::deque<std::future<Surveyed>> surveys;
@@ -209,7 +212,7 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) c
 Result<> CheckedFile::cut_again(Fn<Result<>(Piece)> take) const {
   const Result<> was_cut = [&]() -> Result<> {
     Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
-    Bytes start = TH_TRY(read_start(input, reading_.piece_bytes()));
+    Bytes start = TH_TRY(read_start(path(), input, reading_.piece_bytes()));
     return cut(input, std::move(start), std::move(take));
   }();
   return !was_cut && was_cut.error().code == Code::bad_request && !pieces_.empty() ? changed() : was_cut;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/commands.h"
+#include "cli/export/layout.h"
 #include "cli/load/lake_tables.h"
 #include "ingest/formats/column_names.h"
 
@@ -49,6 +50,7 @@ void FileOptions::follow(Query recorded) {
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
   if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
   Query query = read;
+  query.merge(exports::options_for(path));
   // The converter applies it to floats, and to no text.
   const bool only_floats = input.parquet && nan_is_null();
   if (only_floats) query.erase("null");

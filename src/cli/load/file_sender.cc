@@ -87,7 +87,12 @@ Sent send_files(const RemoteTable& table, const Sending& sending, std::span<cons
     rows_of_all += static_cast<double>(files[at].file.rows() - passed_rows(sending, files[at].file, sources[at]));
 
   Uploader uploader(std::move(clients), sending.on_conflict ? "inserted" : "deleted");
-  const ProgressBar bar(&uploader);
+  const ProgressBar bar([&uploader] {
+    const Totals totals = uploader.totals();
+    Progress progress{.share = totals.share};
+    for (const auto& [name, count] : totals.counts) progress.rows += count;
+    return progress;
+  });
   Result<> sent;
   for (std::size_t at = 0; at < files.size() && sent; ++at)
     sent = send_file(table, sending, files[at].file, sources[at], rows_of_all, uploader);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "cli/load/places.h"
 #include "ingest/formats/encoding.h"
 #include "os/disk/posix_files.h"
 
@@ -83,6 +84,7 @@ Result<Bytes> Stream::read(std::size_t size) {
 }
 
 Result<Descriptor> open_path(const std::string& path) {
+  if (is_remote(path)) return download(path);
   Descriptor file(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return system_failure("open", "it", errno);
   return file;

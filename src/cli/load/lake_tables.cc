@@ -8,6 +8,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/contains.h"
+#include "cli/load/places.h"
+
 namespace th::load {
 namespace {
 
@@ -74,17 +77,35 @@ bool may_be_dead(const fs::path& file, const fs::path& inner) {
   return fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder));
 }
 
+std::unexpected<Error> in_a_lake(const std::string& folder) {
+  return fail(Code::bad_request, "lake_table",
+              "{} is a Delta, Hudi or Iceberg table, and this file may hold rows that were deleted or replaced; "
+              "export the table to plain files, or give --live-files if these hold only its present rows",
+              folder);
+}
+
+// No log is read there. A folder that may not be listed counts as a plain one.
+Result<> check_remote(const std::string& path) {
+  static std::map<std::string, bool> lakes;
+  for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1)) {
+    const auto [known, is_new] = lakes.try_emplace(path.substr(0, end));
+    if (const auto names = is_new ? list_folder(known->first).value_or(std::nullopt) : std::nullopt) {
+      known->second = contains(*names, "_delta_log") || contains(*names, ".hoodie") ||
+                      (contains(*names, "metadata") && path.substr(end).starts_with("/data/"));
+    }
+    if (known->second) return in_a_lake(known->first);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> check_live(const std::string& path) {
+  if (is_remote(path)) return check_remote(path);
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);
   for (fs::path inner = file; inner.has_relative_path(); inner = inner.parent_path()) {
-    if (!may_be_dead(file, inner)) continue;
-    return fail(Code::bad_request, "lake_table",
-                "{} is a Delta, Hudi or Iceberg table, and this file may hold rows that were deleted or replaced; "
-                "export the table to plain files, or give --live-files if these hold only its present rows",
-                inner.parent_path().string());
+    if (may_be_dead(file, inner)) return in_a_lake(inner.parent_path());
   }
   return {};
 }

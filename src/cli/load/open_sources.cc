@@ -44,7 +44,7 @@ Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& p
 
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
                                                               std::span<const NamedFile> files, Choices choices) {
-  const ProgressBar bar(nullptr);
+  const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {
     SourcePlan plan(TH_TRY(find_related(client, table, files)), choices);
     for (const NamedFile& file : files) TH_TRY(plan.add(file));

@@ -7,11 +7,10 @@
 namespace th::load {
 namespace {
 
-void draw(const Totals& totals, double seconds) {
+void draw(Progress progress, double seconds) {
   constexpr std::size_t kWidth = 30;
-  std::uint64_t rows = 0;
-  for (const auto& [name, count] : totals.counts) rows += count;
-  const double share = std::min(totals.share, 1.0);
+  const std::uint64_t rows = progress.rows;
+  const double share = std::clamp(progress.share, 0.0, 1.0);
   const std::string bar = fmt::format("[{:<{}}] {:3.0f}%  ", std::string(static_cast<std::size_t>(share * kWidth), '#'),
                                       kWidth, share * 100);
   fmt::print(stderr, "\r\x1b[K{}{} rows, {:.0f} a second", share > 0 ? bar : "", rows,
@@ -20,16 +19,15 @@ void draw(const Totals& totals, double seconds) {
 
 }  // namespace
 
-ProgressBar::ProgressBar(const Uploader* uploader) {
+ProgressBar::ProgressBar(std::function<Progress()> look) {
   if (isatty(STDERR_FILENO) == 0) return;
-  thread_ = std::jthread([uploader](const std::stop_token& stop) {
+  thread_ = std::jthread([look = std::move(look)](const std::stop_token& stop) {
     const auto start = std::chrono::steady_clock::now();
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any woken;
     while (!woken.wait_for(lock, stop, 200ms, [&stop] { return stop.stop_requested(); })) {
-      draw(uploader != nullptr ? uploader->totals() : Totals(),
-           std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+      draw(look(), std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
     }
     fmt::print(stderr, "\r\x1b[K");
   });

@@ -1,17 +1,22 @@
 #pragma once
 
-#include <chrono>
+#include <functional>
 #include <thread>
 
 #include "cli/load/uploader.h"
 
 namespace th::load {
 
+struct Progress {
+  std::uint64_t rows = 0;
+  double share = 0;  // Zero if it is not known.
+};
+
 // Keeps a progress bar on standard error while it lives, if that is a terminal.
 class ProgressBar {
  public:
-  // Without an uploader, it shows that no row has been sent yet.
-  explicit ProgressBar(const Uploader* uploader);
+  // `look` runs on another thread.
+  explicit ProgressBar(std::function<Progress()> look);
 
  private:
   std::jthread thread_;

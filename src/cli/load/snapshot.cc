@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdlib>
 #include <ctime>
+
+#include "cli/descriptors.h"
+#include "cli/load/places.h"
 
 namespace th::load {
 namespace {
@@ -17,24 +19,13 @@ constexpr std::int64_t kWritersBlockBytes = 4096;
 constexpr std::time_t kLatelyS = 600;
 
 Result<Descriptor> spool(const Descriptor& pipe) {
-  std::error_code error;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
-  const auto failure = [&folder](int number) {
-    return system_failure("keep its rows, until all are read, in TMPDIR", folder, number);
-  };
-  if (error) return failure(error.value());
-  std::string name = folder / "tallyhost-load-XXXXXX";
-  Descriptor kept(mkostemp(name.data(), O_CLOEXEC));
-  if (!kept || unlink(name.c_str()) != 0) return failure(errno);
+  Descriptor kept = TH_TRY(make_temporary_file());
   for (Bytes buffer(1_MiB, '\0');;) {
     const ssize_t size = TEMP_FAILURE_RETRY(read(pipe.get(), buffer.data(), buffer.size()));
     if (size < 0) return system_failure("read", "it", errno);
     if (size == 0) return kept;
-    for (std::string_view rest(buffer.data(), static_cast<std::size_t>(size)); !rest.empty();) {
-      const ssize_t written = TEMP_FAILURE_RETRY(write(kept.get(), rest.data(), rest.size()));
-      if (written < 0) return failure(errno);
-      rest.remove_prefix(static_cast<std::size_t>(written));
-    }
+    TH_TRY(write_fully(kept, {buffer.data(), static_cast<std::size_t>(size)},
+                       "TMPDIR, where its rows wait until all are read"));
   }
 }
 
@@ -74,8 +65,9 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
     if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);
   }
   taken.size_bytes_ = status.st_size;
-  taken.unfinished_ = taken.unfinished_ || status.st_size % kWritersBlockBytes == 0;
-  taken.changed_lately_ = has_changed_lately(status);
+  // An object appears only when it is whole.
+  taken.unfinished_ = !is_remote(path) && (taken.unfinished_ || status.st_size % kWritersBlockBytes == 0);
+  taken.changed_lately_ = !is_remote(path) && has_changed_lately(status);
   return taken;
 }
 

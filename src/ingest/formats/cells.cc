@@ -4,7 +4,6 @@
 #include <simdjson.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "ingest/formats/bad_input.h"
@@ -116,13 +115,6 @@ std::unexpected<Error> about(std::string_view text, Error error) {
   return std::unexpected(std::move(error));
 }
 
-std::string format_decimal(std::int64_t unscaled, int scale) {
-  if (scale == 0) return std::to_string(unscaled);
-  const std::int64_t unit = power_of_ten(scale);
-  return fmt::format("{}{}.{:0{}}", unscaled < 0 ? "-" : "", std::abs(unscaled / unit), std::abs(unscaled % unit),
-                     scale);
-}
-
 }  // namespace
 
 Result<Value> CellReader::read(const Column& column, std::string_view text, std::uint64_t line) {
@@ -165,20 +157,6 @@ void DecimalMarks::append(const DecimalMarks& next) {
   saw_comma = saw_comma || next.saw_comma;
   expect_commas = next.expect_commas;
   if (first_doubt) first_doubt = next.first_doubt;
-}
-
-std::string cell_to_json(const Column& column, const Value& value) {
-  using Json = nlohmann::json;
-  const auto integer = [&column](std::int64_t number) -> std::string {
-    if (column.type == ColumnType::boolean) return number != 0 ? "true" : "false";
-    if (column.type == ColumnType::timestamp) return '"' + format_timestamp(number) + '"';
-    return format_decimal(number, column.scale);
-  };
-  return std::visit(
-      Overloaded{[](std::monostate) { return std::string("null"); }, integer,
-                 [](double number) { return Json(number).dump(); },
-                 [](std::string_view text) { return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace); }},
-      value);
 }
 
 }  // namespace th

@@ -59,7 +59,4 @@ class CellReader {
   DecimalMarks marks_;
 };
 
-// As JSON that reads back as the same value.
-std::string cell_to_json(const Column& column, const Value& value);
-
 }  // namespace th

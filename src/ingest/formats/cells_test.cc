@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ingest/formats/cell_text.h"
 #include "ingest/formats/schema_json.h"
 
 namespace th {

@@ -33,7 +33,9 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
   Candidate found{.line = records.line()};
   std::vector<bool> named(schema.columns.size());
   for (const CsvField& field : records.fields()) {
-    const std::optional<std::size_t> column = found.header.columns.emplace_back(names.find(field.text));
+    const bool guarded = options.strip_apostrophes && field.text.starts_with('\'');
+    const std::optional<std::size_t> column =
+        found.header.columns.emplace_back(names.find(field.text.substr(guarded ? 1 : 0)));
     if (!column && found.encoding) found.encoding = check_name(field.text, found.line);
     if (column && named[*column]) {
       found.fault = at_place(found.line, schema.columns[*column].name, bad_value("the header names it twice"));

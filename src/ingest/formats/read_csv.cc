@@ -97,7 +97,8 @@ class CsvRows {
     }
     if (is_text && !field.quoted && header_.delimiter == '\t' && text.contains('\\'))
       return read_backslashes(column, text, records.line());
-    return cells_.read(column, text, records.line());
+    const bool guarded = is_text && options_.strip_apostrophes && text.starts_with('\'');
+    return cells_.read(column, text.substr(guarded ? 1 : 0), records.line());
   }
 
   Result<Value> read_backslashes(const Column& column, std::string_view text, std::uint64_t line) {

@@ -15,7 +15,7 @@
 namespace th {
 namespace {
 
-constexpr std::array<ReadOptionName, 18> kNames{{
+constexpr std::array<ReadOptionName, 19> kNames{{
     {"delimiter", "comma|semicolon|tab|pipe", "What separates fields (default: found from the header)"},
     {"quotes", "enclose|text", "Whether quotes enclose fields, or are characters like any other"},
     {"decimal_mark", "point|comma", "Settles 1,234 and 1.234"},
@@ -30,6 +30,7 @@ constexpr std::array<ReadOptionName, 18> kNames{{
     {"space_rows", "reject|skip|keep", "For a line with nothing but spaces in its fields"},
     {"unknown_columns", "reject|ignore", "For columns that the table lacks"},
     {"backslashes", "text|escape", "Whether \\n and \\\\ between tabs are escapes, as in a database's text format"},
+    {"apostrophes", "keep|strip", "For one at the start of a text of CSV, which keeps a spreadsheet from running it"},
     {"near_1970", "reject|keep", "For counts within three years of 1970, which mostly have another unit"},
     {"totals", "reject|keep", "For a row that looks like the total of those above it"},
     {"headers", "reject|keep", "For a row that repeats the header"},
@@ -111,6 +112,8 @@ bool set(ReadOptions& options, const std::string& name, const std::string& value
                               {{"reject", false}, {"keep", true}});
   }
   if (name == "headers") return choose<bool, bool>(options.keep_headers, value, {{"reject", false}, {"keep", true}});
+  if (name == "apostrophes")
+    return choose<bool, bool>(options.strip_apostrophes, value, {{"keep", false}, {"strip", true}});
   if (name == "timezone") return (options.timezone = parse_zone(value, find_zone)).has_value();
   if (name == "epoch")
     return choose<std::optional<int>, int>(options.epoch_exponent, value, {{"s", 6}, {"ms", 3}, {"us", 0}, {"ns", -3}});

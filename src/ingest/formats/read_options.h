@@ -57,6 +57,7 @@ struct ReadOptions {
   bool keys_suffice = false;               // For a deletion. Only a row that brings no numbers must then be whole.
   const Result<>* sink_verdict = nullptr;  // If the sink makes this an error, the reading ends with it.
   Backslashes backslashes = Backslashes::unknown;
+  bool strip_apostrophes = false;
   bool keep_near_1970 = false;
   bool keep_totals = false;
   bool keep_headers = false;

@@ -2,6 +2,7 @@
 
 // For tests and the fuzzer: what the readers make of some text, as text.
 
+#include "ingest/formats/cell_text.h"
 #include "ingest/formats/cells.h"
 #include "ingest/formats/cutter.h"
 #include "ingest/formats/read_rows.h"

@@ -222,8 +222,37 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }
 
+// absl::FormatTime() would take more than all the rest of an exported row.
+void append_timestamp(std::string& out, std::int64_t time_us) {
+  using namespace std::chrono;
+  const sys_time<microseconds> time{microseconds(time_us)};
+  if (time < sys_days(year(0) / 1 / 1) || time >= sys_days(year(10'000) / 1 / 1)) {
+    out += absl::FormatTime("%E4Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
+    return;
+  }
+  const year_month_day date(floor<days>(time));
+  const hh_mm_ss clock(time - floor<days>(time));
+  auto text = std::to_array("0000-00-00T00:00:00.000000");
+  const auto put = [&text](std::size_t last, auto number) {
+    for (; number > 0; number /= 10) text[last--] = static_cast<char>('0' + number % 10);
+  };
+  put(3, static_cast<int>(date.year()));
+  put(6, static_cast<unsigned>(date.month()));
+  put(9, static_cast<unsigned>(date.day()));
+  put(12, clock.hours().count());
+  put(15, clock.minutes().count());
+  put(18, clock.seconds().count());
+  put(25, clock.subseconds().count());
+  std::string_view shortest(text.data(), text.size() - 1);
+  shortest = shortest.substr(0, shortest.find_last_not_of('0') + 1);
+  if (shortest.ends_with('.')) shortest.remove_suffix(1);
+  out.append(shortest).push_back('Z');
+}
+
 std::string format_timestamp(std::int64_t time_us) {
-  return absl::FormatTime("%E4Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
+  std::string text;
+  append_timestamp(text, time_us);
+  return text;
 }
 
 }  // namespace th

@@ -13,5 +13,6 @@ std::optional<int> parse_offset(std::string_view text);
 
 // RFC 3339, in UTC.
 std::string format_timestamp(std::int64_t time_us);
+void append_timestamp(std::string& out, std::int64_t time_us);
 
 }  // namespace th

@@ -18,11 +18,11 @@ class LeaderReads {
  public:
   using Reply = Request::Reply;
   // Runs on Pool::storage.
-  using Read = Result<Reply> (*)(const PartitionVersion& version, const Request& request, LeaderHint leader);
+  using Read = std::function<Result<Reply>(const PartitionVersion& version, const Request& request, LeaderHint leader)>;
 
   // A leader that is silent for `patience` is asked anew, with twice the patience: its answer may be large.
   LeaderReads(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Duration patience, Read read)
-      : env_(env), replicas_(replicas), cluster_(cluster), patience_(patience), read_(read) {
+      : env_(env), replicas_(replicas), cluster_(cluster), patience_(patience), read_(std::move(read)) {
     detour::serve<Request>(bus, [this](NodeId /*from*/, Request request, Done<Reply> done) {
       serve(std::move(request), std::move(done));
     });

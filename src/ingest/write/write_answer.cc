@@ -5,7 +5,7 @@
 #include <algorithm>
 #include "base/codec.h"
 #include "base/contains.h"
-#include "ingest/formats/cells.h"
+#include "ingest/formats/cell_text.h"
 
 namespace th {
 namespace {

@@ -59,6 +59,7 @@ class BlockReader {
   Result<OwnedColumn> read_page(std::uint32_t position, std::uint32_t page);
   Result<ColumnValues> read_values(std::uint32_t position);
   Result<OwnedColumn> read_whole(std::uint32_t position);
+  Result<std::string_view> read_column(std::uint32_t position);  // As it is stored. Valid until the next read.
   Result<CodedTokens> read_partition_keys();
   Result<Bytes> read_filter(Run lines);
   Result<> verify();
@@ -74,7 +75,6 @@ class BlockReader {
   // What these return is valid until the next read into the same buffer.
   Result<Frames> read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,
                               Buffer& buffer);
-  Result<std::string_view> read_column(std::uint32_t position);
   Result<std::string_view> read(std::uint64_t offset, std::uint64_t size_bytes, Buffer& buffer);
   Result<> open();
   Result<Section> section_of(std::uint32_t position);

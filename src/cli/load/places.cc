@@ -1,0 +1,133 @@
+#include "cli/load/places.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/contains.h"
+#include "cli/descriptors.h"
+#include "cli/export/layout.h"
+#include "cli/printing.h"
+#include "os/disk/local_files.h"
+#include "os/disk/object_stores.h"
+
+namespace th::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string folder_of(const std::string& path) { return path.contains('/') ? path.substr(0, path.rfind('/')) : "."; }
+std::string name_in(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+Result<Bytes> read_whole(const std::string& path) {
+  return is_remote(path) ? TH_TRY(open_object_store(folder_of(path)))->get(name_in(path)) : read_local_file(path);
+}
+
+// As for Spark and Arrow. A folder such as _day=3 names a column.
+bool is_hidden(std::string_view name) {
+  return name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+}
+
+bool has_rows(const std::string& name) {
+  fs::path lower = absl::AsciiStrToLower(name);
+  if (lower.extension() == ".gz" || lower.extension() == ".zst") lower = lower.stem();
+  // A rotated log has a number or a date at its end.
+  const std::string& text = lower.native();
+  const std::string extension = fs::path(text.substr(0, text.find_last_not_of("0123456789.-") + 1)).extension();
+  return contains(std::array<std::string_view, 6>{".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".parquet"}, extension);
+}
+
+std::unexpected<Error> unfinished(const std::string& folder) {
+  return fail(Code::conflict, "unfinished_export", "the export in {} is unfinished, so its files lack rows", folder);
+}
+
+Result<> check_export(const std::string& folder, const std::vector<std::string>& names) {
+  if (std::ranges::any_of(names, exports::is_marker)) return unfinished(folder);
+  if (!contains(names, exports::kManifest)) return {};
+  const std::string path = folder + exports::kManifest;
+  const Bytes text = TH_TRY(read_whole(path));
+  try {
+    for (const nlohmann::json manifest = nlohmann::json::parse(text); const auto& file : manifest.at("files")) {
+      if (const std::string name = file.at("name"); !std::ranges::binary_search(names, name))
+        return fail(Code::conflict, "unfinished_export", "the export in {} lacks {}", folder, printable(name));
+    }
+  } catch (const nlohmann::json::exception&) {
+    return fail(Code::conflict, "unfinished_export", "{} is damaged, so the export may lack files", path);
+  }
+  return {};
+}
+
+// Then the search would never end.
+bool links_back(const std::string& path) {
+  std::error_code ignored;
+  if (is_remote(path) || !fs::is_symlink(path, ignored)) return false;
+  for (fs::path above = fs::path(path).parent_path(); above.has_relative_path(); above = above.parent_path()) {
+    if (fs::equivalent(above, path, ignored)) return true;
+  }
+  return false;
+}
+
+Result<> search(std::string folder, const std::vector<std::string>& names, Found& found) {
+  if (!folder.ends_with('/')) folder += '/';
+  TH_TRY(check_export(folder, names));
+  for (const std::string& name : names) {
+    const std::string path = folder + name;
+    if (is_hidden(name) || links_back(path)) continue;
+    if (const auto inner = TH_TRY(list_folder(path))) {
+      TH_TRY(search(path, *inner, found));
+    } else {
+      (has_rows(name) ? found.files : found.others).push_back(path);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_remote(std::string_view path) { return path.starts_with("s3://"); }
+
+Result<Descriptor> download(const std::string& path) {
+  Descriptor file = TH_TRY(make_temporary_file());
+  TH_TRY(write_fully(file, TH_TRY(read_whole(path)), "TMPDIR"));
+  lseek(file.get(), 0, SEEK_SET);
+  return file;
+}
+
+Result<std::optional<std::vector<std::string>>> list_folder(const std::string& path) {
+  std::error_code ignored;
+  if (!is_remote(path) && !fs::is_directory(path, ignored)) return std::nullopt;
+  std::vector<std::string> names =
+      TH_TRY(is_remote(path) ? TH_TRY(open_object_store(path))->list("") : PosixFiles(path).list(""));
+  if (names.empty() && is_remote(path)) return std::nullopt;
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<Found> search_folder(const std::string& folder) {
+  const auto names = TH_TRY(list_folder(folder));
+  if (!names) return fail(Code::not_found, "no_folder", "there is no folder {}", folder);
+  Found found;
+  TH_TRY(search(folder, *names, found));
+  return found;
+}
+
+Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths) {
+  Found found;
+  for (const std::string& path : paths) {
+    if (exports::is_marker(path)) return unfinished(folder_of(path));
+    const auto names = path == "-" ? std::nullopt : TH_TRY(list_folder(path));
+    const std::size_t before = found.files.size();
+    if (names) TH_TRY(search(path, *names, found));
+    if (names && found.files.size() == before)
+      return fail(Code::not_found, "no_files", "{} has no file of CSV, TSV, JSON or Parquet, by their names", path);
+    if (!names && (paths.size() == 1 || name_in(path) != exports::kManifest)) found.files.push_back(path);
+  }
+  if (!found.others.empty()) {
+    fmt::print(stderr, "Files that are left out for their extensions: {}, such as {}\n", found.others.size(),
+               printable(found.others.front()));
+  }
+  return std::move(found.files);
+}
+
+}  // namespace th::load
