@@ -66,8 +66,13 @@ HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
                           {"node", one.node.value},
                           {"rows", one.rows},
                           {"run_us", one.run_us},
-                          {"round", one.round}});
-    if (counts == Counts::hidden) partitions.back().erase("rows");
+                          {"round", one.round},
+                          {"served", name_of(one.served)}});
+    if (counts == Counts::hidden) {
+      partitions.back().erase("rows");
+    } else if (one.served != Served::unknown) {
+      partitions.back()["read_rows"] = one.read_rows;
+    }
   }
   return json_response({{"call_id", to_string(result.id)},
                         {"artifact", to_hex(result.artifact)},

@@ -222,7 +222,7 @@ void Execution::reduce(Bytes partial) {
     for (std::size_t i = 0; i < std::min(report.details.size(), report.covered.size()); ++i) {
       const CoveredDetail& detail = report.details[i];
       receipt_.push_back({report.covered[i].partition, report.covered[i].epoch, detail.index, detail.host, detail.rows,
-                          detail.run_us, plans_ - 1});
+                          detail.run_us, plans_ - 1, detail.served, detail.read_rows});
     }
   }
   timing.work_us += worked_us + merge_us;

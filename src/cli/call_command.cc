@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "base/served.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
 #include "os/net/secret.h"
@@ -41,6 +42,22 @@ void print_timing(std::string_view header) {
   print_table(rows);
 }
 
+void print_served(const std::vector<Json>& partitions) {
+  std::vector<std::vector<std::string>> rows{{"PARTITIONS", "ROWS", "READ", "SERVED"}};
+  for (const auto& [name, meaning] : kServedTexts) {
+    std::vector<Json> alike = partitions;
+    std::erase_if(alike, [&](const Json& one) { return one.value("served", "unknown") != name; });
+    const auto sum_of = [&](const char* field) {
+      std::uint64_t sum = 0;
+      for (const Json& one : alike) sum += one.value(field, std::uint64_t{0});
+      return alike[0].contains(field) ? std::to_string(sum) : "-";
+    };
+    if (!alike.empty())
+      rows.push_back({std::to_string(alike.size()), sum_of("rows"), sum_of("read_rows"), std::string(meaning)});
+  }
+  print_table(rows);
+}
+
 Result<> print_receipt(const ClientOptions& client, const std::string& id) {
   const Json receipt = TH_TRY(request_json(client, {"GET", "/v1/calls/" + url_escape(id) + "/receipt"}, "partitions"));
   auto partitions = receipt.at("partitions").get<std::vector<Json>>();
@@ -63,6 +80,7 @@ Result<> print_receipt(const ClientOptions& client, const std::string& id) {
     row.push_back(fmt::format("{:.3f}", one.value("run_us", 0.0) / 1e3));
   }
   print_table(rows);
+  print_served(receipt.at("partitions").get<std::vector<Json>>());
   return {};
 }
 

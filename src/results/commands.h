@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/served.h"
 #include "replica/restore_step.h"
 #include "tallyhost/abi/messages.h"
 
@@ -32,6 +33,8 @@ struct PartitionReceipt {
   std::uint64_t rows = 0;
   std::uint64_t run_us = 0;
   std::uint32_t round = 0;  // Which of the call's plans.
+  Served served = Served::unknown;
+  std::uint64_t read_rows = 0;
 };
 
 // A body above Limits::transfer_chunk_bytes is stored and read a piece at a time, so that no loop, log or connection

@@ -82,8 +82,10 @@ void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Out
   if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
   const bool inherits = warming_.erase(setup.job.flow) != 0;
   if (inherits) setup.dear = setup.warms = true;
-  auto on_outcome = [this, flow = setup.job.flow, way, inherits,
+  auto on_outcome = [this, flow = setup.job.flow, way, inherits, served = setup.served,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
+    for (CoveredDetail& detail : outcome.details)
+      std::tie(detail.served, detail.read_rows) = std::pair(served, detail.rows);
     const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.

@@ -40,6 +40,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Duration dear_cost{};     // What the flow's last dear order took, if there was one.
     Duration memory_pause{};  // Before this run, if the last one found no memory.
     std::shared_ptr<const std::atomic<bool>> withdrawn;  // May be null. Once it is set, nobody waits for the outcome.
+    Served served = Served::failed;                      // Why it reads all its rows, if it does.
+    bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
   };

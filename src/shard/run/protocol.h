@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/served.h"
 #include "replica/known_terms.h"
 #include "rows/column/scan_spec.h"
 #include "wire/bus.h"
@@ -146,6 +147,8 @@ struct CoveredDetail {
   std::uint64_t rows = 0;
   std::uint64_t run_us = 0;
   NodeId host;
+  Served served = Served::unknown;
+  std::uint64_t read_rows = 0;  // That the function got.
 };
 
 struct Declined {

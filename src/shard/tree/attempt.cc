@@ -46,7 +46,10 @@ Result<Slice> sum_apart(WindowSum& sums, const Scope& scope, const SliceOrder& o
   partials.reserve(details.size());
   std::uint64_t rows = 0;
   for (std::size_t member = 0; member < details.size(); ++member) {
+    const std::uint64_t read_before = sums.rows_read();
     Slice alone = TH_TRY(sums.sum(sums.member_scope(scope, member), order.window));
+    details[member].served = Served::slices;
+    details[member].read_rows = sums.rows_read() - read_before;
     rows += details[member].rows = alone.rows;
     parts.push_back(&partials.emplace_back(std::move(alone.partial)));
   }

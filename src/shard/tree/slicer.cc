@@ -65,6 +65,12 @@ void Slicer::run(Setup setup, Done done) {
   auto question = sliced ? Question::of(setup.job, *shape, shelf_->sizes) : std::nullopt;
   std::optional<Band> band;
   const Known* known = question ? family_of(setup, *question, band, *shape) : nullptr;
+  if (known == nullptr) {
+    setup.served = setup.order.targets.keys                ? Served::keys
+                   : !can_reuse(*setup.program, setup.job) ? Served::shape
+                   : env_.limits.partial_cache_bytes == 0  ? Served::off
+                                                           : Served::first_call;
+  }
   if (known == nullptr) return run_plainly_(std::move(setup), std::move(done));
 
   SliceOrder order{std::move(setup), known->family, question->window};
@@ -202,6 +208,7 @@ double Slicer::rows_of(const Setup& setup, Range window) const {
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {
   if (pending->order.family->rests(env_.loop.now())) {
+    pending->order.setup.served = Served::too_costly;
     return run_plainly_(std::move(pending->order.setup), std::move(pending->done));
   }
   // Orders that would all make the same slices wait for the builder instead.
