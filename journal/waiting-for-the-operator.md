@@ -20,12 +20,14 @@ An old copy so never leads, and empty nodes cannot join it, which ends the fork 
 | A rescued group serves only once its voters are back | It also closes the hole, since no copy of a lone survivor could ever lead. But a cluster with one machine left would serve nothing, not even a backup, until a second has been found. Waiting only after a start without proof is as safe |
 | A second `declare-lost` as the word | It is the command that the operator has just learnt to run when something waits, and an only node has nothing to declare |
 | The word as an HTTP request | It must be authorised by the very catalog that is in doubt, and `cluster up` would have to send it after each start |
-| **The word as a file in the data folder** | It works before the start and after it, and needs only access to the folder |
+| **The word as a file in the data folder** | It needs only access to the folder |
 
 A word that stayed in the folder would be copied with it. So the node looks for the file twice a second for as long as it runs, and deletes it, whether or not it waits.
+We first let a word wait there for a stopped node. A tester copied the folder between the word and the start, grew the cluster, and put the copy back: it served unasked, without an acknowledged row.
+Now a word that a node finds at its start does not count. A word bound to its file's inode would have kept the convenience, but a snapshot of the volume keeps inodes too.
 
 `standalone` is the same word, given once. It is true only while the cluster never grows, so such a node refuses every newcomer, and refuses to start if its catalog has another node. `cluster up` does not use the setting, since a local cluster may grow without a restart.
-Its folder lists every node that it ever had, so it vouches at each start while that list is short.
+Its folder lists every node that it ever had, so it vouches through the node's environment at each start while that list is short.
 
 The rules that set a fork aside stay. They are the only defence after a mistaken word, and their tests now make that mistake.
 

@@ -298,3 +298,8 @@ class Cluster:
             return status if all("disk is free" in problem["what"] for problem in status["problems"]) else None
 
         return eventually(healthy, "a healthy cluster")
+
+
+def vouched_by_mistake(command: list[str]) -> list[str]:
+    """The command of a node that takes its folder for the latest."""
+    return ["env", "TALLYHOST_VOUCHED=1", *command]

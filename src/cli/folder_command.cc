@@ -11,7 +11,7 @@ struct Arguments {
 
 Result<> vouch(const Arguments& arguments) {
   TH_TRY(vouch_for_data_folder(arguments.folder));
-  fmt::print("The node on {} goes on from this folder, now or at its next start.\n", arguments.folder);
+  fmt::print("The node on {} goes on from this folder.\n", arguments.folder);
   return {};
 }
 

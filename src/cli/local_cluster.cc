@@ -239,7 +239,7 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
   }
   // Unlike its nodes, this folder knows that the cluster has never grown.
   if (file_.nodes.size() - settings_.gateways.size() <= std::max(settings_.replicas / 2, 1U)) {
-    for (const ClusterFile::Node* node : stopped) TH_TRY(unless_empty(vouch_for_data_folder(node->data_dir)));
+    setenv(kVouchedVariable, "1", 1);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
   }
   std::vector<ClusterFile::Node> started;
   const Result<> outcome = [&]() -> Result<> {

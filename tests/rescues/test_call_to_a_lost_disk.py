@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import tallyhost
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
@@ -29,8 +28,8 @@ def test_a_survivor_serves_after_a_reboot_beside_a_lost_disk(
         cluster.retrying("PUT", "/v1/principals/other", {}, node=2).ok()
     cluster.kill(2, 3)
     monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
-    tallyhost("folder", "vouch", cluster.data_dir(1))
     cluster.start(2)
+    monkeypatch.setenv("TALLYHOST_VOUCHED", "1")
     cluster.start(1)
     time.sleep(5)
     cluster.stop(2)  # It has most likely stopped by itself.

@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster, eventually, tallyhost
+from harness import Cluster, eventually, tallyhost, vouched_by_mistake
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
@@ -94,8 +94,7 @@ def test_a_fork_with_a_higher_version_does_not_take_the_catalog(
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     shutil.rmtree(boot_memory)
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
-    with running(command):
+    with running(vouched_by_mistake(command)):
         cluster.retrying("POST", "/v1/tables/t/rows", [{"id": 100}], node=1).ok()
         for _ in range(grown + 10):
             cluster.retrying("PUT", "/v1/principals/other", {}, node=1).ok()
@@ -164,8 +163,7 @@ def test_partitions_that_have_left_a_forked_node_keep_their_rows(
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     shutil.rmtree(next(link.parent for link in boot_memory.glob("*/owner") if link.samefile(cluster.data_dir(1))))
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
-    with running(command):
+    with running(vouched_by_mistake(command)):
         eventually(lambda: partitions <= set_aside(cluster), "the forks to be seen")
         assert [key for key in keys if not read(key)["rows"]] == []
         assert [cluster.metric("replicas_set_aside", node) for node in cluster.ids[1:]] == [0] * (nodes - 1)

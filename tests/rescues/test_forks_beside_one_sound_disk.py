@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import eventually, tallyhost
+from harness import eventually, vouched_by_mistake
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
@@ -30,9 +30,8 @@ def test_a_fork_stops_serving_once_a_sound_node_reaches_it(
     cluster.kill(*([1] if sound == 2 else [1, 3]))
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
-    with subprocess.Popen(without_seeds, stderr=subprocess.DEVNULL) as node:
+    with subprocess.Popen(vouched_by_mistake(without_seeds), stderr=subprocess.DEVNULL) as node:
         try:
             eventually(lambda: cluster.status(2)["nodes"][0]["reachable"], "node 2 to reach node 1")
             time.sleep(10)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import eventually, tallyhost
+from harness import eventually, vouched_by_mistake
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 KEYS = range(30)
@@ -36,10 +36,9 @@ def test_a_fork_that_has_grown_harms_no_sound_node(
     cluster.wipe(1)
     cluster.wipe(emptied)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with monkeypatch.context() as rebooted:
         rebooted.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
-        fork = subprocess.Popen(without_seeds, stderr=subprocess.DEVNULL)
+        fork = subprocess.Popen(vouched_by_mistake(without_seeds), stderr=subprocess.DEVNULL)
     with fork:
         try:
             cluster.start(emptied)

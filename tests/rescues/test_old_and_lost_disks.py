@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Ports, eventually, tallyhost
+from harness import Ports, eventually, tallyhost, vouched_by_mistake
 
 SCHEMA = {
     "columns": [{"name": "account", "type": "int64"}, {"name": "id", "type": "int64"}],
@@ -253,6 +253,23 @@ def test_a_copy_from_when_the_cluster_had_one_node_is_not_served_without_seeds(
     assert rows is None
 
 
+def test_a_copy_of_a_folder_carries_no_word(start_cluster, boot_memory):
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.create_table("t", SCHEMA)
+    command, word = command_of(cluster, 1), cluster.data_dir(1) / "vouched"
+    cluster.stop(1)
+    assert "start it, and then vouch" in tallyhost("folder", "vouch", cluster.data_dir(1), check=False).stderr
+    assert not word.exists()
+    word.touch()  # As in a copy that was made while the command ran.
+    shutil.rmtree(boot_memory)
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+        try:
+            assert first_rows_served(cluster) is None
+            advised(cluster, "folder vouch")
+        finally:
+            node.kill()
+
+
 @pytest.mark.parametrize("word", ["vouch", "standalone", "up"])
 def test_an_only_node_serves_after_a_reboot(start_cluster, boot_memory, word):
     cluster = start_cluster(nodes=1, partitions=1)
@@ -365,8 +382,7 @@ def test_a_fork_is_set_aside_after_a_restart_though_the_log_is_cut(start_cluster
     cluster.down()
     put_in_place(cluster, 1, tmp_path / "copy")
     shutil.rmtree(boot_memory)
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
-    with subprocess.Popen(first_command, stderr=subprocess.DEVNULL) as node:
+    with subprocess.Popen(vouched_by_mistake(first_command), stderr=subprocess.DEVNULL) as node:
         try:
             eventually(lambda: first_rows_served(cluster) is not None, "the copy to serve")
             cluster.retrying("POST", "/v1/tables/t/rows", [{"account": 0, "id": 100}], node=1).ok()

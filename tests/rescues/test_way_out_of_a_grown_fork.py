@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import eventually, tallyhost
+from harness import eventually, tallyhost, vouched_by_mistake
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 
@@ -32,10 +32,9 @@ def test_the_follower_of_a_fork_does_not_rescue_it(
     cluster.wipe(1)
     cluster.wipe(2)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
-    tallyhost("folder", "vouch", cluster.data_dir(1))  # By mistake.
     with monkeypatch.context() as rebooted:
         rebooted.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
-        fork = subprocess.Popen(without_seeds, stderr=subprocess.DEVNULL)
+        fork = subprocess.Popen(vouched_by_mistake(without_seeds), stderr=subprocess.DEVNULL)
     with fork:
         try:
             cluster.start(2)

@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include "base/contains.h"
 #include "base/hash.h"
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kHomePrefix = "home-";
 constexpr const char* kReleased = "home-none";
 constexpr const char* kWord = "vouched";
+constexpr Duration kWordPatience = 5s;  // A node looks for the word twice a second.
+constexpr Duration kWordLook = 50ms;
 
 std::string mark_of(NodeId node) { return fmt::format("node-{}.id", node); }
 
@@ -145,7 +148,13 @@ Result<> adopt_data_folder(const fs::path& folder, bool original_is_gone) {
 
 Result<> vouch_for_data_folder(const fs::path& folder) {
   TH_TRY(check_is_used(folder));
-  return add_mark(folder, kWord);
+  TH_TRY(add_mark(folder, kWord));
+  for (Duration waited{}; waited < kWordPatience; waited += kWordLook) {
+    std::this_thread::sleep_for(kWordLook);
+    if (!contains(TH_TRY(PosixFiles(folder).list("")), kWord)) return {};
+  }
+  if (!take_word(folder)) return {};
+  return fail(Code::unavailable, "node_stopped", "no node runs on {}; start it, and then vouch", folder.string());
 }
 
 bool take_word(const fs::path& folder) {

@@ -23,9 +23,12 @@ Result<> release_data_folder(const std::filesystem::path& folder);
 // The next start gives the folder its home. It must have been released, unless the `original_is_gone`.
 Result<> adopt_data_folder(const std::filesystem::path& folder, bool original_is_gone);
 
-// Leaves the operator's word for the folder's node. See cluster/membership/voucher.h.
+// Gives the operator's word to the node that runs on the folder. See cluster/membership/voucher.h. A word that a node
+// finds at its start may have been copied with the folder, so it does not count.
 Result<> vouch_for_data_folder(const std::filesystem::path& folder);
-// Removes that word, so that it counts once and no later copy has it. Returns whether it was there.
+// Removes that word, and returns whether it was there.
 bool take_word(const std::filesystem::path& folder);
+// Whoever starts a node gives the word for that start by setting this variable.
+inline constexpr const char* kVouchedVariable = "TALLYHOST_VOUCHED";
 
 }  // namespace th

@@ -140,7 +140,8 @@ class Runtime {
     node_ = TH_TRY(Node::open(env_, options));
     // A full disk must not keep a node from starting. Its log still tells whose the folder is.
     if (const Result<> marked = mark_data_folder(data_dir_, env_.self); !marked) log::warn("{}", marked.error().detail);
-    heed_word(take_word(data_dir_));
+    take_word(data_dir_);
+    heed_word(std::getenv(kVouchedVariable) != nullptr);  // NOLINT(concurrency-mt-unsafe): never set here.
     // Only now: during recovery, a refusal sends peers and clients elsewhere at once, where a queue would hold them.
     for (Listener* const listener : listeners_) TH_TRY(listener->listen());
     server_.start(node_->http());
