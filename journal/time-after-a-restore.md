@@ -17,7 +17,7 @@ such a row's expiry needs the row, and an insert from after it needs the row to 
 Every restore holds all expiry back (`ExpiryHold`), while the catalog's own time stays today's. The hold ends with `accept-time`, or
 after seven days, so that a forgotten command does not keep rows for good. Meanwhile each write carries today's time in its entry, and replicas
 judge a stored row by that, so they agree. A row that has expired by today serves an update that needs it, and keeps out no later row.
-[`rows/overdue.h`](../src/rows/table/overdue.h) has the rule, and [the manual](../docs/operations.md#expiry-after-a-restore) its cases.
+[`rows/overdue.h`](../src/rows/table/overdue.h) has the rule, and the manual its cases.
 
 ## What cannot be known
 

@@ -1,6 +1,6 @@
 # A backup failed if a node had only a few MiB free
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0: a backup reads results from the live store. The rest of this page is about 0.6.0.
 
 **Found by:** a tester, as a lead. It was confirmed at c1e4fcb.
 

@@ -1,6 +1,6 @@
 # A wrong clock on the operator's machine lost writes at a restore
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the lifecycle tester, at eff5589.
 

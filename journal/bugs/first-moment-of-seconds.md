@@ -1,6 +1,6 @@
 # With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the lifecycle tester, at eff5589.
 

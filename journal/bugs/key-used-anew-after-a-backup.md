@@ -1,6 +1,6 @@
 # A write whose key was used anew after the backup only replays after a restore
 
-**Status:** Open. No fix is possible.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the `operator` tester, at d7bdfce.
 

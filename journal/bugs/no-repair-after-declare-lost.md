@@ -1,6 +1,6 @@
 # A group that a rescue had left with half of its nodes or fewer was never repaired
 
-**Status:** Fixed in part. [A lost disk that boots](lost-disk-boots-and-stops-the-repair.md) still stops the repair.
+**Status:** Fixed, as is the case of [a lost disk that boots](lost-disk-boots-and-stops-the-repair.md).
 
 **Found by:** the record tester, at 96f660c.
 

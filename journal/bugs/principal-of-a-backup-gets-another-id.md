@@ -1,6 +1,6 @@
 # A principal that was made during a backup got another id after the restore
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0: [an ordinal is a hash of the name](../what-a-rescue-forgets.md#ids). The rest of this page is about 0.6.0.
 
 **Found by:** the `operator` tester, at d7bdfce.
 

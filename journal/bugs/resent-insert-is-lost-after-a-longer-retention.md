@@ -1,6 +1,6 @@
 # An insert that is sent again after a restore is lost if the retention was lengthened before it
 
-**Status:** Open. No fix is possible.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the tester of the storage fixes, at 098f4d9.
 

@@ -1,6 +1,6 @@
 # After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways
 
-**Status:** Open. Nothing is lost.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the tester of the fixes to restores and loads, at 8769dca. It is a regression of 7a0cb4e: d0bcc98 and 0.4.0 pass.
 

@@ -1,6 +1,6 @@
 # Three new checks of `load` refuse some right files
 
-**Status:** Open.
+**Status:** Fixed in part.
 
 **Found by:** the tester of the last fixes, at f7a5004. 4be9e00 caused it.
 

@@ -1,6 +1,6 @@
 # An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.7.0: [a backup is one cut, and an archive replaces sending again](../archive.md). The rest of this page is about 0.6.0.
 
 **Found by:** the `operator` tester, at d7bdfce.
 
