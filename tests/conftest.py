@@ -14,6 +14,7 @@ from typing import Any
 import native_cache
 import pytest
 from harness import ROOT, Cluster
+from object_server import ObjectServer
 from scheduling import Scheduling
 
 StartCluster = Callable[..., Cluster]
@@ -83,6 +84,15 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """Three nodes that the tests of a module share, and must leave running."""
     with clusters_in(tmp_path_factory.mktemp("shared")) as start:
         yield start()
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ObjectServer]:
+    """A MinIO that the tests of a module share. Commands and nodes that start after it find it."""
+    with ObjectServer(tmp_path_factory.mktemp("s3")) as server, pytest.MonkeyPatch.context() as patch:
+        for name, value in server.environment.items():
+            patch.setenv(name, value)
+        yield server
 
 
 @pytest.fixture

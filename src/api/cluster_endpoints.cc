@@ -73,6 +73,8 @@ Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>
           {"lag_us", report ? Json(known.lag_us) : Json()},
           {"from", time(known.from_us)},
           {"until", time(known.until_us)},
+          {"epoch", known.epoch ? Json(known.epoch.value) : Json()},
+          {"encrypted", report ? Json(known.encrypted) : Json()},
           {"trouble", known.trouble}};
 }
 

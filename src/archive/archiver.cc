@@ -90,6 +90,7 @@ void Archiver::with_store(const std::string& place, Fn<Result<>(ObjectStore&)> w
 }
 
 void Archiver::prepare(const std::string& place, Done<> done) {
+  if (const auto store = open_store_(place); !store) return done(std::unexpected(store.error()));
   const auto refusal = [place](NodeId node, const Error& cause, std::string_view advice) {
     return fail(cause.code == Code::bad_request ? cause.code : Code::conflict, "bad_destination",
                 "node {} cannot use {}: {}{}", node, place, cause.detail, advice);
@@ -100,7 +101,10 @@ void Archiver::prepare(const std::string& place, Done<> done) {
                      [refusal, done = std::move(done)](const cluster::Replies<VisitArchive>& replies) mutable {
                        for (const auto& [node, reply] : replies) {
                          if (!reply && reply.error().code != Code::unavailable)
-                           return done(refusal(node, reply.error(), "; mount the same folder there on every node"));
+                           return done(refusal(node, reply.error(),
+                                               reply.error().code == Code::not_found
+                                                   ? "; every node must find the same folder or bucket there"
+                                                   : ""));
                        }
                        done({});
                      });
@@ -137,6 +141,7 @@ void Archiver::tick() {
   if (writer_) watch_writer();
   if (!writer_ && !place_.empty() && now >= retry_at_) {
     const auto store = open_store_(place_);
+    report_.encrypted = store && (*store)->is_encrypted();
     store ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *store, release_)) : give_up(store.error());
   }
   export_lag();
@@ -152,6 +157,7 @@ void Archiver::watch_writer() {
       covered_at_ = std::min(covered_at_, loop.now() - Duration(loop.wall_us() - head->spans.back().until.time_us));
     report_.from_us = head->spans.front().from.time_us;
     report_.until_us = head->spans.back().until.time_us;
+    if (head->growing) report_.epoch = head->spans.back().until.epoch;
   }
   const bool has_lost = head && head->loss && Duration(loop.wall_us() - head->loss->found_us) < kLossShownFor;
   if (head) report_.loss = has_lost ? head->loss->what : "";

@@ -73,9 +73,12 @@ Result<Label> read_own_label(ObjectStore& store, ClusterId cluster) {
 
 Result<> claim(ObjectStore& store, Label label) {
   TH_TRY(store.create());
-  if (TH_TRY(store.list("")).empty()) return write(store, kLabelName, label);
+  const std::vector<std::string> names = TH_TRY(store.list(""));
+  if (names.empty()) return write(store, kLabelName, label);
   const Result<Label> own = read_own_label(store, label.cluster);
   if (own) return {};
+  // A start that was refused because the nodes' keys differed has left its label.
+  if (own.error().code == Code::bad_request && names.size() == 1) return write(store, kLabelName, label);
   if (own.error().code != Code::not_found) return std::unexpected(own.error());
   return fail(Code::conflict, "not_empty", "it holds other files, and an archive needs a new or empty folder");
 }

@@ -4,6 +4,7 @@
 #include "cli/cluster_view.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
+#include "os/store/external_store.h"
 
 namespace th {
 namespace {
@@ -36,9 +37,10 @@ Result<std::string> catch_up(Client& client, Duration patience, bool awaits_base
 }
 
 Result<> start(const Arguments& arguments) {
-  if (arguments.destination.empty() || arguments.destination.contains("://"))
-    return fail(Code::bad_request, "bad_destination", "an archive needs a folder that every node has at the same path");
-  const std::string place = std::filesystem::absolute(arguments.destination).lexically_normal();
+  std::ignore = TH_TRY(open_object_store(arguments.destination));
+  const std::string place = is_s3(arguments.destination)
+                                ? arguments.destination
+                                : std::filesystem::absolute(arguments.destination).lexically_normal().string();
   Client client = TH_TRY(Client::open(arguments.client));
   TH_TRY(client.change({"PUT", "/v1/archive", {}, Json{{"destination", place}}.dump()}));
   client.outlast_restarts();
@@ -72,7 +74,7 @@ void add_archive_command(CLI::App& app) {
   command.require_subcommand(1);
   const auto arguments = std::make_shared<Arguments>();
   add_action(command, "start", "Have the cluster keep an archive, and wait until it is whole", arguments, start)
-      .add_option("dest", arguments->destination, "A folder that every node has at this path")
+      .add_option("dest", arguments->destination, "A folder that every node has at this path, or s3://BUCKET/PREFIX")
       ->required();
   add_action(command, "stop", "Add no more to the archive", arguments, stop);
 }

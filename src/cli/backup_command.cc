@@ -1,21 +1,18 @@
 #include <absl/strings/escaping.h>
-#include <sys/stat.h>
-
-#include <filesystem>
 
 #include "archive/image.h"
 #include "cli/backup_folder.h"
 #include "cli/backup_holds.h"
 #include "cli/commands.h"
 #include "cli/group_copy.h"
-#include "os/disk/posix_files.h"
 #include "os/net/secret.h"
+#include "os/store/encryption.h"
+#include "os/store/external_store.h"
 #include "results/dump.h"
 
 namespace th {
 namespace {
 
-namespace fs = std::filesystem;
 using backup::ask_catalog;
 using backup::kRequestTimeout;
 using backup::persist;
@@ -26,10 +23,10 @@ constexpr unsigned kMostStarts = 10;
 struct Arguments {
   ClientOptions client;
   std::string folder;
+  std::string key_file;
 };
 
-Result<> copy_artifacts(Client& client, FileSystem& disk, const Catalog& catalog) {
-  TH_TRY(disk.make_folder("artifacts"));
+Result<> copy_artifacts(Client& client, ObjectStore& folder, const Catalog& catalog) {
   for (const auto& [name, service] : catalog.services) {
     for (const ServiceVersion& version : service.versions) {
       const HttpRequest request{.method = "GET", .target = "/v1/backup/artifacts/" + to_hex(version.artifact)};
@@ -39,25 +36,10 @@ Result<> copy_artifacts(Client& client, FileSystem& disk, const Catalog& catalog
         if (sha256(wasm) == version.artifact) return {};
         return fail(Code::unavailable, "checksum", "{} arrived damaged", name);
       }));
-      TH_TRY(write_file(disk, archive::artifact_name(version.artifact), wasm));
+      TH_TRY(folder.put(archive::artifact_name(version.artifact), wasm));
     }
   }
   return {};
-}
-
-// Of several backups that start on one folder, only one can make its `groups`.
-Result<> claim_private_folder(const fs::path& path) {
-  const auto taken = [&] {
-    return fail(Code::conflict, "not_empty", "{} exists; a backup needs a new or empty folder", path.string());
-  };
-  std::error_code error;
-  if (fs::exists(path, error) && !(fs::is_directory(path, error) && fs::is_empty(path, error))) return taken();
-  const fs::path whole = fs::absolute(path / "").lexically_normal().parent_path();
-  TH_TRY(PosixFiles(whole.parent_path()).make_folder(whole.filename()));
-  fs::permissions(whole, fs::perms::owner_all, error);
-  if (error) return system_failure("protect", path, error.value());
-  if (mkdir((whole / "groups").c_str(), 0700) == 0) return {};
-  return errno == EEXIST ? taken() : system_failure("create", whole / "groups", errno);
 }
 
 // A wrong address, or a cluster that is being restored, is worth no wait at the start.
@@ -139,19 +121,19 @@ Result<Checkpoint> copy_results(Client& client, ObjectStore& folder, const HeldC
   return checkpoint;
 }
 
-Result<backup::Index> copy_cut(const ClientOptions& options, Client& client, FileSystem& disk, const Catalog& first) {
-  FolderStore folder(disk);
+Result<backup::Index> copy_cut(const ClientOptions& options, Client& client, ObjectStore& folder,
+                               const Catalog& first) {
   backup::Holds holds(TH_TRY(Client::open(options)));
   const HeldCluster held = TH_TRY(holds.take());
   TH_TRY(check_same_life(first, held.catalog));
   backup::Index index = TH_TRY(copy_logs(options, client, folder, held));
-  TH_TRY(copy_artifacts(client, disk, index.catalog));
+  TH_TRY(copy_artifacts(client, folder, index.catalog));
 
   // Partitions come first, since their holds take room.
   const GroupId first_partition = group_of(PartitionId(0));
   TH_TRY(backup::for_each_group(options, first_partition, GroupId(index.groups.size()),
                                 [&](Client& own_client, GroupId group) -> Result<> {
-                                  backup::GroupCopy from_leader(own_client, disk, first.cluster, holds.id(), group);
+                                  backup::GroupCopy from_leader(own_client, folder, first.cluster, holds.id(), group);
                                   index.groups[group.value] = TH_TRY(from_leader.copy_held(held.held_at[group.value]));
                                   holds.release(own_client, partition_of(group));
                                   return {};
@@ -165,21 +147,25 @@ Result<backup::Index> copy_cut(const ClientOptions& options, Client& client, Fil
 }
 
 Result<> back_up(const Arguments& arguments) {
+  const std::shared_ptr<ExternalStore> place = TH_TRY(open_object_store(arguments.folder));
+  const std::shared_ptr<ObjectStore> folder = with_key(place, TH_TRY(read_store_key(arguments.key_file, "--key-file")));
   Client client = TH_TRY(Client::open(arguments.client));
   const Catalog first = TH_TRY(fetch_catalog(client, /*at_start=*/true));
-  TH_TRY(claim_private_folder(arguments.folder));
-  PosixFiles disk(arguments.folder);
+  if (Result<> claimed = place->claim("groups"); !claimed) {
+    if (claimed.error().code == Code::conflict) claimed.error().detail += "; a backup needs a new or empty folder";
+    return claimed;
+  }
 
   Result<backup::Index> copied;
   for (unsigned starts = 0; starts < kMostStarts; ++starts) {
-    copied = copy_cut(arguments.client, client, disk, first);
+    copied = copy_cut(arguments.client, client, *folder, first);
     if (copied || copied.error().code != Code::expired) break;
   }
   const backup::Index index = TH_TRY(std::move(copied));
 
   const Catalog last = TH_TRY(fetch_catalog(client, /*at_start=*/false));
   TH_TRY(check_same_life(first, last));
-  TH_TRY(backup::write_index(disk, index));
+  TH_TRY(backup::write_index(*folder, index));
   fmt::print("Backup {} is in {}: {} partitions, {:.1f} MiB.\n", index.id, arguments.folder, index.catalog.partitions,
              static_cast<double>(index.image().size_bytes()) / 1_MiB);
   return {};
@@ -188,10 +174,11 @@ Result<> back_up(const Arguments& arguments) {
 }  // namespace
 
 void add_backup_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("backup", "Copy a running cluster into a folder");
+  CLI::App& command = *app.add_subcommand("backup", "Copy a running cluster into a folder or to S3");
   const auto arguments = std::make_shared<Arguments>();
   add_client_options(command, arguments->client);
-  command.add_option("dest", arguments->folder, "A new or empty folder")->required();
+  command.add_option("dest", arguments->folder, "A new or empty folder, or s3://BUCKET/PREFIX")->required();
+  command.add_option("--key-file", arguments->key_file, "Encrypt with the key in this file")->check(CLI::ExistingFile);
   on_run(command, [arguments] { return back_up(*arguments); });
 }
 

@@ -6,6 +6,7 @@
 
 #include "archive/image.h"
 #include "base/codec.h"
+#include "env/sealed.h"
 
 namespace th::backup {
 namespace {
@@ -18,6 +19,10 @@ constexpr Duration kPatience = 60s;
 // A group that never gets to its end must not hold the command for ever.
 constexpr unsigned kMostFreshStarts = 100;
 
+Result<Bytes> read_index_up_to(ObjectStore& folder, std::uint32_t format) {
+  return unwrap_sealed(TH_TRY(folder.get(kIndexPath)), kIndexPath, format);
+}
+
 }  // namespace
 
 archive::Image Index::image() const {
@@ -25,8 +30,8 @@ archive::Image Index::image() const {
   return {cut ? id : id + "-8", time_us, catalog, "groups", groups, segments, cut, began};
 }
 
-Result<Index> read_index(FileSystem& folder) {
-  const Result<Bytes> bytes = read_sealed(folder, kIndexPath, kFormat);
+Result<Index> read_index(ObjectStore& folder) {
+  const Result<Bytes> bytes = read_index_up_to(folder, kFormat);
   if (!bytes && bytes.error().code == Code::not_found) {
     return fail(Code::bad_request, "unfinished", "it has no index, so it is unfinished or is not a backup");
   }
@@ -35,10 +40,10 @@ Result<Index> read_index(FileSystem& folder) {
   return fail(Code::corrupt, "bad_index", "its index is damaged");
 }
 
-bool is_before_format_4(FileSystem& folder) { return read_sealed(folder, kIndexPath, 3).has_value(); }
+bool is_before_format_4(ObjectStore& folder) { return read_index_up_to(folder, 3).has_value(); }
 
-Result<> write_index(FileSystem& folder, const Index& index) {
-  return write_sealed(folder, kIndexPath, kFormat, encode(index));
+Result<> write_index(ObjectStore& folder, const Index& index) {
+  return folder.put(kIndexPath, wrap_sealed(kFormat, encode(index)));
 }
 
 std::string group_folder(GroupId group) { return fmt::format("groups/{}", group); }

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "catalog/catalog.h"
 #include "cli/client.h"
-#include "env/files.h"
+#include "env/object_store.h"
 #include "replica/state_machine.h"
 
 namespace th::archive {
@@ -31,10 +31,10 @@ struct Index {
   archive::Image image() const;
 };
 
-Result<Index> read_index(FileSystem& folder);
+Result<Index> read_index(ObjectStore& folder);
 // Whether its index, which can be read, is from a release before 0.3.0.
-bool is_before_format_4(FileSystem& folder);
-Result<> write_index(FileSystem& folder, const Index& index);
+bool is_before_format_4(ObjectStore& folder);
+Result<> write_index(ObjectStore& folder, const Index& index);
 
 std::string group_folder(GroupId group);
 

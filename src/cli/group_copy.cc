@@ -16,8 +16,8 @@ constexpr Duration kLongestWait = 6h;  // For a place at a leader, and for its s
 
 }  // namespace
 
-GroupCopy::GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group)
-    : client_(client), disk_(disk), cluster_(cluster), backup_(backup), group_(group), folder_(group_folder(group)) {}
+GroupCopy::GroupCopy(Client& client, ObjectStore& store, ClusterId cluster, std::uint64_t backup, GroupId group)
+    : client_(client), store_(store), cluster_(cluster), backup_(backup), group_(group), folder_(group_folder(group)) {}
 
 Result<Checkpoint> GroupCopy::copy_held(LogIndex held_at) {
   Result<Checkpoint> stored;
@@ -78,7 +78,6 @@ Result<Checkpoint> GroupCopy::copy_hold(LogIndex held_at) {
   for (const BlockRecord& block : held.unkeyed_writes) TH_TRY(copy(file_of(block)));
   for (const BlockRecord& block : held.keyed_writes) TH_TRY(copy(file_of(block)));
   for (const BlockRecord& block : held.deleted_versions) TH_TRY(copy(file_of(block)));
-  TH_TRY(finish_folder());
   return checkpoint_of(held, held_at);
 }
 
@@ -89,21 +88,16 @@ Result<> GroupCopy::keep_only(const std::vector<CheckpointFile>& files) {
     if (found != copied_.end() && found->second.source_sum == file.sum) kept.insert(*found);
   }
   copied_ = std::move(kept);
-  for (const std::string& name : TH_TRY(disk_.list(folder_))) {
-    if (!copied_.contains(name)) TH_TRY(disk_.remove(folder_ + "/" + name));
+  for (const std::string& name : TH_TRY(store_.list(folder_))) {
+    if (!copied_.contains(name)) TH_TRY(store_.remove(folder_ + "/" + name));
   }
-  return files.empty() ? disk_.remove(folder_) : disk_.make_folder(folder_);
+  return {};
 }
-
-Result<> GroupCopy::finish_folder() { return copied_.empty() ? Result<>() : disk_.sync_folder(folder_); }
 
 Result<> GroupCopy::copy(const CheckpointFile& described) {
   if (!replica::is_plain_name(described.name)) return fail(Code::failed, "file_name", "a node names a file elsewhere");
   if (copied_.contains(described.name)) return {};
-  const auto out = TH_TRY(disk_.open(folder_ + "/" + described.name, FileSystem::Mode::create));
-  TH_TRY(fetch(described, [&](std::uint64_t offset, std::string_view chunk) { return out->write(offset, chunk); }));
-  TH_TRY(out->sync());
-  TH_TRY(replica::verify(*out, described));
+  TH_TRY(store_.put(folder_ + "/" + described.name, TH_TRY(read(described))));
   copied_[described.name] = {described.sum};
   return {};
 }
@@ -119,9 +113,7 @@ Result<> GroupCopy::copy_live_rows(BlockRecord& block, const std::shared_ptr<con
   if (!summary) {
     const rows::BlockImage live =
         TH_TRY(rows::without_dead_rows(shape, {block.summary, TH_TRY(read(file_of(block)))}, *dead));
-    const auto out = TH_TRY(disk_.open(folder_ + "/" + block.file_name, FileSystem::Mode::create));
-    TH_TRY(out->write(0, live.bytes));
-    TH_TRY(out->sync());
+    TH_TRY(store_.put(folder_ + "/" + block.file_name, live.bytes));
     summary = live.summary;
     copied_[block.file_name] = {block.summary.sum, summary};
   }
@@ -131,28 +123,19 @@ Result<> GroupCopy::copy_live_rows(BlockRecord& block, const std::shared_ptr<con
 }
 
 Result<Bytes> GroupCopy::read(const CheckpointFile& described) {
-  Bytes bytes;
-  TH_TRY(fetch(described, [&](std::uint64_t /*offset*/, std::string_view chunk) {
-    bytes += chunk;
-    return Result<>();
-  }));
-  if (bytes.size() == described.size_bytes && checksum(bytes) == described.sum) return bytes;
-  return fail(Code::corrupt, "checksum", "{} has the wrong checksum", described.name);
-}
-
-Result<> GroupCopy::fetch(const CheckpointFile& described,
-                          absl::FunctionRef<Result<>(std::uint64_t, std::string_view)> take) {
   const std::vector<CheckpointFile>& files = snapshot_.checkpoint.files;
   file_ = std::ranges::find(files, described.name, &CheckpointFile::name) - files.begin();
-  for (std::uint64_t offset = 0; offset < described.size_bytes;) {
-    const HttpRequest request{.method = "GET", .target = fmt::format("{}?file={}&offset={}", target(), file_, offset)};
+  Bytes bytes;
+  while (bytes.size() < described.size_bytes) {
+    const HttpRequest request{.method = "GET",
+                              .target = fmt::format("{}?file={}&offset={}", target(), file_, bytes.size())};
     const Bytes chunk = TH_TRY(client_.send(request, kRequestTimeout)).body;
     if (chunk.empty()) break;
-    TH_TRY(take(offset, chunk));
-    offset += chunk.size();
+    bytes += chunk;
     advanced_ = true;
   }
-  return {};
+  if (bytes.size() == described.size_bytes && checksum(bytes) == described.sum) return bytes;
+  return fail(Code::corrupt, "checksum", "{} has the wrong checksum", described.name);
 }
 
 }  // namespace th::backup

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "api/backup_protocol.h"
 #include "cli/client.h"
+#include "env/object_store.h"
 #include "partition/manifest.h"
 
 namespace th::backup {
@@ -12,7 +11,7 @@ namespace th::backup {
 // snapshot, and keeps the files that this has too.
 class GroupCopy {
  public:
-  GroupCopy(Client& client, FileSystem& disk, ClusterId cluster, std::uint64_t backup, GroupId group);
+  GroupCopy(Client& client, ObjectStore& store, ClusterId cluster, std::uint64_t backup, GroupId group);
 
   // The state that a partition holds for the backup, without its dead rows.
   Result<Checkpoint> copy_held(LogIndex held_at);
@@ -27,14 +26,12 @@ class GroupCopy {
   Result<> open();
   Result<Checkpoint> copy_hold(LogIndex held_at);
   Result<> keep_only(const std::vector<CheckpointFile>& files);
-  Result<> finish_folder();
   Result<> copy(const CheckpointFile& described);
   Result<> copy_live_rows(BlockRecord& block, const std::shared_ptr<const rows::Shape>& shape);
   Result<Bytes> read(const CheckpointFile& described);
-  Result<> fetch(const CheckpointFile& described, absl::FunctionRef<Result<>(std::uint64_t, std::string_view)> take);
 
   Client& client_;
-  FileSystem& disk_;
+  ObjectStore& store_;
   const ClusterId cluster_;
   const std::uint64_t backup_;
   const GroupId group_;

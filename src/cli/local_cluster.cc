@@ -206,6 +206,7 @@ std::vector<std::string> LocalCluster::node_arguments(const ClusterFile::Node& n
   add("--peer-listen", peer_address(node.id));
   add("--listen", fmt::format("127.0.0.1:{}", http_port(node.id)));
   add("--secret-file", secret_file());
+  if (fs::exists(dir_ / "archive.key")) add("--archive-key-file", dir_ / "archive.key");
   if (!file_.ca.empty()) add("--tls-dir", dir_ / kTlsFolder);
   add("--cores", std::to_string(settings_.cores != 0 ? settings_.cores : share));
   const std::uint64_t share_mib = available_memory_bytes() / file_.nodes.size() / 1_MiB;

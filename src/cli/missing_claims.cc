@@ -4,11 +4,11 @@
 
 namespace th::backup {
 
-Result<MissingClaims> find_missing_claims(FileSystem& disk, const Index& index) {
-  if (!is_before_format_4(disk)) return {};
+Result<MissingClaims> find_missing_claims(ObjectStore& store, const Index& index) {
+  if (!is_before_format_4(store)) return {};
   const auto visit_all = [&](const auto& visit) -> Result<> {
     for (GroupId group = group_of(PartitionId(0)); group.value < index.groups.size(); group = group.next()) {
-      TH_TRY(visit_saved_writes(disk, group_folder(group), index.groups[group.value],
+      TH_TRY(visit_saved_writes(store, group_folder(group), index.groups[group.value],
                                 [&](const WriteMemory::Saved& saved) { visit(group, saved); }));
     }
     return {};

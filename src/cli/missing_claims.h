@@ -12,6 +12,6 @@ using MissingClaims = std::map<GroupId, MissingIds>;
 
 // Releases before 0.3.0 saved partitions at different moments, so a backup may have a keyed write's rows and lack the
 // claim of its key. Only that claim shows that a repeat must take the id, and number its rows, as those releases did.
-Result<MissingClaims> find_missing_claims(FileSystem& disk, const Index& index);
+Result<MissingClaims> find_missing_claims(ObjectStore& store, const Index& index);
 
 }  // namespace th::backup

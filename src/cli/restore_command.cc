@@ -6,8 +6,9 @@
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
 #include "ingest/formats/timestamps.h"
-#include "os/disk/posix_files.h"
 #include "os/net/secret.h"
+#include "os/store/encryption.h"
+#include "os/store/external_store.h"
 
 namespace th {
 namespace {
@@ -21,6 +22,7 @@ constexpr std::size_t kSealBytes = 256;  // At most.
 struct Arguments {
   ClientOptions client;
   std::string folder;
+  std::string key_file;
   std::optional<std::string> time;
   bool check_only = false;
   bool keep_tokens = false;
@@ -35,16 +37,16 @@ struct Source {
   std::size_t largest_request_bytes = 0;
 };
 
-Result<archive::Image> read_backup(FileSystem& disk) {
-  const backup::Index index = TH_TRY(backup::read_index(disk));
+Result<archive::Image> read_backup(ObjectStore& store) {
+  const backup::Index index = TH_TRY(backup::read_index(store));
   archive::Image image = index.image();
-  image.missing_ids = TH_TRY(backup::find_missing_claims(disk, index));
+  image.missing_ids = TH_TRY(backup::find_missing_claims(store, index));
   return image;
 }
 
-Result<Source> read_through(FileSystem& disk, ObjectStore& store, std::optional<std::int64_t> time_us) {
+Result<Source> read_through(ObjectStore& store, std::optional<std::int64_t> time_us) {
   const bool is_archive = contains(TH_TRY(store.list("")), std::string(archive::kLabelName));
-  Source source{store, TH_TRY(is_archive ? archive::find_image(store, time_us) : read_backup(disk)), is_archive};
+  Source source{store, TH_TRY(is_archive ? archive::find_image(store, time_us) : read_backup(store)), is_archive};
   if (time_us.value_or(source.image.time_us) != source.image.time_us) {
     return fail(Code::bad_request, "no_such_time", "it is a backup of {}, and --to needs an archive",
                 format_timestamp(source.image.time_us));
@@ -162,9 +164,9 @@ Result<> restore(const Arguments& arguments) {
                   parsed.error().detail);
     time_us = *parsed;
   }
-  PosixFiles disk(arguments.folder);
-  FolderStore store(disk);
-  const Result<Source> whole = read_through(disk, store, time_us);
+  const StoreKey key = TH_TRY(read_store_key(arguments.key_file, "--key-file"));
+  const std::shared_ptr<ObjectStore> store = with_key(TH_TRY(open_object_store(arguments.folder)), key);
+  const Result<Source> whole = read_through(*store, time_us);
   if (!whole) return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
   const Source& source = *whole;
   const archive::Image& image = source.image;
@@ -204,7 +206,9 @@ void add_restore_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Fill a new cluster from a backup or an archive");
   const auto arguments = std::make_shared<Arguments>();
   add_client_options(command, arguments->client);
-  command.add_option("src", arguments->folder, "The folder of a backup or an archive")->required();
+  command.add_option("src", arguments->folder, "A backup or an archive: its folder, or s3://BUCKET/PREFIX")->required();
+  command.add_option("--key-file", arguments->key_file, "The file with the key that it was encrypted with")
+      ->check(CLI::ExistingFile);
   command.add_option("--to", arguments->time, "An RFC 3339 time in the archive; without it, the latest");
   command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
   command.add_flag("--keep-tokens", arguments->keep_tokens,

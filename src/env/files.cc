@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "env/sealed.h"
 
 namespace th {
 namespace {
@@ -36,7 +37,14 @@ Result<> write_file(FileSystem& files, const std::string& path, std::string_view
 }
 
 Result<Bytes> read_sealed(FileSystem& files, const std::string& path, std::uint32_t version) {
-  const Bytes bytes = TH_TRY(read_file(files, path));
+  return unwrap_sealed(TH_TRY(read_file(files, path)), path, version);
+}
+
+Bytes wrap_sealed(std::uint32_t version, std::string_view content) {
+  return encode(Sealed{version, checksum(content, version), content});
+}
+
+Result<Bytes> unwrap_sealed(std::string_view bytes, const std::string& path, std::uint32_t version) {
   const auto sealed = decode<Sealed>(bytes);
   if (!sealed || checksum(sealed->content, sealed->version) != sealed->sum) {
     return fail(Code::corrupt, "checksum", "{} is damaged", path);
@@ -49,7 +57,7 @@ Result<Bytes> read_sealed(FileSystem& files, const std::string& path, std::uint3
 }
 
 Result<> write_sealed(FileSystem& files, const std::string& path, std::uint32_t version, std::string_view bytes) {
-  return write_file(files, path, encode(Sealed{version, checksum(bytes, version), bytes}));
+  return write_file(files, path, wrap_sealed(version, bytes));
 }
 
 }  // namespace th

@@ -10,6 +10,10 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  virtual bool is_encrypted() const { return false; }
+  // How many reads are worth having under way.
+  virtual unsigned reads_at_once() const { return 1; }
+
   // Makes the place itself, if it is missing. No other call does, so a mount that has gone is an error.
   virtual Result<> create() { return {}; }
   // Code::not_found if there is none.

@@ -1,5 +1,7 @@
+find_package(CURL REQUIRED)
+find_package(pugixml REQUIRED)
 find_package(spdlog REQUIRED)
-th_module(os DEPS th_node OpenSSL::SSL rocksdb spdlog::spdlog)
+th_module(os DEPS th_node CURL::libcurl OpenSSL::SSL pugixml::pugixml rocksdb spdlog::spdlog)
 target_compile_definitions(os_test PRIVATE TH_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 th_fuzzer(request_parser th_os)
 

@@ -173,15 +173,19 @@ void end_replay(Contents& contents) {
   contents.restored.replaying = false;
 }
 
+Result<Manifest> read_saved_manifest(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint) {
+  return read_manifest(checkpoint, folder, [&](const CheckpointFile& file) -> Result<Bytes> {
+    Bytes bytes = TH_TRY(store.get(folder + "/" + file.name));
+    if (checksum(bytes) == file.sum) return bytes;
+    return fail(Code::corrupt, "checksum", "{}/{} has the wrong checksum", folder, file.name);
+  });
+}
+
 }  // namespace
 
 Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                        std::optional<LogIndex> began, StepSink& sink) {
-  const Manifest manifest = TH_TRY(read_manifest(checkpoint, folder, [&](const CheckpointFile& file) -> Result<Bytes> {
-    Bytes bytes = TH_TRY(store.get(folder + "/" + file.name));
-    if (checksum(bytes) == file.sum) return bytes;
-    return fail(Code::corrupt, "checksum", "{}/{} has the wrong checksum", folder, file.name);
-  }));
+  const Manifest manifest = TH_TRY(read_saved_manifest(store, folder, checkpoint));
   Step first{.write_clock_us = manifest.write_clock_us,
              .place_offset = manifest.restored.place_of(checkpoint.index),
              .start = ReplayStart{.dropped = manifest.dropped}};
@@ -213,13 +217,13 @@ Result<> cut_ending(const std::vector<PutTable>& tables, StepSink& sink) {
   return sink(encode(Step{.final_tables = tables}));
 }
 
-Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
+Result<> visit_saved_writes(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                             Fn<void(const WriteMemory::Saved&)> visit) {
   rows::Shapes shapes;
-  const Manifest manifest = TH_TRY(read_manifest(disk, folder, checkpoint));
+  const Manifest manifest = TH_TRY(read_saved_manifest(store, folder, checkpoint));
   for (const BlockRecord& block : manifest.keyed_writes) {
     const std::string path = folder + "/" + block.file_name;
-    const rows::BlockImage image{block.summary, TH_TRY(read_file(disk, path))};
+    const rows::BlockImage image{block.summary, TH_TRY(store.get(path))};
     const auto dead = check_block(block.summary, block.dead_stretches, *WriteMemory::shape(shapes));
     if (!dead || !is_described(image.bytes, image.summary))
       return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);

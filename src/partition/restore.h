@@ -18,7 +18,7 @@ Result<> cut_commands(std::vector<Bytes> commands, StepSink& sink);
 Result<> cut_ending(const std::vector<PutTable>& tables, StepSink& sink);
 
 // Gives `visit` each keyed write that the checkpoint remembers.
-Result<> visit_saved_writes(FileSystem& disk, const std::string& folder, const Checkpoint& checkpoint,
+Result<> visit_saved_writes(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                             Fn<void(const WriteMemory::Saved&)> visit);
 
 // Ids that a partition lacks, and is to be given.

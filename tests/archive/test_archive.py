@@ -16,7 +16,7 @@ def note(n: int, key: int = 1, text: str = "") -> dict[str, Any]:
     return {"key": key, "n": n, "text": text}
 
 
-def archived(start_cluster: StartCluster, folder: Path, **options: Any) -> Cluster:
+def archived(start_cluster: StartCluster, folder: Path | str, **options: Any) -> Cluster:
     cluster = start_cluster(**{"nodes": 1, "partitions": 2, **options})
     cluster.create_table("notes", NOTES)
     cluster.insert("notes", [note(0)])
@@ -24,13 +24,13 @@ def archived(start_cluster: StartCluster, folder: Path, **options: Any) -> Clust
     return cluster
 
 
-def restored(start_cluster: StartCluster, folder: Path, *flags: str) -> Cluster:
+def restored(start_cluster: StartCluster, folder: Path | str, *flags: str) -> Cluster:
     cluster = start_cluster(nodes=1, partitions=2)
     cluster.cli("restore", folder, *flags)
     return cluster
 
 
-def refusal(folder: Path, *flags: str) -> str:
+def refusal(folder: Path | str, *flags: str) -> str:
     done = tallyhost("restore", "--check", folder, *flags, check=False)
     assert done.returncode == 1, done.stdout
     return done.stderr

@@ -52,7 +52,7 @@ def test_only_the_sandbox_and_the_top_tiers_touch_the_system():
 ROOMS = {
     "rows": ["column", "block", "version", "index", "table", "scan"],
     "shard": ["run", "tree", "host"],
-    "os": ["disk", "loop", "net", "http", "process"],
+    "os": ["disk", "loop", "net", "http", "store", "process"],
     "cluster": ["routing", "membership", "placement", "status"],
     "ingest": ["formats", "proposal", "read", "write", "sources"],
 }

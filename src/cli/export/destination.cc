@@ -6,8 +6,8 @@
 #include "base/contains.h"
 #include "cli/export/file_writers.h"
 #include "ingest/formats/schema_json.h"
-#include "os/disk/object_stores.h"
 #include "os/net/secret.h"
+#include "os/store/external_store.h"
 
 namespace th::exports {
 namespace {

@@ -10,7 +10,7 @@
 #include "cli/export/layout.h"
 #include "cli/printing.h"
 #include "os/disk/local_files.h"
-#include "os/disk/object_stores.h"
+#include "os/store/external_store.h"
 
 namespace th::load {
 namespace {

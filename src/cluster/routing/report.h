@@ -53,7 +53,9 @@ struct ArchiveReport {
   std::optional<std::int64_t> from_us;  // The first and the last time that it can be restored to.
   std::optional<std::int64_t> until_us;
   std::string trouble;  // What holds it up. May be empty.
-  std::string loss;     // What went missing from it within the last day. May be empty.
+  bool encrypted = false;
+  Epoch epoch;       // Through which it is whole, or zero.
+  std::string loss;  // What went missing from it within the last day. May be empty.
 };
 
 struct NodeReport {

@@ -51,7 +51,7 @@ Result<> store_address(NodeConfig& config, Text text) {
   return store(config.*kField, parse_address(text));
 }
 
-constexpr std::array<Setting, 16> kSettings{{
+constexpr std::array<Setting, 17> kSettings{{
     {"id", Kind::value, "This node's number, unique in the cluster",
      [](NodeConfig& config, Text text) { return store(config.id, parse_count(text, 1'000'000)); }},
     {"data_dir", Kind::path, "The data folder, made if it is missing", store_text<&NodeConfig::data_dir>},
@@ -73,6 +73,8 @@ constexpr std::array<Setting, 16> kSettings{{
      store_text<&NodeConfig::tls_dir>},
     {"no_tls", Kind::on_off, "Allow plain text off loopback, on a network that you trust",
      [](NodeConfig& config, Text text) { return store(config.no_tls, parse_choice(text, {"false", "true"})); }},
+    {"archive_key_file", Kind::path, "The file with the key that encrypts the archive, the same on all nodes",
+     store_text<&NodeConfig::archive_key_file>},
     {"zone", Kind::value, "Replicas are spread across zones", store_text<&NodeConfig::zone>},
     {"role", Kind::value, "data, or gateway: coordinates calls and holds no rows [data]",
      [](NodeConfig& config, Text text) { return store(config.role, parse_choice(text, {"data", "gateway"})); }},

@@ -31,6 +31,9 @@ struct NodeConfig {
   // Allows plain text off loopback, which saves that CPU and the certificates. It is off because tokens and rows would
   // be readable on the network. Turn it on only where the network encrypts them, or in a test: journal/transport.md.
   bool no_tls = false;
+  // Encrypts the archive. It is off because a lost key is a lost archive. Set it where others can read the folder or
+  // the bucket: journal/archive.md.
+  std::filesystem::path archive_key_file;
   std::string zone;
   // Gateways take the coordination of calls off the hosts. There are none by default, as they are further machines. Add
   // them when hosts are small or many. The gain over hosts that coordinate was not measured; what coordinating costs

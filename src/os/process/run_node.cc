@@ -9,7 +9,6 @@
 #include "node/node.h"
 #include "node/unreadable_log.h"
 #include "os/disk/boot_memory.h"
-#include "os/disk/object_stores.h"
 #include "os/disk/rocks_store.h"
 #include "os/http/http_server.h"
 #include "os/net/peer_network.h"
@@ -23,6 +22,8 @@
 #include "os/process/process_monitor.h"
 #include "os/process/stop_watchdog.h"
 #include "os/process/time_zones.h"
+#include "os/store/encryption.h"
+#include "os/store/external_store.h"
 #include "wal/wal.h"
 
 namespace th {
@@ -38,6 +39,7 @@ struct Resources {
   Descriptor lock;
   std::filesystem::path boot_memory;
   Credentials credentials;
+  StoreKey archive_key;
   std::optional<TlsContext> client_tls;
   std::unique_ptr<Listener> clients;
   std::unique_ptr<Listener> peers;
@@ -46,6 +48,7 @@ struct Resources {
 Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
   Resources resources;
   resources.credentials.secret = TH_TRY(read_secret_file(config.secret_file));
+  resources.archive_key = TH_TRY(read_store_key(config.archive_key_file, "the setting archive_key_file"));
   if (!config.tls_dir.empty()) {
     resources.credentials.tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::peers));
     resources.client_tls = TH_TRY(TlsContext::load(config.tls_dir, TlsContext::Purpose::clients));
@@ -72,7 +75,12 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
   options.cluster.standalone = config.standalone;
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
-  options.open_store = open_object_store;
+  options.open_store = [key = resources.archive_key](const std::string& place) -> Result<std::shared_ptr<ObjectStore>> {
+    constexpr Duration kPatience = 3s;  // After that the archiver shows the cause, and tries again itself.
+    if (place.starts_with('/') || is_s3(place)) return with_key(TH_TRY(open_object_store(place, kPatience)), key);
+    return fail(Code::bad_request, "bad_destination",
+                "an archive needs the absolute path of a folder, or s3://BUCKET/PREFIX");
+  };
   return options;
 }
 

@@ -1,0 +1,78 @@
+"""An encrypted backup or archive shows no row, and opens only whole and with its key."""
+
+import secrets
+from pathlib import Path
+
+import pytest
+from archives import rows_of
+from conftest import StartCluster
+from harness import Cluster
+from test_archive import files_in, note, refusal
+from test_backup_faults import NOTES
+
+
+def make_key(path: Path, text: str = "") -> Path:
+    path.touch(0o600)
+    path.write_text(text or secrets.token_hex(32))
+    return path
+
+
+def give_key(cluster: Cluster, node: int, key: Path) -> None:
+    make_key(cluster.dir / "archive.key", key.read_text())
+    cluster.stop(node)
+    cluster.start(node)
+
+
+@pytest.mark.parametrize("kind", ["archive", "backup"])
+def test_only_its_key_opens_a_copy(start_cluster: StartCluster, tmp_path: Path, kind: str) -> None:
+    source, target = (start_cluster(nodes=1, partitions=2) for _ in range(2))
+    key, folder = make_key(tmp_path / "key"), tmp_path / "copy"
+    rows = [note(n, text=f"ZQXJ-{n}") for n in range(2)]
+    source.create_table("notes", NOTES)
+    source.insert("notes", rows[:1])
+    if kind == "archive":
+        give_key(source, 1, key)
+        source.cli("archive", "start", folder)
+        assert source.status()["archive"]["encrypted"]
+    source.insert("notes", rows[1:])
+    source.cli(*(["archive", "stop"] if kind == "archive" else ["backup", str(folder), f"--key-file={key}"]))
+
+    def refused(*flags: object) -> str:
+        return target.cli("restore", folder, *flags, check=False).stderr
+
+    assert "it is encrypted; give its key with --key-file" in refused()
+    assert "another key" in refused("--key-file", make_key(tmp_path / "other"))
+    for path in files_in(folder):
+        assert not any(text in path.read_bytes() for text in (b"ZQXJ-", b"notes", key.read_bytes())), path
+    block = next(path for path in files_in(folder) if path.suffix == ".block")
+    sound = block.read_bytes()
+    other = (folder / ("label" if kind == "archive" else "index")).read_bytes()
+    flipped = [sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :] for at in (0, 16, 48, 80, len(sound) - 1)]
+    for changed in (*flipped, sound[:-1], sound[:20], other):
+        block.write_bytes(changed)
+        assert f"{block.name} is damaged" in refused("--key-file", key)
+    block.write_bytes(sound)
+    assert target.retrying("GET", "/v1/tables").ok() == {"tables": []}
+    target.cli("restore", folder, "--key-file", key)
+    assert rows_of(target) == rows
+
+
+def test_a_plain_copy_does_not_pass_for_an_encrypted_one(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, folder = start_cluster(nodes=1, partitions=1), tmp_path / "backup"
+    weak = cluster.cli("backup", folder, "--key-file", make_key(tmp_path / "weak", "password"), check=False)
+    assert "shorter than 32" in weak.stderr and not folder.exists()
+    assert cluster.cli("backup", folder, "--key-file", "", check=False).returncode != 0 and not folder.exists()
+    cluster.cli("backup", folder)
+    assert "it is not encrypted" in refusal(folder, f"--key-file={make_key(tmp_path / 'key')}")
+
+
+def test_no_archive_starts_while_the_nodes_keys_differ(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, key = start_cluster(nodes=3, partitions=1), make_key(tmp_path / "key")
+    give_key(cluster, 3, key)
+    cluster.await_healthy()
+    assert "archive_key_file" in cluster.cli("archive", "start", tmp_path / "archive", check=False).stderr
+    assert cluster.status()["archive"] is None
+    for node in (1, 2):
+        give_key(cluster, node, key)
+    cluster.cli("archive", "start", tmp_path / "archive")
+    assert "it is encrypted" in refusal(tmp_path / "archive")
