@@ -1,5 +1,6 @@
 th_service(risk risk/risk.cc)
 th_service(payments payments/payments.cc)
+th_service(desk payments/desk/desk.cc)
 th_service(sensors sensors/sensors.cc)
 
 set(risk_native ${CMAKE_CURRENT_BINARY_DIR}/risk.so)

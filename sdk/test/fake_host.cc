@@ -1,5 +1,7 @@
 #include "fake_host.h"
 
+#include <absl/time/time.h>
+
 #include <cstring>
 #include <map>
 #include <span>
@@ -7,6 +9,7 @@
 #include "base/limits.h"
 #include "fake_turns.h"
 #include "partial/settle.h"
+#include "partial/windows.h"
 
 namespace tallyhost {
 namespace {
@@ -101,6 +104,11 @@ void host::output(const char* data, std::uint32_t size) { instance.output.append
 void host::log(const char* /*data*/, std::uint32_t /*size*/) {}
 void host::fail(std::uint32_t /*failure*/, const char* data, std::uint32_t size) { throw test::Failed({data, size}); }
 
+std::int32_t host::zone_offset(const char* name, std::uint32_t size, const std::int64_t* time_s) {
+  absl::TimeZone zone;
+  return absl::LoadTimeZone({name, size}, &zone) ? zone.At(absl::FromUnixSeconds(*time_s)).offset : abi::kNoZone;
+}
+
 std::uint32_t host::next_partition() {
   const test::Partition& partition = instance.partitions->at(instance.current);
   instance.unread.assign(partition.begin(), partition.end());
@@ -138,7 +146,8 @@ std::string test::run_partitions(const detail::StageCall& call, const std::vecto
       if (!stage.turns().empty()) instance.output = run_turns(stage, call, partitions[instance.current]);
       partial.add(instance.output, budget).value();
     }
-    hosts.push_back(std::move(partial).disclose(100, budget).value());
+    const th::Disclosure whole = std::move(partial).disclose(th::kUndisclosed, budget).value();
+    hosts.push_back(th::disclose_together({&whole, 1}, call.orderings, 100, budget).value());
   }
   return th::settle(hosts, budget).value().partial;
 }

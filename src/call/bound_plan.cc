@@ -79,8 +79,7 @@ Result<> check_filters(const abi::Manifest& manifest, const std::string& table, 
   return {};
 }
 
-Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const abi::Plan& plan,
-                            std::size_t number) {
+Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const std::vector<abi::Filter>& filters) {
   if (std::ranges::find(scope.version->tables, input.table) == scope.version->tables.end()) {
     return fail(Code::failed, "bad_plan", "the service was not granted the table {}", input.table);
   }
@@ -89,13 +88,38 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
     return fail(Code::failed, "table_missing", "the service reads the table {}, which does not exist", input.table);
   }
   const Schema& schema = table->second.schema;
-  const std::vector<abi::Filter>& filters = plan.filters[number];
   auto spec = [&]() -> Result<ScanSpec> {
     TH_TRY(check_filters(scope.program->manifest(), input.table, schema, filters));
     return bind_scan(table->second.id, schema, input, filters);
   }();
   if (!spec) return fail(Code::failed, "bad_plan", "table {}: {}", input.table, spec.error().detail);
   return spec;
+}
+
+Result<Job::Window> bind_window(const CallScope& scope, const abi::Plan& plan, const abi::Window& window) {
+  Job::Window bound;
+  for (const abi::Input& input : scope.program->manifest().stages[plan.stage].inputs) {
+    if (plan.filters[bound.size()].size() + window[bound.size()].size() > kMaxFilters) {
+      return fail(Code::failed, "bad_plan", "a window has more than {} filters on an input", kMaxFilters);
+    }
+    bound.push_back(TH_TRY(bind_input(scope, input, window[bound.size()])).filters);
+  }
+  return bound;
+}
+
+// See Job::latest_by. The stage's inputs have been bound.
+std::optional<ColumnId> latest_by(const CallScope& scope, const abi::Plan& plan) {
+  const abi::Stage& stage = scope.program->manifest().stages[plan.stage];
+  if (plan.orderings.empty() || plan.orderings.size() != stage.tallies.size() || !plan.windows.empty() ||
+      stage.shape != abi::Shape::row || stage.inputs.size() != 1 || plan.filters[0].size() == kMaxFilters) {
+    return std::nullopt;
+  }
+  const Schema& schema = scope.catalog->tables.at(stage.inputs[0].table).schema;
+  const auto wants_latest = [&](const abi::Ordering& ordering) {
+    const Column* const column = schema.find(ordering.cell_column);
+    return column != nullptr && column->id == schema.order_by && !ordering.ascending && ordering.conditions.empty();
+  };
+  return std::ranges::all_of(plan.orderings, wants_latest) ? std::optional(schema.order_by) : std::nullopt;
 }
 
 constexpr std::array kCaps{&abi::Budget::rows, &abi::Budget::cpu_ms,        &abi::Budget::memory_bytes,
@@ -171,8 +195,11 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
           .ranks = std::move(plan.ranks),
           .partitions = scope.catalog->partitions};
   for (const abi::Input& input : stage.inputs) {
-    job.inputs.push_back(TH_TRY(bind_input(scope, input, plan, job.inputs.size())));
+    job.inputs.push_back(TH_TRY(bind_input(scope, input, plan.filters[job.inputs.size()])));
   }
+  for (const abi::Window& window : plan.windows) job.windows.push_back(TH_TRY(bind_window(scope, plan, window)));
+  job.latest_by = latest_by(scope, plan);
+  job.orderings = std::move(plan.orderings);
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job)};
   if (bound.job.size() > limits.plan_bytes) {

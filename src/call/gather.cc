@@ -48,8 +48,7 @@ void Gather::on_step(Result<Combiner::Step> step) {
   if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(*finished));
 
   asked_.clear();
-  shuffling_ = std::holds_alternative<Combiner::Shuffle>(*step);
-  if (shuffling_) {
+  if (std::holds_alternative<Combiner::Shuffle>(*step)) {
     ask_shuffle(std::get<Combiner::Shuffle>(*std::move(step)));
   } else {
     ask_round(std::get<Combiner::Round>(*std::move(step)));
@@ -77,6 +76,7 @@ void Gather::ask_shuffle(Combiner::Shuffle shuffle) {
   for (Bytes& slice : shuffle.slices) {
     ask(parts_[merger++ % parts_.size()], {.bytes = std::move(slice), .slice_of = sources, .slice_budget = budget_});
   }
+  watch_.emplace(env_, waves_, scatter_, deadline_, [this](std::uint32_t part) { evict(part); });
 }
 
 void Gather::ask(std::uint32_t part, Question question) {
@@ -88,6 +88,12 @@ void Gather::ask(std::uint32_t part, Question question) {
 
 void Gather::cancel_asks() {
   for (const Asked& asked : std::exchange(asked_, {})) waves_.cancel(asked.id);
+  watch_.reset();
+}
+
+void Gather::evict(std::uint32_t part) {
+  cancel_asks();
+  scatter_.evict(part);
 }
 
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
@@ -97,22 +103,28 @@ void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
     const bool no_room = answer.error().reason == "overloaded" || answer.error().reason == kNoMemory;
     if (code == Code::budget || code == Code::failed || code == Code::internal || no_room)
       return done_(std::unexpected(std::move(answer).error()));
-    return on_lost(tag);
+    if (!watch_) return on_lost(tag);
+    // A slice draws on every host, and its failure does not tell which one is gone.
+    for (const std::uint32_t part : parts_) {
+      if (scatter_.parts()[part].report->kept) evict(part);
+    }
+    return;
   }
   network_bytes_ += answer->size();
+  // The slices of a tally that is far over the cap would pile up before the combiner saw them.
+  answer_bytes_ += answer->size();
+  if (answer_bytes_ > budget_.call_bytes) {
+    cancel_asks();
+    return done_(fail(Code::budget, "partial_bytes", "the partials of this call come to more than the cap of {} bytes",
+                      budget_.call_bytes));
+  }
   work_->answers[tag] = *std::move(answer);
-  if (--unanswered_ == 0) step([](Work& work) { return work.combiner.resume(work.answers); });
+  if (--unanswered_ != 0) return;
+  watch_.reset();
+  step([](Work& work) { return work.combiner.resume(work.answers); });
 }
 
-void Gather::on_lost(std::uint32_t tag) {
-  const std::uint32_t lost = asked_[tag].part;
-  cancel_asks();
-  if (!shuffling_) return scatter_.evict(lost);
-  // A slice draws on every host, and its failure does not tell which one is gone.
-  for (const std::uint32_t part : parts_) {
-    if (scatter_.parts()[part].report->kept) scatter_.evict(part);
-  }
-}
+void Gather::on_lost(std::uint32_t tag) { evict(asked_[tag].part); }
 
 std::span<const PartitionId> Gather::partitions_of(std::uint32_t tag) const {
   return scatter_.parts()[asked_[tag].part].led_partitions();

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "call/scatter.h"
+#include "call/source_watch.h"
 #include "partial/partial.h"
 
 namespace th {
@@ -38,6 +38,7 @@ class Gather final : Waves::Asker {
   void ask_shuffle(Combiner::Shuffle shuffle);
   void ask(std::uint32_t part, Question question);
   void cancel_asks();
+  void evict(std::uint32_t part);
 
   void on_answer(std::uint32_t tag, Result<Bytes> answer) override;
   void on_lost(std::uint32_t tag) override;
@@ -53,8 +54,9 @@ class Gather final : Waves::Asker {
   std::vector<std::uint32_t> parts_;  // For each of Work::reports, its part of the scatter.
   std::vector<Asked> asked_;
   std::size_t unanswered_ = 0;
-  bool shuffling_ = false;
+  std::optional<SourceWatch> watch_;  // During a shuffle.
   std::uint64_t network_bytes_ = 0;
+  std::uint64_t answer_bytes_ = 0;
 };
 
 }  // namespace th

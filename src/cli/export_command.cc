@@ -7,7 +7,7 @@
 #include "cli/export/where.h"
 #include "cli/load/file_options.h"
 #include "cli/load/progress.h"
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 namespace th {
 namespace {

@@ -10,7 +10,7 @@
 #include "ingest/formats/schema_json.h"
 #include "ingest/proposal/propose_schema.h"
 #include "os/disk/posix_files.h"
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 namespace th {
 namespace {

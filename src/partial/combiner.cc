@@ -4,9 +4,11 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/ensure.h"
+#include "partial/contest.h"
 #include "partial/forecast.h"
 #include "partial/intake.h"
 #include "partial/partial.h"
+#include "partial/roll_call.h"
 #include "partial/top_k.h"
 
 namespace th {
@@ -15,7 +17,6 @@ namespace {
 constexpr std::uint64_t kRoundBytes = 2_MiB;
 constexpr std::uint64_t kSliceKeys = 128 * 1024;
 constexpr std::uint64_t kSliceBytes = 2_MiB;
-constexpr std::uint64_t kMostSlices = 64;
 
 using disclosure::bad_answer;
 
@@ -27,27 +28,52 @@ struct Combiner::State {
     TopK::Next next = TopK::Next::round;
   };
 
+  struct Ordered {
+    Contest contest;
+    Contest::Next next = Contest::Next::probe;
+  };
+  // A tally that the hosts merge by key.
+  struct Shuffled {
+    disclosure::Withheld held;
+    bool adds_to_told = false;  // Otherwise the slices have all of it.
+  };
+
+  Result<> take_probes(std::span<const Bytes> answers);
   Result<> take_slice(std::string_view bytes);
   Result<Step> advance();
   Round ask_round();
+  Result<Round> ask_probes();
+  Result<> choose_shuffled();
   Shuffle ask_slices();
   Result<Step> finish();
 
   Intake intake;
   Bytes forecast;
   std::map<std::uint32_t, Ranked> spanning;  // By position of the tally.
+  std::map<std::uint32_t, Ordered> ordered;
   Step asked;
-  std::vector<std::uint32_t> shuffled;
+  std::vector<Contest*> probing;  // For each question of the round, if it is one of probes.
+  std::vector<Shuffled> shuffled;
 };
+
+Result<> Combiner::State::take_probes(std::span<const Bytes> answers) {
+  if (answers.size() != probing.size()) return bad_answer();
+  for (std::size_t i = 0; i < answers.size(); ++i) TH_TRY(probing[i]->take(answers[i]));
+  probing.clear();
+  return {};
+}
 
 Result<> Combiner::State::take_slice(std::string_view bytes) {
   const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(bytes));
-  if (tallies.size() != shuffled.size()) return bad_answer();
-  for (std::size_t i = 0; i < tallies.size(); ++i) {
-    MergedTally& winners = intake.merged().tallies()[shuffled[i]];
+  if (tallies.size() != shuffled.size() + 1) return bad_answer();
+  for (std::size_t i = 0; i < shuffled.size(); ++i) {
+    const auto& [held, adds_to_told] = shuffled[i];
+    TH_ENSURE(hosts_on_roll(tallies, held.tally) == held.hosts, "each slice has the rows of each host once");
+    MergedTally& winners = intake.merged().tallies()[held.tally];
     const std::size_t keys = winners.keys().size() + tallies[i].size();
     TH_TRY(winners.add(tallies[i]));
-    TH_ENSURE(winners.keys().size() == keys, "no key is in two slices of a shuffle");
+    TH_ENSURE(adds_to_told || winners.keys().size() == keys, "no key is in two slices of a shuffle");
+    if (held.ordering) TH_TRY(winners.keep_winners(*held.ordering));
   }
   return intake.merged().check(intake.budget());
 }
@@ -64,7 +90,9 @@ Result<Combiner::Step> Combiner::State::advance() {
   }
   const auto matter = [](const auto& each) { return each.second.rest().keys != 0; };
   if (any(TopK::Next::round) || std::ranges::any_of(intake.gaps(), matter)) return asked = ask_round();
-  if (any(TopK::Next::shuffle)) return asked = ask_slices();
+  if (Round probes = TH_TRY(ask_probes()); !probing.empty()) return asked = std::move(probes);
+  TH_TRY(choose_shuffled());
+  if (!shuffled.empty()) return asked = ask_slices();
   return finish();
 }
 
@@ -79,26 +107,70 @@ Combiner::Round Combiner::State::ask_round() {
   return round_of(std::move(by_source));
 }
 
-// What was told so far is forgotten: each slice gives the exact leaders among its own keys.
-Combiner::Shuffle Combiner::State::ask_slices() {
-  TH_PROBE("top_k.shuffle");
-  std::uint64_t keys = 0;
-  std::uint64_t bytes = 0;
+Result<Combiner::Round> Combiner::State::ask_probes() {
+  Round round;
+  for (auto& [position, each] : ordered) {
+    if (each.next != Contest::Next::probe) continue;
+    each.next = TH_TRY(each.contest.plan(intake.bytes_left() / 4 / ordered.size()));
+    if (each.next != Contest::Next::probe) continue;
+    for (const std::uint32_t source : intake.withheld().at(position).sources) {
+      round.questions.push_back({source, each.contest.question()});
+      probing.push_back(&each.contest);
+    }
+  }
+  return round;
+}
+
+// What was told of a ranked tally is forgotten: each slice gives the exact leaders among its own keys.
+Result<> Combiner::State::choose_shuffled() {
+  const std::span<MergedTally> known = intake.merged().tallies();
   for (const auto& [position, ranked] : spanning) {
     if (ranked.next != TopK::Next::shuffle) continue;
+    TH_PROBE("top_k.shuffle");
     const Evidence& evidence = intake.spanning().at(position);
-    keys += evidence.total_keys();
-    bytes += evidence.total_keys() * evidence.bytes_per_key();
-    shuffled.push_back(position);
-    intake.merged().tallies()[position].retain({});
+    shuffled.push_back({{position, evidence.hosts(), evidence.total_keys(), evidence.bytes_per_key()}});
+    known[position].retain({});
+  }
+  for (const auto& [position, holders] : intake.withheld()) {
+    const auto each = ordered.find(position);
+    if (each == ordered.end()) {
+      shuffled.push_back({.held = holders.together, .adds_to_told = true});
+    } else if (each->second.next == Contest::Next::proved) {
+      TH_PROBE("contest.proved");
+      known[position] = TH_TRY(std::move(each->second.contest).winners());
+    } else {
+      TH_PROBE("contest.shuffle");
+      shuffled.push_back({holders.together});
+    }
+  }
+  return {};
+}
+
+Combiner::Shuffle Combiner::State::ask_slices() {
+  std::uint64_t keys = 0;
+  std::uint64_t bytes = 0;
+  for (const Shuffled& each : shuffled) {
+    keys += each.held.keys;
+    bytes += each.held.keys * each.held.bytes_per_key;
   }
   const std::uint64_t slice_keys = std::clamp<std::uint64_t>(intake.budget().keys / 2, 1, kSliceKeys);
-  const auto count =
-      static_cast<std::uint32_t>(std::min(std::max(keys / slice_keys, bytes / kSliceBytes) + 1, kMostSlices));
-  Shuffle shuffle;
-  for (std::uint32_t index = 0; index < count; ++index) {
-    shuffle.slices.push_back(encode(disclosure::Question(disclosure::Slice{shuffled, index, count})));
+  disclosure::Slice slice{
+      .count = static_cast<std::uint32_t>(std::min<std::uint64_t>(std::max(keys / slice_keys, bytes / kSliceBytes),
+                                                                  disclosure::Slice::kMostSlices - 1) +
+                                          1)};
+  for (const auto& [held, adds_to_told] : shuffled) {
+    // Each slice that has a part of a group sends `keep` keys of it. So more hosts, and so more slices, must not
+    // spread a group further than the call can afford.
+    const std::uint32_t keep =
+        held.ordering ? held.ordering->keep : intake.merged().tallies()[held.tally].header().keep;
+    const std::uint64_t groups = held.ordering && !held.ordering->group.empty() ? held.groups : 1;
+    const std::uint64_t affordable_keys = intake.bytes_left() / 2 / shuffled.size() / held.bytes_per_key;
+    const bool sends_all = adds_to_told || keep == abi::kKeepAll || held.keys <= affordable_keys;
+    const std::uint64_t spread = sends_all ? slice.count : affordable_keys / groups / keep;
+    slice.tallies.emplace_back(held.tally, std::clamp<std::uint64_t>(spread, 1, slice.count), held.ordering);
   }
+  Shuffle shuffle;
+  for (; slice.index < slice.count; ++slice.index) shuffle.slices.push_back(encode(disclosure::Question(slice)));
   return shuffle;
 }
 
@@ -129,13 +201,22 @@ Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies
   *state_ = State{Intake(state_->intake.budget()), Bytes(forecast)};
   TH_TRY(state_->intake.take_replies(replies, forecast));
   for (auto& [position, evidence] : state_->intake.spanning()) state_->spanning.emplace(position, TopK(evidence));
+  for (const auto& [position, holders] : state_->intake.withheld()) {
+    MergedTally& told = state_->intake.merged().tallies()[position];
+    if (told.header().ranking != abi::Ranking::none) {
+      return fail(Code::failed, "partials_differ", "the partials of one call differ in how many keys they keep");
+    }
+    if (!holders.together.ordering) continue;
+    state_->ordered.emplace(position, Contest(holders.together, holders.sources.size(), told));
+    told.retain({});
+  }
   return state_->advance();
 }
 
 Result<Combiner::Step> Combiner::resume(std::span<const Bytes> answers) {
   for (const Bytes& answer : answers) TH_TRY(state_->intake.charge(answer.size()));
   if (const auto* round = std::get_if<Round>(&state_->asked)) {
-    TH_TRY(state_->intake.take_answers(*round, answers));
+    TH_TRY(state_->probing.empty() ? state_->intake.take_answers(*round, answers) : state_->take_probes(answers));
     return state_->advance();
   }
   const auto* shuffle = std::get_if<Shuffle>(&state_->asked);

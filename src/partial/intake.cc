@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/ensure.h"
 #include "partial/forecast.h"
+#include "partial/ordering.h"
 
 namespace th {
 
@@ -76,7 +77,27 @@ Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vec
     }
   }
   TH_ENSURE(rests_taken == reply.rests.size(), "all that a source holds back belongs to one of its tallies");
+  for (const disclosure::Withheld& withheld : reply.withheld) TH_TRY(take_withheld(source, withheld, tallies));
   return merged_.check(budget_);
+}
+
+Result<> Intake::take_withheld(std::size_t source, const disclosure::Withheld& more,
+                               std::span<const abi::TallyView> tallies) {
+  if (more.tally >= tallies.size() || more.hosts == 0 || more.groups == 0 || more.bytes_per_key == 0 ||
+      tallies[more.tally].header.ranking != abi::Ranking::none) {
+    return bad_answer();
+  }
+  if (more.ordering) TH_TRY(check_ordering(*more.ordering, tallies[more.tally]));
+  auto& [together, sources] = withheld_.try_emplace(more.tally, more).first->second;
+  sources.push_back(static_cast<std::uint32_t>(source));
+  if (sources.size() == 1) return {};
+  TH_ENSURE(together.ordering == more.ordering, "all hosts rank a tally alike");
+  if (__builtin_add_overflow(together.hosts, more.hosts, &together.hosts)) return bad_answer();
+  together.keys += more.keys;
+  together.groups = std::max(together.groups, together.groups + more.groups);
+  together.bytes_per_key = std::max(together.bytes_per_key, more.bytes_per_key);
+  together.suffices &= more.suffices;
+  return {};
 }
 
 Result<> Intake::take_answers(const Combiner::Round& round, std::span<const Bytes> answers) {

@@ -11,6 +11,11 @@ namespace th {
 // Merges the replies and answers of several sources, within a budget: what a coordinator and a relay both do.
 class Intake {
  public:
+  struct Holders {
+    disclosure::Withheld together;
+    std::vector<std::uint32_t> sources;
+  };
+
   explicit Intake(const abi::Budget& budget) : budget_(budget) {}
 
   // Call once. It charges for the replies.
@@ -27,9 +32,11 @@ class Intake {
   // By position of the tally.
   std::map<std::uint32_t, Evidence>& spanning() { return spanning_; }
   std::map<std::uint32_t, Gaps>& gaps() { return gaps_; }
+  const std::map<std::uint32_t, Holders>& withheld() const { return withheld_; }
 
  private:
   Result<> take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies);
+  Result<> take_withheld(std::size_t source, const disclosure::Withheld& more, std::span<const abi::TallyView> tallies);
   Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
 
   abi::Budget budget_;
@@ -38,6 +45,7 @@ class Intake {
   MergedTallies merged_;
   std::map<std::uint32_t, Evidence> spanning_;
   std::map<std::uint32_t, Gaps> gaps_;
+  std::map<std::uint32_t, Holders> withheld_;
 };
 
 Combiner::Round round_of(std::vector<std::vector<disclosure::Ask>> by_source);

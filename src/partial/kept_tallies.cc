@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/ensure.h"
-#include "base/hash.h"
+#include "partial/held_tallies.h"
 #include "partial/merged.h"
 #include "partial/partial.h"
 #include "partial/protocol.h"
@@ -12,14 +12,6 @@ namespace th {
 namespace {
 
 using disclosure::bad_question;
-
-// Must agree between hosts.
-std::uint32_t slice_of(const abi::TallyView& tally, std::size_t row, std::uint32_t slices) {
-  const std::uint64_t hash = tally.header.key_kind == abi::KeyKind::bytes
-                                 ? checksum(tally.bytes_key(row))
-                                 : static_cast<std::uint64_t>(tally.keys.narrow(row)) * 0xd6e8feb86659fd93;
-  return static_cast<std::uint32_t>((hash >> 32) * slices >> 32);
-}
 
 // The rows that `ask` calls for, and in `rest` what then remains.
 template <class Score>
@@ -98,27 +90,13 @@ bool needs_whole(std::span<const abi::TallyView> tallies, const Abridgement& abr
 
 bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement& abridgement,
                  const disclosure::Slice& slice) {
-  return std::ranges::any_of(slice.tallies,
-                             [&](std::uint32_t position) { return abridgement.of(position) != nullptr; });
+  return std::ranges::any_of(slice.tallies, [&](const auto& each) { return abridgement.of(each.position) != nullptr; });
 }
 
-Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgement& /*abridgement*/,
-                        const disclosure::Slice& slice) {
-  if (slice.index >= slice.count) return bad_question();
-  Bytes told;
-  TallyWriter out(slice.tallies.size(), {&told});
-  for (const std::uint32_t position : slice.tallies) {
-    if (position >= tallies.size()) return bad_question();
-    const abi::TallyView& tally = tallies[position];
-    TallyRows rows(tally.size());
-    std::size_t size = 0;
-    for (std::uint32_t row = 0; row < tally.size(); ++row) {
-      rows[size] = row;
-      size += slice_of(tally, row, slice.count) == slice.index ? 1 : 0;
-    }
-    write_rows(out, tally, std::span(rows).first(size));
-  }
-  return told;
+// A tally with an ordering is never abridged.
+bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement& /*abridgement*/,
+                 const disclosure::Probe& /*probe*/) {
+  return false;
 }
 
 // The coordinator was told the leaders and their ceiling, and the whole tallies must bear those out.
@@ -148,8 +126,15 @@ Result<> check_leaders(std::span<const abi::TallyView> listed, const Abridgement
 }  // namespace
 
 Result<Bytes> KeptTallies::answer(std::string_view question) const {
-  const auto answer = [this](const auto& asked) -> Result<Bytes> {
-    if (!needs_whole(tallies_->views(), abridgement_, asked)) return answer_to(tallies_->views(), abridgement_, asked);
+  const auto answer = [this]<class Asked>(const Asked& asked) -> Result<Bytes> {
+    const auto answer_from = [&](std::span<const abi::TallyView> tallies, const Abridgement& abridgement) {
+      if constexpr (std::is_same_v<Asked, std::vector<disclosure::Ask>>) {
+        return answer_to(tallies, abridgement, asked);
+      } else {
+        return held_->answer(tallies, asked);
+      }
+    };
+    if (!needs_whole(tallies_->views(), abridgement_, asked)) return answer_from(tallies_->views(), abridgement_);
     TH_PROBE("top_k.needs_whole");
     std::call_once(made_whole_, [this] {
       whole_ = [this]() -> Result<std::shared_ptr<const Tallies>> {
@@ -160,23 +145,35 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
       }();
     });
     if (!whole_) return std::unexpected(whole_.error());
-    return answer_to((*whole_)->views(), {}, asked);
+    // The other tallies stay as they are, since `held_` knows their rows by number.
+    std::vector<abi::TallyView> tallies;
+    for (std::uint32_t position = 0; position < tallies_->views().size(); ++position) {
+      tallies.push_back((abridgement_.of(position) != nullptr ? *whole_ : tallies_)->views()[position]);
+    }
+    return answer_from(tallies, {});
   };
   return std::visit(answer, TH_TRY(decode<disclosure::Question>(question)));
 }
 
 std::uint64_t KeptTallies::size_bytes() const {
-  std::uint64_t total = tallies_->bytes().capacity();
+  std::uint64_t total = tallies_->bytes().capacity() + (held_ ? held_->size_bytes() : 0);
   for (const abi::TallyView& tally : tallies_->views()) {
     total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
   }
   return total;
 }
 
-Result<Bytes> merge_slice(std::string_view /*question*/, std::span<const Bytes> answers, const abi::Budget& budget) {
+Result<Bytes> merge_slice(std::string_view question, std::span<const Bytes> answers, const abi::Budget& budget) {
+  const auto decoded = TH_TRY(decode<disclosure::Question>(question));
+  const auto* const slice = std::get_if<disclosure::Slice>(&decoded);
+  if (slice == nullptr) return bad_question();
   MergedTallies merged;
   for (const Bytes& answer : answers) TH_TRY(merged.add(TH_TRY(read_tallies(answer)), budget));
-  return merged.write_final();
+  if (merged.tallies().size() != slice->tallies.size() + 1) return disclosure::bad_answer();
+  for (std::size_t i = 0; i < slice->tallies.size(); ++i) {
+    if (const auto& ordering = slice->tallies[i].ordering) TH_TRY(merged.tallies()[i].keep_winners(*ordering));
+  }
+  return merged.write([](std::uint32_t /*position*/, const MergedTally& tally) { return tally.leaders(); });
 }
 
 }  // namespace th

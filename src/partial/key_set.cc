@@ -4,6 +4,23 @@
 #include <ranges>
 
 namespace th {
+namespace {
+
+// Tells most texts apart by their ends, for a fraction of what a hash costs.
+std::int64_t glance_at(std::string_view text) {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  if (text.size() >= sizeof first) {
+    std::memcpy(&first, text.data(), sizeof first);
+    std::memcpy(&last, text.end() - sizeof last, sizeof last);
+  } else {
+    for (const char byte : text) last = last << 8 | static_cast<std::uint8_t>(byte);
+  }
+  const std::uint64_t both = first * tallyhost::detail::QuickHash::kOdd + last;
+  return static_cast<std::int64_t>(both ^ both >> 32);
+}
+
+}  // namespace
 
 std::vector<std::int64_t> KeySet::integers() const {
   std::vector<std::int64_t> all(integers_.size());
@@ -43,7 +60,7 @@ KeySet::Matches KeySet::find_among(const abi::TallyView& tally, std::span<const 
 
 KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   if (size() == 0) return {};
-  if (!integer_ || tally.size() <= 2 * std::size_t{size()}) return find_among(tally, all_rows(tally));
+  if (tally.size() <= 2 * std::size_t{size()}) return find_among(tally, all_rows(tally));
   const auto rows = static_cast<std::uint32_t>(tally.size());
   // A sieve of bits picks the rows worth looking up, without a branch to mispredict.
   constexpr std::uint64_t kBitsPerKey = 32;
@@ -55,11 +72,11 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   };
   std::vector<std::uint64_t> sieve(bits / 64);
   for (std::uint32_t number = 0; number < size(); ++number) {
-    const std::uint64_t bit = bit_of(integers_.key(number));
+    const std::uint64_t bit = bit_of(integer_ ? integers_.key(number) : glance_at(strings_.key(number)));
     sieve[bit / 64] |= std::uint64_t{1} << (bit % 64);
   }
   const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows);
-  const std::size_t passed = tally.keys.visit([rows, bit_of, words = sieve.data(), out = likely.get()](auto key) {
+  const auto sift = [rows, bit_of, words = sieve.data(), out = likely.get()](auto key) {
     std::size_t count = 0;
     for (std::uint32_t row = 0; row < rows; ++row) {
       const std::uint64_t bit = bit_of(static_cast<std::int64_t>(key(row)));
@@ -67,6 +84,11 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
       count += (words[bit / 64] >> (bit % 64)) & 1;
     }
     return count;
+  };
+  const std::size_t passed = tally.keys.visit([&, bytes = tally.key_bytes.data()](auto key) {
+    if (integer_) return sift(key);
+    return sift(
+        [=](std::uint32_t row) { return glance_at({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
   });
   return find_among(tally, {likely.get(), passed});
 }

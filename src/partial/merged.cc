@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "partial/ordering.h"
+
 namespace th {
 namespace {
 
@@ -139,6 +141,20 @@ void MergedTally::retain(std::span<const std::uint32_t> rows) {
     }
     column = std::move(kept);
   }
+}
+
+Result<> MergedTally::keep_winners(const abi::Ordering& ordering) {
+  const auto frozen = TH_TRY(freeze());
+  TH_TRY(check_ordering(ordering, frozen->views()[0]));
+  retain(winners_of(frozen->views()[0], ordering));
+  return {};
+}
+
+Result<std::shared_ptr<const Tallies>> MergedTally::freeze() const {
+  Bytes bytes;
+  TallyWriter out(1, {&bytes});
+  write(out);
+  return Tallies::read(std::move(bytes));
 }
 
 void MergedTally::count_into(Footprint& total) const {

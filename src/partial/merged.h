@@ -45,6 +45,10 @@ class MergedTally {
   void write(TallyWriter& out, std::span<const std::uint32_t> rows) const;
   // Forgets all other keys, and numbers these anew.
   void retain(std::span<const std::uint32_t> rows);
+  // Retains the keys that an ordering keeps. It is untrusted.
+  Result<> keep_winners(const abi::Ordering& ordering);
+  // A partial of this tally alone, whose rows are its numbers.
+  Result<std::shared_ptr<const Tallies>> freeze() const;
 
  private:
   struct Entry {

@@ -119,7 +119,7 @@ struct Merger::State {
                               std::string_view forecast);
   Result<abi::TallyView> names_in(const Ask& ask);
   Result<Combiner::Round> split(const std::vector<Ask>& asks);
-  Combiner::Round split_slice(std::string_view question);
+  Combiner::Round pass_on(std::string_view question, const disclosure::Probe* probe);
   Result<Bytes> answer(const std::vector<Ask>& asks);
 
   Intake intake;
@@ -181,11 +181,19 @@ Result<Combiner::Round> Merger::State::split(const std::vector<Ask>& asks) {
   return round_of(std::move(by_source));
 }
 
-Combiner::Round Merger::State::split_slice(std::string_view question) {
+// A probe goes to the hosts that hold its tally, and a slice to those that hold any.
+Combiner::Round Merger::State::pass_on(std::string_view question, const disclosure::Probe* probe) {
   Combiner::Round round;
   for (std::uint32_t source = 0; source < intake.sources(); ++source) {
     const auto has_keys = [source](const auto& each) { return each.second.sources()[source].hosts != 0; };
-    if (std::ranges::any_of(intake.spanning(), has_keys)) round.questions.push_back({source, Bytes(question)});
+    const auto holds = [&](const auto& each) {
+      return (probe == nullptr || probe->tally == each.first) &&
+             std::ranges::binary_search(each.second.sources, source);
+    };
+    if (std::ranges::any_of(intake.withheld(), holds) ||
+        (probe == nullptr && std::ranges::any_of(intake.spanning(), has_keys))) {
+      round.questions.push_back({source, Bytes(question)});
+    }
   }
   return round;
 }
@@ -242,7 +250,8 @@ Result<Bytes> Merger::start(std::span<const std::string_view> replies, std::uint
   for (const auto& [position, gaps] : intake.gaps()) {
     if (const disclosure::Rest rest = gaps.rest(); rest.keys != 0) reply.rests.emplace_back(rest).tally = position;
   }
-  state_->holds_back = !reply.rests.empty();
+  for (const auto& [position, holders] : intake.withheld()) reply.withheld.push_back(holders.together);
+  state_->holds_back = !reply.rests.empty() || !reply.withheld.empty();
   reply.partial = told;
   return encode(reply);
 }
@@ -260,7 +269,7 @@ std::uint64_t Merger::size_bytes() const {
 Result<Combiner::Round> Merger::split(std::string_view question) {
   const auto decoded = TH_TRY(decode<disclosure::Question>(question));
   const auto* asks = std::get_if<std::vector<Ask>>(&decoded);
-  return asks != nullptr ? state_->split(*asks) : state_->split_slice(question);
+  return asks != nullptr ? state_->split(*asks) : state_->pass_on(question, std::get_if<disclosure::Probe>(&decoded));
 }
 
 Result<Bytes> Merger::join(std::string_view question, const Combiner::Round& asked, std::span<const Bytes> answers) {
@@ -270,9 +279,17 @@ Result<Bytes> Merger::join(std::string_view question, const Combiner::Round& ask
     return state_->answer(*asks);
   }
   if (answers.size() != asked.questions.size()) return disclosure::bad_answer();
-  MergedTallies slice;
-  for (const Bytes& answer : answers) TH_TRY(slice.add(TH_TRY(read_tallies(answer)), state_->intake.budget()));
-  return slice.write_whole();
+  MergedTallies merged;
+  const auto merge = [&]() -> Result<Bytes> {
+    for (const Bytes& answer : answers) TH_TRY(merged.add(TH_TRY(read_tallies(answer)), state_->intake.budget()));
+    return merged.write_whole();
+  };
+  const auto* const probe = std::get_if<disclosure::Probe>(&decoded);
+  if (probe == nullptr) return merge();
+  if (std::ranges::any_of(answers, &Bytes::empty)) return Bytes();
+  Result<Bytes> found = merge();
+  const bool too_large = found ? found->size() > probe->most_bytes : found.error().code == Code::budget;
+  return too_large ? Bytes() : std::move(found);
 }
 
 }  // namespace th

@@ -6,6 +6,7 @@
 #include "partial/forecast.h"
 #include "partial/merged.h"
 #include "partial/protocol.h"
+#include "partial/withholding.h"
 
 namespace th {
 namespace {
@@ -73,12 +74,17 @@ bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 
          rank_of(first.header.merge, first.values.wide(best.back()).value()) > ceiling;
 }
 
+Result<> check_reply_size(std::uint64_t size_bytes, const abi::Budget& budget) {
+  if (size_bytes <= budget.call_bytes) return {};
+  return fail(Code::budget, "partial_bytes", "one host's partial is {} bytes, and at most {} may reach a coordinator",
+              size_bytes, budget.call_bytes);
+}
+
 struct FirstReply {
-  // The rows to tell. If any are held back, it says so in `rests`.
+  // The rows to tell of a tally with an abi::Rank. If any are held back, it says so in `rests`.
   TallyRows tell(std::uint32_t position, const abi::TallyView& tally, std::vector<disclosure::Rest>& rests) const {
     const Abridgement::Unlisted* unlisted = abridgement.of(position);
-    if (tally.header.ranking == abi::Ranking::none || (tally.size() == 0 && unlisted == nullptr))
-      return all_rows(tally);
+    if (tally.size() == 0 && unlisted == nullptr) return {};
     disclosure::Rest rest{.tally = position};
     TallyRows rows;
     if (tally.header.ranking == abi::Ranking::local) {
@@ -105,6 +111,9 @@ struct FirstReply {
 }  // namespace
 
 Partial::Partial(std::uint32_t depth) : depth_(depth) {}
+Partial::Partial(std::shared_ptr<const Tallies> tallies) : depth_(1) {
+  if (!tallies->views().empty()) only_ = std::move(tallies);
+}
 Partial::Partial(Partial&&) noexcept = default;
 Partial& Partial::operator=(Partial&&) noexcept = default;
 Partial::~Partial() = default;
@@ -138,26 +147,40 @@ Result<std::shared_ptr<const Tallies>> Partial::freeze() {
 }
 
 Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast,
-                                     Abridgement abridgement) && {
+                                     Abridgement abridgement, std::span<const abi::Ordering> orderings) && {
+  if (sources == kUndisclosed) {
+    return Disclosure{{}, std::make_shared<KeptTallies>(TH_TRY(freeze()), std::move(abridgement), nullptr)};
+  }
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
-  disclosure::Reply reply{only_->bytes()};
-  Bytes told;
+  const std::span<const abi::TallyView> tallies = only_->views();
+  const Withholding withholding(tallies, orderings, sources, budget);
+  TH_TRY(check_reply_size(withholding.whole_bytes(), budget));
   const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
-  if (std::ranges::any_of(only_->views(), ranked)) {
-    const FirstReply first{sources, budget, forecast, abridgement};
-    std::uint32_t position = 0;
-    told = rewrite(only_->views(),
-                   [&](const abi::TallyView& tally) { return first.tell(position++, tally, reply.rests); });
-    reply.partial = told;
+  if (withholding.tells_all() && std::ranges::none_of(tallies, ranked)) {
+    return Disclosure{encode(disclosure::Reply{only_->bytes()})};
   }
-  if (reply.partial.size() > budget.call_bytes) {
-    return fail(Code::budget, "partial_bytes", "one host's partial is {} bytes, and at most {} may reach a coordinator",
-                reply.partial.size(), budget.call_bytes);
+
+  const FirstReply first{sources, budget, forecast, abridgement};
+  disclosure::Reply reply;
+  auto held = std::make_shared<HeldTallies>();
+  Bytes told;
+  told.reserve(kUsualPartialBytes);
+  TallyWriter out(tallies.size(), {&told});
+  for (std::uint32_t position = 0; position < tallies.size(); ++position) {
+    const abi::TallyView& tally = tallies[position];
+    const TallyRows rows =
+        ranked(tally) ? first.tell(position, tally, reply.rests) : TH_TRY(withholding.tell(position, reply, *held));
+    write_rows(out, tally, rows);
   }
+  TH_TRY(check_reply_size(told.size(), budget));
+  reply.partial = told;
   Disclosure disclosure{encode(reply)};
   // Even a tally that was told whole is kept, since a shuffle reads from hosts alone.
-  if (!reply.rests.empty()) disclosure.kept = std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement));
+  for (const disclosure::Rest& rest : reply.rests) held->hold(rest.tally);
+  if (!held->empty()) {
+    disclosure.kept = std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement), std::move(held));
+  }
   return disclosure;
 }
 

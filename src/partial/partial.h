@@ -17,6 +17,7 @@
 // A cap gives Code::budget. A partial that is malformed, or laid out unlike its siblings, gives Code::failed.
 namespace th {
 
+class HeldTallies;
 class MergedTallies;
 class Tallies;
 
@@ -39,12 +40,14 @@ struct Abridgement {
   }
 };
 
-// The rest of a host's top-K tallies, kept for later rounds. Safe from any thread.
+// The tallies that a host has not told whole, kept for later rounds. Safe from any thread.
 class KeptTallies {
  public:
-  KeptTallies(std::shared_ptr<const Tallies> tallies, Abridgement abridgement)
-      : tallies_(std::move(tallies)), abridgement_(std::move(abridgement)) {}
+  KeptTallies(std::shared_ptr<const Tallies> tallies, Abridgement abridgement, std::shared_ptr<const HeldTallies> held)
+      : tallies_(std::move(tallies)), abridgement_(std::move(abridgement)), held_(std::move(held)) {}
 
+  const std::shared_ptr<const Tallies>& listed() const { return tallies_; }
+  const Abridgement& abridgement() const { return abridgement_; }
   Result<Bytes> answer(std::string_view question) const;
   // Never changes. Whole tallies take a lease of their own when they are made.
   std::uint64_t size_bytes() const;
@@ -52,6 +55,7 @@ class KeptTallies {
  private:
   const std::shared_ptr<const Tallies> tallies_;
   const Abridgement abridgement_;
+  const std::shared_ptr<const HeldTallies> held_;
   mutable std::once_flag made_whole_;
   mutable Result<std::shared_ptr<const Tallies>> whole_;
   mutable MemoryAccount::Lease whole_lease_;
@@ -62,11 +66,16 @@ struct Disclosure {
   std::shared_ptr<const KeptTallies> kept;  // Null if no later round can need it.
 };
 
+// As the sources of Partial::disclose(), it leaves the reply empty and keeps all tallies, for windows.h to disclose.
+inline constexpr std::uint32_t kUndisclosed = UINT32_MAX;
+
 // A host's merge of the partials that guests output for one call. Order and grouping never change the outcome.
 class Partial {
  public:
   // Holds nothing, and merges with anything. Local tops hold `depth` times as many keys as they are to keep.
   explicit Partial(std::uint32_t depth = 1);
+  // The tallies have been checked against the call's budget.
+  explicit Partial(std::shared_ptr<const Tallies> tallies);
   Partial(Partial&&) noexcept;
   Partial& operator=(Partial&&) noexcept;
   ~Partial();
@@ -77,7 +86,7 @@ class Partial {
 
   // What to tell the coordinator or a relay. About `sources` hosts share the plan. See Combiner::Finished::forecast.
   Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {},
-                              Abridgement abridgement = {}) &&;
+                              Abridgement abridgement = {}, std::span<const abi::Ordering> orderings = {}) &&;
 
  private:
   friend class SlicePartial;
@@ -111,8 +120,8 @@ class Combiner {
     };
     std::vector<Question> questions;
   };
-  // For flat data. For each slice, some host puts its question to every KeptTallies and runs merge_slice() on the
-  // answers. Pass the outputs to resume() in order.
+  // For rankings that no bound proves, and large tallies. For each slice, some host puts its question to every
+  // KeptTallies and runs merge_slice() on the answers. Pass the outputs to resume() in order.
   struct Shuffle {
     std::vector<Bytes> slices;
   };

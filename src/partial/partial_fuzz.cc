@@ -1,15 +1,18 @@
-// Input: two guest outputs and a third part, separated by "||". The third is tried as a question, a forecast and a
-// host's reply. Whatever they are, nothing may crash or run away.
+// Input: two guest outputs and a third part, separated by "||". The third is tried as a question, a forecast, a
+// plan's orderings and a host's reply. Whatever they are, nothing may crash or run away.
 
 #include <absl/strings/str_split.h>
 
 #include "base/check.h"
 #include "partial/test_tree.h"
+#include "partial/windows.h"
 
 namespace th::testing {
 namespace {
 
 constexpr abi::Budget kBudget{.keys = 4096, .partial_bytes = 1_MiB, .call_bytes = 4096};
+
+const abi::Ordering kLowest{.keep = 2, .ascending = true};
 
 // Directly and through relays, under the given forecast and then under the call's own.
 void settle_every_way(std::span<const Bytes> outputs, Bytes forecast) {
@@ -21,8 +24,23 @@ void settle_every_way(std::span<const Bytes> outputs, Bytes forecast) {
   }
 }
 
+void settle_in_order(std::span<const Bytes> outputs, std::string_view orderings) {
+  for (const std::size_t cell : {0, 2}) {
+    Tree tree(kBudget, outputs.size());
+    tree.orderings = abi::decode<std::vector<abi::Ordering>>(orderings).value_or(std::vector{kLowest});
+    if (const auto finished = tree.settle_cells(outputs, cell)) TH_CHECK(read_tallies(finished->partial));
+  }
+  std::vector<Disclosure> windows;
+  for (const Bytes& output : outputs) {
+    Partial partial;
+    if (partial.add(output, kBudget)) windows.push_back(std::move(partial).disclose(kUndisclosed, kBudget).value());
+  }
+  if (!windows.empty()) std::ignore = disclose_together(windows, {&kLowest, 1}, 3, kBudget);
+}
+
 void put_question(std::span<const Bytes> outputs, std::string_view question) {
   Tree tree(kBudget, 100);
+  if (question.size() % 2 == 0) tree.orderings = {kLowest};
   const Result<std::size_t> first = tree.add_host(outputs[0]);
   const Result<std::size_t> second = tree.add_host(outputs[1]);
   if (!first || !second) return;
@@ -49,6 +67,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   parts.resize(3);
   const std::array outputs{parts[0], parts[1], parts[0]};
   th::testing::settle_every_way(outputs, parts[2]);
+  th::testing::settle_in_order(outputs, parts[2]);
   th::testing::put_question(outputs, parts[2]);
   th::testing::give_reply(outputs, parts[2]);
   return 0;

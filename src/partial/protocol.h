@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "tallyhost/abi/messages.h"
 #include "tallyhost/abi/partial.h"
 
 // What hosts and a coordinator say about partials. Views point into the message. A tally is named by its position.
@@ -33,10 +34,23 @@ struct Rest {
   }
 };
 
+// A tally without an abi::Rank that a source's hosts have kept. If it has an ordering, the reply has their nominees.
+// Otherwise the reply has none of its rows, but for those that other hosts behind a relay told whole.
+struct Withheld {
+  std::uint32_t tally = 0;
+  std::uint32_t hosts = 1;
+  std::uint64_t keys = 0;  // Summed over the hosts.
+  std::uint64_t bytes_per_key = 1;
+  std::optional<abi::Ordering> ordering;
+  std::uint64_t groups = 1;  // Summed over the hosts.
+  bool suffices = false;     // What the reply has is all that the hosts add to any winner.
+};
+
 // A host's first reply holds every tally. An answer to a question holds those asked about, in that order.
 struct Reply {
   std::string_view partial;
   std::vector<Rest> rests;
+  std::vector<Withheld> withheld;
 };
 
 // Asks for more of one tally: some keys by name, and all above a threshold or the best of them if those are too many.
@@ -49,14 +63,53 @@ struct Ask {
   std::string_view named;  // A partial with one tally, of keys alone.
 };
 
-// Asks for every key of these tallies, told or not, that hashes to one slice.
+// Asks for the keys that hash to one slice, told or not, of those of these tallies that were held back. The answer has
+// those tallies and a roll (roll_call.h).
 struct Slice {
-  std::vector<std::uint32_t> tallies;
+  // Each slice costs a message to every source.
+  static constexpr std::uint32_t kMostSlices = 64;
+
+  struct Tally {
+    std::uint32_t position = 0;
+    std::uint32_t spread = 1;  // The keys of one group lie in so many slices, each of which sends on its best.
+    std::optional<abi::Ordering> ordering;
+  };
+
+  std::vector<Tally> tallies;
   std::uint32_t index = 0;
   std::uint32_t count = 1;
 };
 
-using Question = std::variant<std::vector<Ask>, Slice>;
+// Passes a host's keys for which a weighted sum of two columns exceeds a threshold. See sieve.h.
+struct Sieve {
+  // No excess counts for more. A key with a sum beyond 64 bits has this much, and is then looked up in any case.
+  static constexpr std::int64_t kMostExcess = std::int64_t{1} << 62;
+
+  std::uint32_t first = 0;
+  std::uint32_t second = 0;
+  std::int32_t first_weight = 0;
+  std::int64_t second_weight = 0;
+  std::int64_t threshold = 0;
+  bool passes_negative_second = false;  // With the most excess: a negative denominator turns a ratio's bound around.
+};
+
+struct Sieves {
+  std::vector<std::pair<std::string_view, Sieve>> by_group;
+  Sieve others;
+};
+
+// Asks about a tally that has an ordering: for the whole rows of some keys, listed as in Ask::named, or for the keys
+// that pass their group's sieve, each with its excess. The answer has that one tally and a roll. A source declines,
+// with no bytes at all, if it would be larger than `most_bytes`.
+struct Probe {
+  using Wanted = std::variant<std::string_view, Sieves>;
+
+  std::uint32_t tally = 0;
+  std::uint64_t most_bytes = 0;
+  Wanted wanted;
+};
+
+using Question = std::variant<std::vector<Ask>, Slice, Probe>;
 
 inline auto bad_question() {
   return fail(Code::internal, "bad_question", "a top-K question does not fit the kept tallies");

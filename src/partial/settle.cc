@@ -1,6 +1,7 @@
 #include "partial/settle.h"
 
 #include "base/ensure.h"
+#include "partial/windows.h"
 
 namespace th {
 namespace {
@@ -30,9 +31,8 @@ Result<std::vector<Bytes>> answer(const Combiner::Shuffle& shuffle, std::span<co
   return answers;
 }
 
-}  // namespace
-
-Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast) {
+Result<Settled> settle_disclosed(std::span<const Disclosure> hosts, const abi::Budget& budget,
+                                 std::string_view forecast) {
   Settled settled;
   std::vector<std::string_view> replies;
   for (const Disclosure& host : hosts) settled.coordinator_bytes += replies.emplace_back(host.reply).size();
@@ -50,6 +50,16 @@ Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& bud
   settled.partial = std::move(finished.partial);
   settled.forecast = std::move(finished.forecast);
   return settled;
+}
+
+}  // namespace
+
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast) {
+  if (hosts.size() == 1 && hosts[0].reply.empty()) {
+    const Disclosure disclosed = TH_TRY(disclose_together(hosts, {}, 1, budget, forecast));
+    return settle_disclosed({&disclosed, 1}, budget, forecast);
+  }
+  return settle_disclosed(hosts, budget, forecast);
 }
 
 }  // namespace th

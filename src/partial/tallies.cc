@@ -10,11 +10,6 @@
 namespace th {
 namespace {
 
-bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b) {
-  if (tally.header.key_kind == abi::KeyKind::bytes) return tally.bytes_key(a) < tally.bytes_key(b);
-  return tally.keys.narrow(a) < tally.keys.narrow(b);
-}
-
 // Puts the items nearly in descending order of value, and drops most of those beyond the best `count`. It counts them
 // into classes of about equal ratio, since comparisons would be mispredicted. Returns the size of the largest class.
 template <class Item, class ValueOf>
@@ -120,15 +115,6 @@ TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score scor
   return rows;
 }
 
-void write_keys(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
-  if (tally.header.key_kind == abi::KeyKind::integer) {
-    const auto key = [&](std::size_t i) { return tally.keys.narrow(rows[i]); };
-    return out.tally(tally.header, tally.columns.size(), rows.size(), key, {});
-  }
-  const auto key = [&](std::size_t i) { return tally.bytes_key(rows[i]); };
-  write_byte_keys(out, tally.header, tally.columns.size(), rows.size(), key);
-}
-
 void write_sparse(TallyWriter& out, const abi::ColumnView& column, std::span<const std::uint32_t> rows) {
   out.sparse_column(column.header.merge, rows.size(), [&](std::size_t i, auto emit) {
     for (auto [entry, end] = column.ends.extent(rows[i]); entry < end; ++entry) {
@@ -187,13 +173,22 @@ Result<> Footprint::check(const abi::Budget& budget) const {
   return {};
 }
 
-std::uint64_t bytes_per_key(const abi::TallyView& tally) {
+std::uint64_t encoded_bytes(const abi::TallyView& tally) {
   const auto bytes = [](const abi::Ints& ints) { return ints.size() * ints.width(); };
   std::uint64_t total = bytes(tally.keys) + tally.key_bytes.size();
   for (const abi::ColumnView& column : tally.columns) {
     total += bytes(column.ends) + bytes(column.indexes) + bytes(column.values);
   }
-  return total / std::max<std::size_t>(tally.size(), 1) + 1;
+  return total;
+}
+
+std::uint64_t bytes_per_key(const abi::TallyView& tally) {
+  return encoded_bytes(tally) / std::max<std::size_t>(tally.size(), 1) + 1;
+}
+
+bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b) {
+  if (tally.header.key_kind == abi::KeyKind::bytes) return tally.bytes_key(a) < tally.bytes_key(b);
+  return tally.keys.narrow(a) < tally.keys.narrow(b);
 }
 
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count) {
@@ -227,8 +222,16 @@ TallyRows highest(TallyRows rows, std::span<const Int128> values, std::size_t co
   return rows;
 }
 
+void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns, const abi::TallyView& from,
+                std::span<const std::uint32_t> rows) {
+  if (header.key_kind == abi::KeyKind::integer) {
+    return out.tally(header, columns, rows.size(), [&](std::size_t i) { return from.keys.narrow(rows[i]); }, {});
+  }
+  write_byte_keys(out, header, columns, rows.size(), [&](std::size_t i) { return from.bytes_key(rows[i]); });
+}
+
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
-  write_keys(out, tally, rows);
+  write_keys(out, tally.header, tally.columns.size(), tally, rows);
   for (const abi::ColumnView& column : tally.columns) {
     column.header.sparse
         ? write_sparse(out, column, rows)

@@ -83,8 +83,12 @@ struct Footprint {
   Result<> check(const abi::Budget& budget) const;
 };
 
+// The encoded size of its keys and values.
+std::uint64_t encoded_bytes(const abi::TallyView& tally);
 // The encoded size of an average key with its values.
 std::uint64_t bytes_per_key(const abi::TallyView& tally);
+
+bool key_less(const abi::TallyView& tally, std::uint32_t a, std::uint32_t b);
 
 // The `count` rows that rank highest by the first column, best first. Ties go to the smaller key.
 TallyRows best_rows(const abi::TallyView& tally, std::size_t count);
@@ -103,6 +107,9 @@ void write_byte_keys(TallyWriter& out, const abi::TallyHeader& header, std::size
   out.tally(header, columns, count, [&](std::size_t i) { return ends[i]; }, bytes);
 }
 
+// Starts a tally with the keys of some rows of another.
+void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns, const abi::TallyView& from,
+                std::span<const std::uint32_t> rows);
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 
 // The same tallies, each saying to keep as many keys as its rank does.

@@ -41,7 +41,7 @@ class Tree {
     Partial partial;
     TH_TRY(partial.add(std::move(output), budget_));
     Disclosure told = TH_TRY(timed(costs.hosts, [&] {
-      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement));
+      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement), orderings);
     }));
     nodes_.push_back({std::move(told.reply), std::move(told.kept)});
     return nodes_.size() - 1;
@@ -97,6 +97,7 @@ class Tree {
   }
 
   Costs costs;
+  std::vector<abi::Ordering> orderings;  // For the hosts that are yet to be added.
 
  private:
   struct Node {

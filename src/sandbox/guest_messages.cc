@@ -155,11 +155,23 @@ Result<> check(const abi::Response& response, const abi::Manifest& /*manifest*/)
   return {};
 }
 
+Result<> check_filters(const abi::Window& by_input, const abi::Stage& stage) {
+  if (by_input.size() != stage.inputs.size()) return bad_decision("a plan without one list of filters for each input");
+  for (const auto& filters : by_input) {
+    if (filters.size() > kMaxFilters) return bad_decision(fmt::format("more than {} filters on an input", kMaxFilters));
+    for (const abi::Filter& filter : filters) {
+      if (!is_name(filter.column) || filter.compare > abi::Compare::not_null) return bad_decision("a malformed filter");
+    }
+  }
+  return {};
+}
+
 Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
   if (plan.stage >= manifest.stages.size()) return bad_decision("a plan for a stage that its manifest lacks");
-  if (plan.filters.size() != manifest.stages[plan.stage].inputs.size()) {
-    return bad_decision("a plan without one list of filters for each input");
-  }
+  TH_TRY(check_filters(plan.filters, manifest.stages[plan.stage]));
+  if (plan.windows.size() > abi::kMaxWindows)
+    return bad_decision(fmt::format("more than {} windows", abi::kMaxWindows));
+  for (const abi::Window& window : plan.windows) TH_TRY(check_filters(window, manifest.stages[plan.stage]));
   if ((plan.key_type && plan.key_type->type > abi::ColumnType::decimal) || plan.key_columns.size() > kMaxTables ||
       !std::ranges::all_of(plan.key_columns, is_well_formed)) {
     return bad_decision("keys of a malformed type or column");
@@ -169,11 +181,15 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
       (plan.ranks.size() != manifest.stages[plan.stage].tallies.size() || !std::ranges::all_of(plan.ranks, is_rank))) {
     return bad_decision("a plan whose ranks do not fit its stage's tallies");
   }
-  for (const auto& filters : plan.filters) {
-    if (filters.size() > kMaxFilters) return bad_decision(fmt::format("more than {} filters on an input", kMaxFilters));
-    for (const abi::Filter& filter : filters) {
-      if (!is_name(filter.column) || filter.compare > abi::Compare::not_null) return bad_decision("a malformed filter");
-    }
+  // Hosts check the rest of each against its tally.
+  const auto is_long = [](const abi::Ordering& each) {
+    return std::max(each.conditions.size(), each.group.size()) > kMaxFilters;
+  };
+  if (std::ranges::any_of(plan.orderings, is_long)) {
+    return bad_decision(fmt::format("a ranking with more than {} conditions or parts of a group", kMaxFilters));
+  }
+  if (std::ranges::adjacent_find(plan.orderings, std::greater_equal(), &abi::Ordering::tally) != plan.orderings.end()) {
+    return bad_decision("a plan whose orderings are not in the order of their tallies");
   }
   return {};
 }

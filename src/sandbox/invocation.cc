@@ -172,6 +172,8 @@ Result<std::uint32_t> Invocation::serve(const ThControl& request) {
     case TH_NEXT_COLUMNS:
       TH_TRY(turn_host_->next_columns(a, b));
       return 0;
+    case TH_ZONE_OFFSET:
+      return zone_offset(TH_TRY(guest_text(a, b)), c);
     case TH_LOG:
       if (const std::string_view line = TH_TRY(guest_text(a, b)); logs_) write_guest_log(line);
       return 0;
@@ -231,6 +233,16 @@ Result<std::uint32_t> Invocation::owns(std::uint32_t input, std::variant<std::in
     return trapped("a key was looked up without a current partition, or in an input that the stage does not have");
   }
   return rows_->owns(input, key) ? 1 : 0;
+}
+
+Result<std::uint32_t> Invocation::zone_offset(std::string_view name, std::uint32_t time_address) {
+  // Hosts may have other rules than each other, or than when they made a partial.
+  if (stage_ != nullptr) return trapped("a time zone was used outside a handler or reducer");
+  constexpr std::size_t kLongestName = 255;
+  std::int64_t time_s = 0;
+  std::memcpy(&time_s, TH_TRY(guest_bytes(time_address, sizeof time_s)).data(), sizeof time_s);
+  if (!zone_ || zone_->name() != name) zone_ = find_system_zone(std::string(name.substr(0, kLongestName)));
+  return zone_ ? zone_->At(absl::FromUnixSeconds(time_s)).offset : abi::kNoZone;
 }
 
 std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::string_view message) const {

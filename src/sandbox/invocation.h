@@ -6,6 +6,7 @@
 #include "sandbox/native_code.h"
 #include "sandbox/native_turns.h"
 #include "sandbox/program.h"
+#include "sandbox/time_zones.h"
 #include "sandbox/watch.h"
 
 namespace th {
@@ -54,6 +55,7 @@ class Invocation {
   Result<bool> next_partition();
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::uint32_t address, std::uint32_t size);
   Result<std::uint32_t> owns(std::uint32_t input, std::variant<std::int64_t, std::string_view> key) const;
+  Result<std::uint32_t> zone_offset(std::string_view name, std::uint32_t time_address);
   std::unexpected<Error> guest_failure(std::uint32_t failure, std::string_view message) const;
 
   Result<std::span<std::byte>> guest_bytes(std::uint32_t address, std::uint64_t size) const;
@@ -79,6 +81,7 @@ class Invocation {
   enum class Position : std::uint8_t { before_partitions, in_partition, after_partitions };
   Position position_ = Position::before_partitions;
   std::uint64_t partition_rows_ = 0;
+  std::optional<absl::TimeZone> zone_;  // The last that the guest named.
   bool awaits_initial_memory_ = false;  // The next growth is to the size that the module declares.
 };
 

@@ -35,6 +35,7 @@ enum ThRequest {
   TH_OWNS_TEXT_KEY,
   TH_TAKE_EMITTED,
   TH_NEXT_COLUMNS,
+  TH_ZONE_OFFSET,
 };
 
 // A guest traps with an undefined instruction, and one of these in eax.

@@ -40,6 +40,7 @@ void Ledger::check(const Question& question, Moment asked, const Answer& answer)
     }
   }
   if (question.k == 0) return;
+  if (question.declared) return check_declared(marks, question.k, answer);
   check_top(marks, question.k, &Version::bucket, answer.top);
   if (answer.top_accounts) check_top(marks, question.k, &Version::account, *answer.top_accounts);
 }
@@ -103,6 +104,44 @@ void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, st
   std::ranges::sort(top, {}, [](const Answer::Total& total) { return std::pair(-total.sum, total.bucket); });
   top.resize(std::min(k, top.size()));
   if (top != given) verdict_.violate("top-K", "the top {} are not those of the rows that were counted", k);
+}
+
+// An even k ranks buckets by their sum in the first half of the hour. An odd one ranks those with two rows or more by
+// their sum for each row of the second half.
+void Ledger::check_declared(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer) {
+  struct Bucket {
+    std::int64_t sum = 0, early_sum = 0, rows = 0, late_rows = 0;
+  };
+  std::map<std::int64_t, Bucket> buckets;
+  std::map<std::int64_t, std::int64_t> accounts;
+  for (const std::int64_t mark : marks) {
+    if (mark == kAbsent) continue;
+    const Version& version = versions_[mark];
+    Bucket& bucket = buckets[version.bucket];
+    accounts[version.account] += version.amount;
+    bucket.sum += version.amount;
+    ++bucket.rows;
+    version.minute() < 30 ? bucket.early_sum += version.amount : ++bucket.late_rows;
+  }
+  std::vector<Answer::Total> top;
+  for (const auto& [key, bucket] : buckets) {
+    if (k % 2 == 0 || bucket.rows >= 2) top.push_back({key, bucket.sum});
+  }
+  std::ranges::stable_sort(top, [&](const Answer::Total& one, const Answer::Total& other) {
+    const Bucket& a = buckets[one.bucket];
+    const Bucket& b = buckets[other.bucket];
+    if (k % 2 == 0) return a.early_sum > b.early_sum;
+    return a.late_rows != 0 && (b.late_rows == 0 || a.sum * b.late_rows > b.sum * a.late_rows);
+  });
+  top.resize(std::min(k, top.size()));
+  std::vector<Answer::Total> lowest;
+  lowest.reserve(accounts.size());
+  for (const auto& [account, sum] : accounts) lowest.push_back({account, sum});
+  std::ranges::stable_sort(lowest, {}, &Answer::Total::sum);
+  lowest.resize(std::min(k, lowest.size()));
+  if (top != answer.top || lowest != answer.top_accounts) {
+    verdict_.violate("top-K", "the declared top {} are not those of the rows that were counted", k);
+  }
 }
 
 }  // namespace th::sim

@@ -35,6 +35,7 @@ struct Question {
   std::size_t k = 0;                                  // How many buckets to rank, if any.
   std::optional<std::int64_t> least_amount;
   std::optional<std::int64_t> from_minute;
+  bool declared = false;  // It asks for the rankings of the guest's Contest, and k is not 0.
 };
 
 // What clients wrote and were told, and from that the answers that P1, P2 and P4 allow. It knows nothing of the
@@ -92,6 +93,7 @@ class Ledger {
   void check_row(const Question& question, RowId id, std::int64_t seen, Moment asked);
   void check_top(const std::vector<std::int64_t>& marks, std::size_t k, std::int64_t Version::* key,
                  const std::vector<Answer::Total>& given);
+  void check_declared(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer);
 
   Verdict& verdict_;
   Moment clock_ = 0;

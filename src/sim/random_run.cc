@@ -180,6 +180,7 @@ class RandomRun {
   void call() {
     for (int left = random_.one_of({1, 1, 1, 1, 3}); left > 0 && stage_.callers.pending() < kMostPending; --left) {
       Question question{.k = random_.chance(0.3) ? random_.between(1, 5) : 0};
+      question.declared = question.k > 0 && stage_.callers.count() % 3 == 0;
       if (random_.chance(0.4)) question.accounts = some_accounts();
       const bool keyed = random_.chance(0.85);
       const Callers::CallNumber number = stage_.callers.prepare(std::move(question), keyed);
@@ -198,6 +199,7 @@ class RandomRun {
     const bool graded = random_.chance(0.7);
     for (int number = 0; number < kCalls; ++number) {
       Question question{.k = k, .from_minute = random_.below(30)};
+      question.declared = k > 0 && number % 4 == 3;
       if (graded) question.least_amount = static_cast<std::int64_t>(random_.below(16)) - 8;
       world_.after(number * 30ms, [this, question] {
         if (!suffering_ || stage_.callers.pending() >= kMostPending) return;

@@ -88,7 +88,7 @@ HttpRequest ask(const Question& question) {
   std::string filters = question.accounts ? fmt::format(R"(,"accounts":{})", *question.accounts) : "";
   if (question.least_amount) filters += fmt::format(R"(,"least_amount":{})", *question.least_amount);
   if (question.from_minute) filters += fmt::format(R"(,"from":"2026-01-01T00:{:02}:00Z")", *question.from_minute);
-  return with_body("POST", "/services/audit/audit", "application/json",
+  return with_body("POST", question.declared ? "/services/audit/contest" : "/services/audit/audit", "application/json",
                    fmt::format(R"({{"k":{}{}}})", question.k, filters));
 }
 

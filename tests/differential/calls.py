@@ -59,7 +59,7 @@ def to_call(schema: Schema, question: Question, in_query: bool) -> Call:
     path = f"/services/{SERVICE}/s{question.stage}"
     # A query has no way to write a list that ends with the empty string.
     if in_query and not any("" in cells for _, cells in lists.values()):
-        query = f"?k={question.k}&skip={question.skip}" + "".join(
+        query = f"?k={question.k}&skip={question.skip}&cut={question.cut}" + "".join(
             f"&{name}={query_list([column.text(cell) for cell in cells])}" for name, (column, cells) in lists.items()
         )
         query += f"&until={FINE_TIME}" if question.fine else ""
@@ -67,7 +67,7 @@ def to_call(schema: Schema, question: Question, in_query: bool) -> Call:
             return Call("GET", path + query, "")
     members = "".join(f',"{name}":[{",".join(map(column.json, cells))}]' for name, (column, cells) in lists.items())
     members += f',"until":"{FINE_TIME}"' if question.fine else ""
-    return Call("POST", path, f'{{"k":{question.k},"skip":{question.skip}{members}}}')
+    return Call("POST", path, f'{{"k":{question.k},"skip":{question.skip},"cut":{question.cut}{members}}}')
 
 
 def query_list(texts: list[str]) -> str:

@@ -18,10 +18,10 @@ struct Question {
   std::optional<std::vector<double>> floats;
   std::optional<std::vector<std::string>> strings;
   Keys<Key> keys;
-  std::int64_t k, skip;
+  std::int64_t k, skip, cut;
   std::optional<Instant> until;
   std::optional<std::int64_t> absent;  // No call gives it.
-  TH_FIELDS(conditions, integers, floats, strings, keys, k, skip, until, absent)
+  TH_FIELDS(conditions, integers, floats, strings, keys, k, skip, cut, until, absent)
 };
 
 struct Tuning {
@@ -29,6 +29,15 @@ struct Tuning {
   std::optional<Instant> until;
   TH_FIELDS(skip, until)
 };
+
+template <class T>
+T number(std::int64_t value) {
+  if constexpr (std::is_same_v<T, Time>) {
+    return Time(std::chrono::microseconds(value));
+  } else {
+    return T(value);
+  }
+}
 
 template <class Args>
 class Operands {
@@ -41,10 +50,8 @@ class Operands {
       return args_.floats->at(floats_++);
     } else if constexpr (std::is_same_v<T, std::string>) {
       return args_.strings->at(strings_++);
-    } else if constexpr (std::is_same_v<T, Time>) {
-      return Time(std::chrono::microseconds(take<std::int64_t>()));
     } else {
-      return T(args_.integers->at(integers_++));
+      return number<T>(args_.integers->at(integers_++));
     }
   }
 
@@ -79,6 +86,13 @@ T kept(const Cell& cell) {
 }
 
 inline Json list(const std::vector<Json>& items) { return items; }
+
+template <class Range, class Print>
+Json each_of(const Range& range, Print print) {
+  std::vector<Json> items;
+  for (const auto& item : range) items.push_back(print(item));
+  return items;
+}
 
 template <class T>
 Json printed(const T& value) {

@@ -10,13 +10,16 @@ import struct
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
+from datetime import date, timedelta
 from enum import IntEnum
+from fractions import Fraction
 from typing import Any
 
-from .schema import KEY, LABEL, SERIAL, Cell, Row
-from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Stage
+from .schema import AXIS, KEY, LABEL, SERIAL, Cell, Row
+from .stages import HISTOGRAM_EDGES, Holder, Kind, Measure, Member, Stage, Term
 
 QUANTILES = (0.0, 0.5, 0.875, 1.0)
+ZONE, ZONE_OFFSET_H = "Etc/GMT+5", -5
 WORD = 2**64 - 1
 MARK_COUNTS = Member(Holder.TALLY, (1,), (Measure(Kind.COUNT, KEY),))  # Over the second table.
 
@@ -26,6 +29,7 @@ class Compare(IntEnum):
 
 
 OPERATORS = (operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge)
+COMPARISONS = dict(zip(("==", "!=", "<", "<=", ">", ">="), OPERATORS, strict=True))
 
 
 @dataclass(frozen=True)
@@ -43,6 +47,7 @@ class Question:
     k: int = 1
     skip: int = 0
     fine: bool = False  # It has a last time that lies between two microseconds, after every row.
+    cut: int = 0  # See Stage.windows.
 
 
 def passing(rows: Iterable[Row], condition: Condition) -> list[Row]:
@@ -146,20 +151,69 @@ def nulls_first(key: Any) -> Any:
     return [(part is not None, part) for part in key] if isinstance(key, tuple) else (key is not None, key)
 
 
-def member_answer(member: Member, rows: list[Row], k: int) -> Any:
-    if member.holder is Holder.ALONE:
-        return value_of(member, rows)
+def first_day(unit: str, time: int) -> str:
+    """The calendar repeats every 400 years, which reaches the years that Python lacks."""
+    cycles, days = divmod((time // 3_600_000_000 + ZONE_OFFSET_H) // 24, 146_097)
+    day = date(1970, 1, 1) + timedelta(days)
+    if unit == "week":
+        day -= timedelta(day.weekday())
+    elif months := {"month": 1, "quarter": 3, "year": 12}.get(unit):
+        day = date(day.year, day.month - (day.month - 1) % months, 1)
+    return f"{day.year + 400 * cycles:04}-{day.month:02}-{day.day:02}"
+
+
+def rows_by_key(member: Member, rows: list[Row]) -> dict[Any, list[Row]]:
     key_of = operator.itemgetter(*member.keys)
-    if member.holder is Holder.LIST:
-        return [list(item) for item in sorted(map(key_of, rows), key=nulls_first)]
     groups = defaultdict(list)
     for row in rows:
-        groups[key_of(row)].append(row)
-    keys = sorted(groups, key=nulls_first)
-    if member.holder is not Holder.TALLY:
-        # The sort is stable, so ties stay with the smaller key first. Keys without a value come last.
-        keys = sorted(keys, key=lambda key: nulls_first(measured(member.measures[0], groups[key])), reverse=True)[:k]
-    return [[list(key) if isinstance(key, tuple) else key, value_of(member, groups[key])] for key in keys]
+        groups[first_day(member.unit, key_of(row)) if member.holder is Holder.CALENDAR else key_of(row)].append(row)
+    return groups
+
+
+def winners(member: Member, keys: list[Any], windows: list[dict[Any, list[Row]]], question: Question) -> list[Any]:
+    """`keys` ascend. Sorts are stable, so ties stay with the smaller key first."""
+    order = member.order
+
+    def value(term: Term, key: Any) -> Any:
+        return measured(member.measures[term.measure], windows[term.window].get(key, []))
+
+    def badness(key: Any) -> tuple[bool, Any]:
+        score = value(order.first, key)
+        if order.operator:
+            second = value(order.second, key)
+            score = score - second if order.operator == "-" else Fraction(score, second) if second else None
+        return (True, 0) if score is None else (False, score if order.lowest_first else -score)
+
+    for term, comparison, bound in order.conditions:
+        keys = [key for key in keys if (cell := value(term, key)) is not None and COMPARISONS[comparison](cell, bound)]
+    groups = defaultdict(list)
+    for key in keys:
+        groups[key[: order.group_parts] if order.group_parts else ()].append(key)
+    skip = question.skip if order.pages else 0
+    return [key for group in groups.values() for key in sorted(group, key=badness)[skip : skip + question.k]]
+
+
+def member_answers(member: Member, windows: list[list[Row]], question: Question) -> list[Any]:
+    """One for each window."""
+    if member.holder is Holder.ALONE:
+        return [value_of(member, rows) for rows in windows]
+    if member.holder in (Holder.LIST, Holder.LATEST):
+        lists = [sorted(map(operator.itemgetter(*member.keys), rows), key=nulls_first) for rows in windows]
+        if member.holder is Holder.LATEST:
+            lists = [sorted(lists[0], key=lambda item: nulls_first(item[0]), reverse=True)[: question.k]]
+        return [list(map(list, items)) for items in lists]
+    groups = [rows_by_key(member, rows) for rows in windows]
+    keys = sorted({key for window in groups for key in window}, key=lambda key: order_of(member, key))
+    if member.holder in (Holder.TOP, Holder.LOCAL_TOP):
+        keys = winners(member, keys, groups, question)
+    return [
+        [[list(key) if isinstance(key, tuple) else key, value_of(member, window.get(key, []))] for key in keys]
+        for window in groups
+    ]
+
+
+def order_of(member: Member, key: Any) -> Any:
+    return (len(key), key) if member.holder is Holder.CALENDAR else nulls_first(key)
 
 
 def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell], question: Question) -> Any:
@@ -177,12 +231,22 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
         rows = [row for row in rows if row[KEY] in joined]
     if stage.skips and question.skip:
         rows = [row for row in rows if row[SERIAL] % question.skip]
-    members = [member_answer(member, rows, question.k) for member in stage.members]
+    windows = [rows]
+    if stage.windows:
+        windows = [passing(rows, Condition(AXIS, side, (question.cut,))) for side in (Compare.GE, Compare.LT)]
+        windows = [*windows, rows][: stage.windows]
+    if stage.distinct:
+        read = operator.itemgetter(*stage.columns)
+        windows = [list({read(row): row for row in window}.values()) for window in windows]
+    by_member = [member_answers(member, windows, question) for member in stage.members]
+    if stage.windows:
+        return list(map(list, zip(*by_member, strict=True)))
+    members = [only for [only] in by_member]
     if stage.counts_marks:
         owners: list[Row] = list(marks.items())
         if question.keys is not None:
             owners = passing(owners, Condition(KEY, Compare.IN, question.keys))
-        members.append(member_answer(MARK_COUNTS, owners, question.k))
+        members += member_answers(MARK_COUNTS, [owners], question)
     if stage.then is None:
         return members
     if stage.bound:
@@ -190,5 +254,4 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
         bound = Condition(column, Compare.IN) if members[0] is None else Condition(column, Compare.GE, (members[0],))
         bounded = replace(question, stage=stage.then, conditions=(*question.conditions, bound))
         return answer(stages, table, marks, bounded)
-    winners = tuple(key for key, _ in members[0])
-    return answer(stages, table, marks, Question(stage.then, question.conditions, winners, question.k, question.skip))
+    return answer(stages, table, marks, replace(question, stage=stage.then, keys=tuple(key for key, _ in members[0])))

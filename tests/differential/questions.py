@@ -144,14 +144,16 @@ class StandingQuestion:
 
     def _moved_on(self) -> Question:
         random = self._random
-        bounds = zip(self._edges, self._windows.next(), strict=True)
+        window = self._windows.next()
+        bounds = zip(self._edges, window, strict=True)
         conditions = [Condition(AXIS, compare, (in_64_bits(edge),)) for compare, edge in bounds if edge is not None]
         for first, choices in self._filters:
             conditions.append(random.choice(choices) if choices else self._condition(first.column, first.compare))
         if self._keys is not None and random.random() < self._new_keys_chance:
             self._keys = self._key_list()
         k, skip = random.choice(self._ks), random.choice(self._skips)
-        return Question(self._stage, tuple(conditions), self._keys, k, skip, self._fine)
+        edges = [self._sample(AXIS) if edge is None else in_64_bits(edge) for edge in window]
+        return Question(self._stage, tuple(conditions), self._keys, k, skip, self._fine, sum(edges) // 2)
 
     def _comparison(self, at: int) -> Compare:
         nulls = 1 if self._schema.columns[at].nullable else 0.1

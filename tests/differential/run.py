@@ -26,7 +26,7 @@ from .questions import SECOND, StandingQuestion
 from .schema import AXIS, EXACT_NUMBERS, KEY, Row, Type, draw_schema, weighted
 from .shapes import YEAR_2024_US, any_size
 from .source import service_source
-from .stages import LOOKUP, Stage, draw_stages
+from .stages import LOOKUP, Order, Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
 from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
@@ -163,7 +163,7 @@ class Run:
     # ---- Questions
 
     def _draw_question(self) -> StandingQuestion:
-        stage = self._random.choice([1, *range(1, STAGES)] * 3 + [0])
+        stage = self._random.choice([1, *range(1, len(self._stages))] * 3 + [0])
         timeline, sample = self._table.source.timeline, self._table.sample
         for _ in range(3):  # Questions that select no rows would otherwise be nearly half of all.
             drawn = StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
@@ -247,6 +247,8 @@ class Run:
         self.outcome.counts["answers"] += 1
         self.outcome.counts["answers_of_two_tables"] += stage.joins_owners or stage.counts_marks
         self.outcome.counts[f"answers_of_{stage.function.value}"] += 1
+        self.outcome.counts["answers_of_declared_rankings"] += stage.members[0].order != Order()
+        self.outcome.counts["answers_of_windows"] += stage.windows > 0
         self.outcome.counts["answers_of_lookups"] += stage.join == LOOKUP
         self.outcome.counts["answers_of_no_rows"] += right[-1] == self._model([], question)
         if response.status != 200:

@@ -5,8 +5,22 @@ from __future__ import annotations
 from dataclasses import replace
 from pathlib import Path
 
+from .model import ZONE
 from .schema import AXIS, KEY, LABEL, OWNERS, SERIAL, TABLE, Column, Schema, Type
-from .stages import HISTOGRAM_EDGES, LOOKUP, Filling, Function, Holder, Kind, Measure, Member, Reading, Stage
+from .stages import (
+    HISTOGRAM_EDGES,
+    LOOKUP,
+    Filling,
+    Function,
+    Holder,
+    Kind,
+    Measure,
+    Member,
+    Order,
+    Reading,
+    Stage,
+    Term,
+)
 
 VALUE_TYPES = {
     Type.INT32: "std::int32_t",
@@ -24,6 +38,10 @@ def value_type(column: Column) -> str:
 
 def cell_type(column: Column) -> str:
     return f"std::optional<{value_type(column)}>" if column.nullable else value_type(column)
+
+
+def operand_type(column: Column) -> str:
+    return "std::int64_t" if column.type is Type.INT32 else value_type(column)
 
 
 def measure_type(schema: Schema, measure: Measure) -> str:
@@ -58,6 +76,8 @@ def key_type(schema: Schema, member: Member) -> str:
 def declaration(schema: Schema, member: Member, name: str) -> str:
     if member.holder is Holder.LIST:
         return f"List<{key_type(schema, member)}> {name};"
+    if member.holder is Holder.LATEST:
+        return f"LatestRows<{', '.join(f't::c{at}' for at in member.keys)}> {name};"
     types = [measure_type(schema, measure) for measure in member.measures]
     value, record = types[0], ""
     if len(types) > 1:
@@ -69,6 +89,8 @@ def declaration(schema: Schema, member: Member, name: str) -> str:
         )
     if member.holder is Holder.ALONE:
         return f"{record}{value} {name};"
+    if member.holder is Holder.CALENDAR:
+        return f"{record}CalendarTally<{value}> {name};"
     key = f"t::c{KEY}" if member.holder is Holder.LOCAL_TOP else key_type(schema, member)
     return f"{record}{member.holder.value}<{key}, {value}> {name};"
 
@@ -76,6 +98,8 @@ def declaration(schema: Schema, member: Member, name: str) -> str:
 def adding(schema: Schema, member: Member, name: str, index: str) -> str:
     """Statements that add to the member. The cell or slice of column n is `cn`, followed by `index`."""
     target = f"out.{name}"
+    if member.holder is Holder.LATEST:
+        return f"{target}.add(cells);"
     if member.holder is Holder.LIST:
         cells = ", ".join(kept(schema, at, index) for at in member.keys)
         return f"{target}.push_back({{{cells}}});"
@@ -134,6 +158,8 @@ def detour(schema: Schema, member: Member, name: str) -> tuple[str, str]:
 
 
 def reading(schema: Schema, member: Member, name: str) -> str:
+    if member.holder is Holder.CALENDAR:
+        return f'printed(all.{name}.by(CalendarUnit::{member.unit}, NamedZone("{ZONE}")))'
     if member.reading is not Reading.OWN:
         return f"{member.reading.value}(all.{name})"
     holder = "Tally" if member.holder is Holder.TALLY else "Top"
@@ -201,7 +227,8 @@ def loop(schema: Schema, stage: Stage) -> str:
             return f"auto [{cells}] = cells; {body}"
         key = f"[[maybe_unused]] const auto c{KEY} = rows.key(); " if stage.function is Function.KEY else ""
         first, unjoined = joining(schema, stage)
-        return f"{key}{first}for (auto [{cells}] : rows) {{ {unjoined}{body} }}"
+        rows = "rows.distinct()" if stage.distinct else "rows"
+        return f"{key}{first}for (auto [{cells}] : {rows}) {{ {unjoined}{body} }}"
     whole = " ".join(adding(schema, member, name, "") for member, name in named if member.by_slices)
     single = " ".join(adding(schema, member, name, "[i]") for member, name in named if not member.by_slices)
     if single:
@@ -209,10 +236,29 @@ def loop(schema: Schema, stage: Stage) -> str:
     return f"for (auto [{cells}] : rows.chunks()) {{ {whole} }}"
 
 
+def ranking(schema: Schema, member: Member, name: str) -> str:
+    """The statement that says which keys a top keeps."""
+    order, calls = member.order, ""
+
+    def spelled(term: Term) -> str:
+        return f"out.{name}.measure(&Partial::{name.upper()}::v{term.measure}).in_window({term.window})"
+
+    if (order.first, order.operator) != (Order().first, ""):
+        calls += f".by({spelled(order.first)}{order.operator and f' {order.operator} {spelled(order.second)}'})"
+    for term, comparison, value in order.conditions:
+        unit = measure_type(schema, member.measures[term.measure]).partition("<")[2][:-1] or "std::int64_t"
+        calls += f".having({spelled(term)} {comparison} number<{unit}>({value}))"
+    calls += ".lowest_first()" if order.lowest_first else ""
+    calls += f".per_group<{order.group_parts}>()" if order.group_parts else ""
+    calls += ".skip(args.skip)" if order.pages else ""
+    return f"out.{name}{calls}.keep(args.k); "
+
+
 def functions(schema: Schema, stage: Stage) -> list[str]:
     """The lines that say what the hosts run."""
     named = [(member, f"m{at}") for at, member in enumerate(stage.members)]
-    keeps = "".join(f"out.{name}.keep(args.k); " for m, name in named if m.holder in (Holder.TOP, Holder.LOCAL_TOP))
+    ranked = (Holder.TOP, Holder.LOCAL_TOP, Holder.LATEST)
+    keeps = "".join(ranking(schema, member, name) for member, name in named if member.holder in ranked)
     before, after = map("".join, zip(*(detour(schema, *each) for each in named), strict=True))
     name, taken, lines = stage.function.value, "Args" if stage.keeps_inside else "Tuning", []
     if not stage.keeps_inside:
@@ -241,7 +287,14 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
         names.append("marks")
         declarations.append("Tally<std::optional<std::string>, Count> marks;")
         readings.append("printed(all.marks)")
-    if stage.then is None:
+    plan, taken = "scan(filter(args)).keys(args.keys)", "const Partial& all"
+    if stage.windows:
+        cut = f"number<{operand_type(schema.columns[AXIS])}>(args.cut)"
+        windows = [f"t::c{AXIS} >= {cut}", f"t::c{AXIS} < {cut}", "Filter{}"][: stage.windows]
+        plan, taken = f"{plan}.windows({{{', '.join(windows)}}})", "std::span<const Partial> windows"
+        each = f"[](const Partial& all) {{ return list({{{', '.join(readings)}}}); }}"
+        outcome, result = "Response", f"json(each_of(windows, {each}))"
+    elif stage.then is None:
         outcome, result = "Response", f"json(list({{{', '.join(readings)}}}))"
     elif stage.bound:
         column = f"t::c{stage.members[0].measures[0].column}"
@@ -260,9 +313,9 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
             if stage.asks_for_room
             else []
         ),
-        "static Plan handle(const Request&, const Args& args) { return scan(filter(args)).keys(args.keys); }",
+        f"static Plan handle(const Request&, const Args& args) {{ return {plan}; }}",
         *functions(schema, stage),
-        f"static {outcome} reduce(const Args& args, const Partial& all) {{ return {result}; }}",
+        f"static {outcome} reduce(const Args& args, {taken}) {{ return {result}; }}",
     ]
     routes = "".join(f'TH_ROUTE("{method} /s{number}", S{number});\n' for method in ("GET", "POST"))
     return f"struct S{number} {{\n" + "".join(f"  {line}\n" for line in lines) + "};\n" + routes
@@ -273,7 +326,7 @@ def service_source(schema: Schema, stages: list[Stage]) -> str:
     for at, column in enumerate(schema.columns):
         kind = "PartitionColumn" if at == KEY else "Column"
         columns += f'constexpr {kind}<"{TABLE}.{column.name}", {cell_type(column)}> c{at};\n'
-        operand = "std::int64_t" if column.type is Type.INT32 else value_type(column)
+        operand = operand_type(column)
         cases += (
             f"    if (at[i] == {at}) all = all && condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
         )

@@ -26,6 +26,8 @@ class Holder(Enum):
     TOP = "Top"
     LOCAL_TOP = "LocalTop"
     LIST = "List"
+    LATEST = "LatestRows"
+    CALENDAR = "CalendarTally"
 
 
 class Function(Enum):
@@ -80,8 +82,29 @@ class Measure:
 
 
 @dataclass(frozen=True)
+class Term:
+    """One of a member's measures, by its place, in one of the stage's windows."""
+
+    measure: int
+    window: int = 0
+
+
+@dataclass(frozen=True)
+class Order:
+    """What `rank` declares for a top, beside how many keys it keeps."""
+
+    first: Term = Term(0)
+    operator: str = ""  # Or "-" or "/", and then there is a second term.
+    second: Term = Term(0)
+    lowest_first: bool = False
+    conditions: tuple[tuple[Term, str, int], ...] = ()
+    group_parts: int = 0
+    pages: bool = False  # It skips as many keys as the argument `skip` says.
+
+
+@dataclass(frozen=True)
 class Member:
-    """One member of a Partial. A List has its item's columns as `keys`."""
+    """One member of a Partial. A List or LatestRows has its item's columns as `keys`."""
 
     holder: Holder
     keys: tuple[int, ...]
@@ -90,6 +113,8 @@ class Member:
     filling: Filling = Filling.DIRECT
     reading: Reading = Reading.LOOP
     wide_key: bool = False  # The key's parts are optional, and its integers have 64 bits, whatever their columns.
+    order: Order = Order()
+    unit: str = "day"  # Of a CalendarTally.
 
 
 @dataclass(frozen=True)
@@ -105,6 +130,8 @@ class Stage:
     joins_owners: bool = False
     counts_marks: bool = False  # A last member counts the rows of the second table by their mark.
     keeps_inside: bool = False  # `partition` calls keep() itself, in place of `rank`.
+    windows: int = 0  # It has the first few of these: the rows from the argument `cut` on, those before it, and all.
+    distinct: bool = False  # `key` takes each different row once.
 
     @property
     def grouped(self) -> bool:
@@ -112,6 +139,8 @@ class Stage:
 
     @property
     def columns(self) -> list[int]:
+        if self.members[0].holder is Holder.LATEST:
+            return list(self.members[0].keys)
         read = {at for member in self.members for at in (*member.keys, *(each.column for each in member.measures))}
         if self.join or self.function is Function.KEY:
             read.add(KEY)
@@ -121,7 +150,9 @@ class Stage:
 
     @property
     def asks_for_room(self) -> bool:
-        """A lone Top keeps the default budget, which a seed may shrink to force rounds and the shuffle."""
+        """A lone Top and declared ones keep the default budget, which a seed may shrink to force more rounds."""
+        if self.windows or self.members[0].order != Order():
+            return False
         return [member.holder for member in self.members] != [Holder.TOP] or self.then is not None or self.counts_marks
 
 
@@ -206,6 +237,77 @@ def draw_stage(random: Random, schema: Schema, earlier: list[Stage]) -> Stage:
     )
 
 
+def unit_of(schema: Schema, measure: Measure) -> int | None:
+    """Of a count or an exact sum: its decimal's scale, or -1 for integers."""
+    column = schema.columns[measure.column]
+    if measure.kind is Kind.COUNT:
+        return -1
+    if measure.kind is not Kind.SUM or measure.widened or column.type is Type.FLOAT:
+        return None
+    return column.scale if column.type is Type.DECIMAL else -1
+
+
+def draw_order(random: Random, schema: Schema, member: Member, windows: int) -> Order:
+    units = [unit_of(schema, measure) for measure in member.measures]
+    rankable = [at for at, measure in enumerate(member.measures) if measure.kind in RANKING_KINDS]
+    sums = [at for at, unit in enumerate(units) if unit is not None]
+
+    def term(places: list[int]) -> Term:
+        return Term(random.choice(places), random.randrange(max(windows, 1)))
+
+    operator = weighted(random, {"": 3, "-": 2, "/": 3})
+    first = term(sums if operator else rankable)
+    second = term([at for at in sums if operator != "-" or units[at] == units[first.measure]])
+    conditions = tuple(
+        (
+            term(rankable),
+            random.choice([">=", ">=", ">=", ">", "<", "<=", "==", "!="]),
+            random.choice([-1, 0, 1, 2, 3, 20]),
+        )
+        for _ in range(weighted(random, {0: 5, 1: 4, 2: 1}))
+    )
+    group_parts = random.randrange(len(member.keys)) or random.randrange(len(member.keys))
+    return Order(first, operator, second, random.random() < 0.4, conditions, group_parts, random.random() < 0.4)
+
+
+def draw_declared_top(random: Random, schema: Schema, windows: int) -> Member:
+    """It has a count and a sum of columns that may be null or negative, so a denominator may be zero or below."""
+    member = draw_member(random, schema, weighted(random, {Holder.TOP: 4, Holder.LOCAL_TOP: 1}), False)
+    more = [Measure(kind, draw_column_of(random, schema, EXACT_NUMBERS)) for kind in (Kind.COUNT, Kind.SUM)]
+    keys = member.keys
+    if member.holder is Holder.TOP and random.random() < 0.7:
+        keys = (*keys[: random.choice([0, 0, 1, 1, 2])], LABEL)
+    reading = Reading.LOOP if member.reading is Reading.OWN else member.reading
+    member = replace(member, keys=keys, measures=(*member.measures[:2], *more), reading=reading)
+    return replace(member, order=draw_order(random, schema, member, windows))
+
+
+def draw_declared(random: Random, schema: Schema) -> Stage:
+    function = weighted(random, {Function.ROW: 6, Function.KEY: 2, Function.PARTITION: 1})
+    windows = weighted(random, {0: 6, 1: 1, 2: 3, 3: 2})
+    members = [draw_declared_top(random, schema, windows) for _ in range(weighted(random, {1: 4, 2: 1}))]
+    if random.random() < 0.4:
+        members.append(replace(draw_member(random, schema, weighted(random, HOLDERS), False), reading=Reading.LOOP))
+    return Stage(function, tuple(members), windows=windows, distinct=function is Function.KEY and random.random() < 0.5)
+
+
+def draw_recipe(random: Random, schema: Schema) -> Stage:
+    """The latest rows, a calendar, or a count of distinct partition keys."""
+    if random.random() < 0.3:
+        return Stage(
+            Function.KEY,
+            (Member(Holder.TOP, (random.choice([LABEL, 6, 8]),), (Measure(Kind.COUNT, KEY),)),),
+            distinct=True,
+        )
+    if schema.columns[AXIS].type is Type.TIME and random.random() < 0.4:
+        measures = draw_member(random, schema, Holder.ALONE, False).measures
+        unit = random.choice(["day", "week", "month", "quarter", "year"])
+        return Stage(Function.ROW, (Member(Holder.CALENDAR, (AXIS,), measures, unit=unit),))
+    when = schema.order_by if schema.order_by is not None and random.random() < 0.8 else 5
+    others = random.sample([at for at in range(len(schema.columns)) if at != when], random.choice([1, 1, 3]))
+    return Stage(Function.ROW, (Member(Holder.LATEST, (when, *others), ()),), skips=SERIAL in others)
+
+
 def draw_join_with_owners(random: Random, schema: Schema) -> Stage:
     members = draw_members(random, schema)
     if random.random() < 0.35:
@@ -224,4 +326,4 @@ def draw_stages(random: Random, schema: Schema, count: int) -> list[Stage]:
     stages.append(draw_join_with_owners(random, schema))
     while len(stages) < count:
         stages.append(draw_stage(random, schema, stages))
-    return stages
+    return [*stages, draw_declared(random, schema), draw_declared(random, schema), draw_recipe(random, schema)]

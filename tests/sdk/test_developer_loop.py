@@ -65,9 +65,10 @@ def test_a_build_is_reused_until_a_header_outside_its_folder_changes(shop, tmp_p
     assert tallyhost("test", shop).stdout == "GET /second\n"
 
 
-def test_the_reference_quotes_examples_that_are_built():
-    examples = [" ".join(source.read_text().split()) for source in ROOT.glob("examples/*/*.cc")]
-    snippets = [" ".join(code.split()) for _, code in code_blocks("sdk.md")]
+@pytest.mark.parametrize("page", ["sdk.md", "recipes.md"])
+def test_the_reference_quotes_examples_that_are_built(page):
+    examples = [" ".join(source.read_text().split()) for source in ROOT.glob("examples/*/**/*.cc")]
+    snippets = [" ".join(code.split()) for language, code in code_blocks(page) if language == "cpp"]
     assert snippets
     for snippet in snippets:
         assert any(snippet in example for example in examples), snippet

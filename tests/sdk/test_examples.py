@@ -145,6 +145,39 @@ def test_risk_rankings(twin, accounts, route, key):
         assert twin.post(f"risk/{route}", {**body, "k": k}) == {"top": expected}, rows[:300]
 
 
+def test_risk_declared_rankings(twin: Twin, accounts: list[int]) -> None:
+    for rng, body, rows in random_selections(8, accounts, 12):
+        k, least = rng.choice([1, 20, 1000]), rng.choice([0, 3, 100])
+        counts = "count(*) AS count, count(*) FILTER (kind = 'chargeback') AS chargebacks"
+        for route, more, measures, order in [
+            ("bottom-merchants", {}, "sum(amount) AS sum", "ORDER BY 2"),
+            ("widest-merchants", {}, "count(DISTINCT account_id) AS accounts", "ORDER BY 2 DESC"),
+            (
+                "chargeback-rates",
+                {"min_count": least},
+                counts,
+                f"HAVING count >= {least} ORDER BY chargebacks / count DESC",
+            ),
+        ]:
+            expected = twin.sql(f"SELECT merchant_id, {measures} {rows} GROUP BY 1 {order}, 1 LIMIT {k}")
+            assert twin.post(f"risk/{route}", {**body, **more, "k": k}) == {"top": expected}, rows[:300]
+        place = "row_number() OVER (PARTITION BY country ORDER BY sum DESC, merchant_id)"
+        by_country: dict[str, list[object]] = {}
+        ranked = f"{rows} GROUP BY 1, 2 QUALIFY {place} <= {k} ORDER BY 3 DESC, 2"
+        for row in twin.sql(f"SELECT country, merchant_id, sum(amount) AS sum {ranked}"):
+            by_country.setdefault(row.pop("country"), []).append(row)
+        assert twin.post("risk/top-merchants-by-country", {**body, "k": k}) == by_country, rows[:300]
+
+
+def test_risk_movers(twin: Twin, accounts: list[int]) -> None:
+    for rng, body, rows in random_selections(9, accounts, 12):
+        k, start = rng.choice([1, 20, 1000]), datetime.fromisoformat(body["from"]).astimezone(UTC)
+        both = rows.replace(stamp(start), stamp(start - (datetime.fromisoformat(body["to"]) - start)), 1)
+        change = f"sum(if(ts >= '{stamp(start)}', amount, -amount)) AS change"
+        expected = twin.sql(f"SELECT merchant_id, {change} {both} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {k}")
+        assert twin.post("risk/movers", {**body, "k": k}) == {"top": expected}, rows[:300]
+
+
 def test_risk_of_one_merchant(twin: Twin, accounts: list[int]) -> None:
     [busiest] = twin.sql("SELECT merchant_id AS merchant FROM activity GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 1")
     for _, body, rows in random_selections(7, accounts, 5):

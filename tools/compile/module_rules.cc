@@ -31,6 +31,7 @@ constexpr auto kImports = std::to_array<AbiFunction>({
     {"offer_rows", "i", "i"},
     {"owns_int_key", "iI", "i"},
     {"owns_text_key", "iii", "i"},
+    {"zone_offset", "iii", "i"},
     {"log", "ii", "", ImportUse::anywhere_in_turns},
     {"fail", "iii", "", ImportUse::anywhere_in_turns},
     {"scratch", "", "i", ImportUse::anywhere_in_turns},

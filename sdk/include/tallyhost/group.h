@@ -18,6 +18,26 @@ namespace detail {
   fail_in_function("can read the rows of a Group only once: keep them with `const auto kept = rows.all()`");
 }
 
+// The order of a tally's keys, in which all NaNs are equal.
+struct SortsBefore {
+  template <class T>
+  static decltype(auto) sortable(const T& cell) {
+    if constexpr (std::is_same_v<T, double>) {
+      return to_ordered(cell);
+    } else if constexpr (std::is_same_v<T, std::optional<double>>) {
+      return cell ? std::optional(to_ordered(*cell)) : std::nullopt;
+    } else {
+      return cell;
+    }
+  }
+
+  template <class... Cells>
+  bool operator()(const std::tuple<Cells...>& a, const std::tuple<Cells...>& b) const {
+    const auto all = [](const Cells&... cells) { return std::tuple<decltype(sortable(cells))...>(sortable(cells)...); };
+    return std::apply(all, a) < std::apply(all, b);
+  }
+};
+
 template <auto Key, auto... Columns>
 class GroupReader : public OnePass<GroupReader<Key, Columns...>> {
  public:
@@ -92,6 +112,16 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
   std::vector<Kept> all() const {
     std::vector<Kept> rows;
     for (const auto& row : *this) rows.push_back(std::apply(keep, row));
+    return rows;
+  }
+
+  // Reads the rows, and gives each different one once. So `++out.accounts[merchant]` for each counts the keys that
+  // have a row with that merchant.
+  std::vector<Kept> distinct() const {
+    std::vector<Kept> rows = all();
+    std::ranges::sort(rows, detail::SortsBefore());
+    const auto same = [](const Kept& a, const Kept& b) { return !detail::SortsBefore()(a, b); };
+    rows.erase(std::ranges::unique(rows, same).begin(), rows.end());
     return rows;
   }
 

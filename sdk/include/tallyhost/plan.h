@@ -17,8 +17,11 @@ struct StageCall {
   std::uint32_t stage = 0;
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
-  std::string state;
+  std::string state;  // If the stage takes windows, the plan appends a byte with their number.
   std::vector<abi::Rank> ranks;
+  std::vector<abi::Ordering> orderings;
+  bool takes_windows = false;
+  std::uint32_t least_windows = 1;
 };
 
 template <class Stage>
@@ -66,6 +69,19 @@ class [[nodiscard]] Plan {
     return given.list() ? std::move(*this).keys(*given.list(), columns...) : std::move(*this);
   }
 
+  // Runs the stage once for each window, on the rows that also pass its filter, and all on one snapshot of each
+  // partition. Windows may overlap. reduce() then takes a std::span<const Partial>, with one for each window.
+  Plan windows(std::vector<Filter> each) && {
+    if (each.empty() || each.size() > abi::kMaxWindows || !windows_.empty()) {
+      fail("call windows() once, with 1 to 16 filters");
+    }
+    windows_ = std::move(each);
+    for (const Filter& window : windows_) {
+      if (window.left_out != nullptr) filter_.left_out = window.left_out;
+    }
+    return std::move(*this);
+  }
+
   // Runs another stage than the route's own. A reducer's plan must name one.
   template <class Stage>
   Plan run(const typename Stage::Args& args) && {
@@ -80,30 +96,42 @@ class [[nodiscard]] Plan {
   abi::Plan finish() && {
     if (!unspent_.value) fail("keys() and run() use up a plan and return a new one: return that instead");
     if (!call_) fail("this plan names no stage: add .run<Stage>(args)");
+    if (call_->takes_windows == windows_.empty()) {
+      fail("a plan has windows() if, and only if, its stage's reduce() takes a std::span<const Partial>");
+    }
+    if (call_->least_windows > std::max<std::size_t>(windows_.size(), 1)) {
+      fail("rank() names a window that the plan does not have");
+    }
+    if (call_->takes_windows) call_->state += static_cast<char>(windows_.size());
     abi::Plan plan{call_->stage,
                    std::move(keys_),
-                   {},
+                   by_input(filter_),
                    std::move(call_->args),
                    std::move(call_->state),
                    key_type_,
                    std::move(key_columns_),
                    std::move(call_->ranks),
-                   {},
+                   std::move(call_->orderings),
                    {}};
-    plan.filters.resize(call_->tables.size());
-    for (const auto& [table, condition] : filter_.conditions) {
-      if (std::ranges::count(call_->tables, table) == 0) {
-        fail("the plan filters on " + std::string(table) + '.' + condition.column +
-             ", but its stage has no such input");
-      }
-      for (std::size_t input = 0; input < plan.filters.size(); ++input) {
-        if (call_->tables[input] == table) plan.filters[input].push_back(condition);
-      }
-    }
+    for (const Filter& window : windows_) plan.windows.push_back(by_input(window));
     return plan;
   }
 
  private:
+  [[gnu::noinline]] abi::Window by_input(const Filter& filter) const {
+    abi::Window filters(call_->tables.size());
+    for (const auto& [table, condition] : filter.conditions) {
+      if (std::ranges::count(call_->tables, table) == 0) {
+        fail("the plan filters on " + std::string(table) + '.' + condition.column +
+             ", but its stage has no such input");
+      }
+      for (std::size_t input = 0; input < filters.size(); ++input) {
+        if (call_->tables[input] == table) filters[input].push_back(condition);
+      }
+    }
+    return filters;
+  }
+
   void select(abi::Values keys, abi::KeyType type) {
     if (keys_) {
       if (key_type_ != type) fail("keys() was given two lists of different types");
@@ -120,6 +148,7 @@ class [[nodiscard]] Plan {
   }
 
   Filter filter_;
+  std::vector<Filter> windows_;
   std::optional<abi::Values> keys_;
   std::optional<abi::KeyType> key_type_;
   std::vector<abi::KeyColumn> key_columns_;

@@ -9,7 +9,7 @@
 //   key(Group<...>, ..., Partial&)                runs for each partition key; or
 //   partition(Rows<...>, Partial&)                runs for each partition. Each of the three may take the Args first
 //   reduce(const Args&, const Partial&)           returns a Response, or a Plan for another stage
-//   rank(const Args&, Partial&)                   optional: calls keep() on the tops
+//   rank(const Args&, Partial&)                   optional: declares how the tops rank, and how many keys they keep
 //   row_args(const Args&), key_args, ...          optional: returns what that function gets in place of the Args
 //   static constexpr Budget budget{...}           optional: caps above the cluster's defaults
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <numeric>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,11 +18,13 @@
 #ifdef __wasm__
 #pragma clang attribute push(__attribute__((no_sanitize("integer", "float-cast-overflow"))), apply_to = function)
 #endif
+#include "tallyhost/calendar.h"
 #include "tallyhost/detail/arithmetic_checks.h"
 #include "tallyhost/detail/exports.h"
 #include "tallyhost/float_sum.h"
 #include "tallyhost/group.h"
 #include "tallyhost/json.h"
+#include "tallyhost/latest.h"
 #include "tallyhost/map.h"
 #include "tallyhost/route.h"
 #include "tallyhost/row.h"

@@ -54,6 +54,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   static constexpr abi::KeyKind kKeyKind = Base::kIntegerKey ? abi::KeyKind::integer : abi::KeyKind::bytes;
   static constexpr abi::Ranking kRanking = abi::Ranking::none;
   const void* site() const { return this; }
+  bool has_keys() const { return !Base::empty(); }
 
   void write(detail::Writer& out, abi::TallyHeader header) {
     const auto& index = this->index_;
@@ -67,7 +68,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     detail::write_columns(out, this->values_.view(), index.size());
   }
 
-  void read(const abi::TallyView& tally) {
+  void read(const abi::TallyView& tally, std::size_t window = 0) {
     for (std::size_t row = 0; row < tally.size(); ++row) {
       if constexpr (Tally::kIntegerKey) {
         this->index_.insert(tally.keys.narrow(row));
@@ -77,7 +78,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     }
     if (this->index_.size() != tally.size()) fail("the partial repeats a key");
     this->values_.grow_to(tally.size());
-    detail::read_columns(tally, this->values_.view());
+    detail::read_columns(tally, this->values_.view(), window);
     in_order_ = true;
   }
 
@@ -161,7 +162,10 @@ template <class Item>
 class List {
  public:
   [[gnu::always_inline]] void push_back(const Item& item) { ++items_[std::tie(item)]; }
-  bool empty() const { return items_.empty(); }
+  // An item of another window has a count of zero.
+  bool empty() const {
+    return items_.empty() || std::ranges::all_of(items_, [](const auto& item) { return item.second.value() == 0; });
+  }
 
   std::vector<Item> value() const {
     std::vector<Item> all;
@@ -176,8 +180,9 @@ class List {
   static constexpr abi::KeyKind kKeyKind = abi::KeyKind::bytes;
   static constexpr abi::Ranking kRanking = abi::Ranking::none;
   const void* site() const { return &items_; }
+  bool has_keys() const { return items_.has_keys(); }
   void write(detail::Writer& out, const abi::TallyHeader& header) { items_.write(out, header); }
-  void read(const abi::TallyView& tally) { items_.read(tally); }
+  void read(const abi::TallyView& tally, std::size_t window = 0) { items_.read(tally, window); }
 
  private:
   Tally<std::tuple<Item>, Count> items_;

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "cli/printing.h"
 #include "partial/settle.h"
+#include "partial/windows.h"
 #include "shard/run/plain_run.h"
 #include "tallyhost/abi/partial.h"
 #include "tallyhost/abi/show.h"
@@ -12,10 +13,10 @@ namespace {
 
 constexpr std::size_t kPartitionsShown = 16;
 
-Result<Disclosure> disclose(Bytes output, std::size_t sources, const abi::Budget& budget) {
+Result<Disclosure> undisclosed(Bytes output, const abi::Budget& budget) {
   Partial partial;
   TH_TRY(partial.add(std::move(output), budget));
-  return std::move(partial).disclose(static_cast<std::uint32_t>(sources), budget);
+  return std::move(partial).disclose(kUndisclosed, budget);
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
     shards.push_back({shards.size(), versions.emplace_back(tables_.version(partition)).get()});
   }
   const Bytes merged = TH_TRY(run_apart(bound, job, shards));
-  fmt::print(stderr, "  merged: {}\n", TH_TRY(show(bound.stage, merged)));
+  fmt::print(stderr, "  merged{}: {}\n", job.windows.empty() ? "" : ", window 0", TH_TRY(show(bound.stage, merged)));
   return scope_.program->reduce(bound.stage, {bound.state, merged}, allowance());
 }
 
@@ -62,14 +63,23 @@ Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::s
   const std::vector<PartitionId>& partitions = plan.targets.partitions;
   std::vector<Disclosure> hosts;
   for (std::size_t i = 0; i < partitions.size(); ++i) {
-    const auto output = run_plainly(*scope_.program, job, plan.targets, shards[i], limits_.longest_deadline);
-    if (!output) {
-      return fail(output.error().code, output.error().reason, "partition {}: {}", partitions[i], output.error().detail);
+    std::vector<Disclosure> windows;
+    for (std::size_t window = 0; window < std::max<std::size_t>(job.windows.size(), 1); ++window) {
+      Job part = job;
+      if (!job.windows.empty()) part.narrow_to(job.windows[window]);
+      const auto output = run_plainly(*scope_.program, part, plan.targets, shards[i], limits_.longest_deadline);
+      if (!output) {
+        return fail(output.error().code, output.error().reason, "partition {}: {}", partitions[i],
+                    output.error().detail);
+      }
+      windows.push_back(TH_TRY(undisclosed(output->partial, scope_.budget)));
+      if (i >= kPartitionsShown) continue;
+      fmt::print(stderr, "  partition {}{}, {} rows, {} bytes: {}\n", partitions[i],
+                 job.windows.empty() ? "" : fmt::format(", window {}", window), output->rows, output->partial.size(),
+                 TH_TRY(show(plan.stage, output->partial)));
     }
-    hosts.push_back(TH_TRY(disclose(output->partial, partitions.size(), scope_.budget)));
-    if (i >= kPartitionsShown) continue;
-    fmt::print(stderr, "  partition {}, {} rows, {} bytes: {}\n", partitions[i], output->rows, output->partial.size(),
-               TH_TRY(show(plan.stage, output->partial)));
+    const auto sources = static_cast<std::uint32_t>(partitions.size());
+    hosts.push_back(TH_TRY(disclose_together(windows, job.orderings, sources, scope_.budget)));
   }
   return TH_TRY(settle(hosts, scope_.budget)).partial;
 }

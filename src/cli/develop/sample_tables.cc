@@ -4,7 +4,7 @@
 #include "ingest/formats/schema_json.h"
 #include "ingest/write/write.h"
 #include "os/disk/local_files.h"
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 namespace th::develop {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 #include "cli/export/layout.h"
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 namespace th::load {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/load/whole_file.h"
 
 #include "ingest/formats/read_rows.h"
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 namespace th::load {
 

@@ -21,9 +21,9 @@
 #include "os/process/process_compiler.h"
 #include "os/process/process_monitor.h"
 #include "os/process/stop_watchdog.h"
-#include "os/process/time_zones.h"
 #include "os/store/encryption.h"
 #include "os/store/external_store.h"
+#include "sandbox/time_zones.h"
 #include "wal/wal.h"
 
 namespace th {

@@ -7,6 +7,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/host/composite_run.h"
 #include "shard/run/stage_run.h"
 
 namespace th {
@@ -208,7 +209,9 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  if (!accepted.order.targets.keys && can_reuse(*program, accepted.job)) dry_runs_.note(accepted.order.job);
+  if (!accepted.order.targets.keys && can_reuse(*program, accepted.job) && accepted.job.windows.empty() &&
+      !accepted.job.latest_by)
+    dry_runs_.note(accepted.order.job);
   auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
@@ -223,8 +226,12 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .deadline = deadline,
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
-  auto done = comparison_.watch(setup, std::move(on_outcome));
-  runner_.run(std::move(setup), std::move(done));
+  const auto run_simple = [this](OrderRun::Setup simple, Fn<void(OrderRun::Outcome)> then) {
+    auto done = comparison_.watch(simple, std::move(then));
+    runner_.run(std::move(simple), std::move(done));
+  };
+  if (!is_composite(setup.job)) return run_simple(std::move(setup), std::move(on_outcome));
+  run_composite(env_, scheduler_, run_simple, std::move(setup), std::move(on_outcome));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

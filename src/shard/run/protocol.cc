@@ -4,6 +4,12 @@
 
 namespace th {
 
+void Job::narrow_to(const Window& window) {
+  for (std::size_t input = 0; input < std::min(inputs.size(), window.size()); ++input) {
+    std::ranges::copy(window[input], std::back_inserter(inputs[input].filters));
+  }
+}
+
 void Targets::copy_keys(std::size_t position, abi::Values& out) const {
   const auto copy = [&]<class List>(const List& all) {
     List& list = std::holds_alternative<List>(out) ? std::get<List>(out) : out.emplace<List>();

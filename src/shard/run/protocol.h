@@ -33,6 +33,8 @@ inline PrincipalId principal_of(FlowId flow) { return PrincipalId(static_cast<st
 
 // What all hosts of a plan do.
 struct Job {
+  using Window = std::vector<std::vector<BoundFilter>>;  // For each input, filters beside its own.
+
   Digest native{};
   FlowId flow;
   std::uint32_t stage = 0;
@@ -43,6 +45,12 @@ struct Job {
   std::vector<abi::Rank> ranks;
   std::uint32_t partitions = 1;  // Of the cluster.
   Bytes forecast;                // For Partial::disclose() and Merger::start(). It has no effect on the partial.
+  // These three are for shard/host/composite_run.h alone. See abi::Plan.
+  std::vector<abi::Ordering> orderings;
+  std::vector<Window> windows;
+  std::optional<ColumnId> latest_by;  // The order column, if only the rows that are highest in it can matter.
+
+  void narrow_to(const Window& window);
 };
 
 // Partitions to scan, and for each the keys to scan in it.

@@ -52,7 +52,7 @@ struct Audit {
     out.top_accounts.keep(args.k);
   }
 
-  static void add_mark(std::int64_t mark, Partial& out) {
+  static void add_mark(std::int64_t mark, auto& out) {
     Word& word = out.words[mark / kMarksPerWord];
     ++word.count;
     word.bits += std::int64_t{1} << (mark % kMarksPerWord);
@@ -86,3 +86,54 @@ struct Audit {
   }
 };
 TH_ROUTE("POST /audit", Audit);
+
+// The same rows under declared rankings, and in a second window those of the later half of the hour. The words of the
+// first window decide every ranking, so they also show whether both windows saw one snapshot.
+struct Contest {
+  using Args = Audit::Args;
+  struct Totals {
+    Sum<> sum;
+    Count count;
+    TH_FIELDS(sum, count)
+  };
+  struct Partial {
+    Tally<std::int64_t, Audit::Word> words;
+    Top<std::int64_t, Totals> top;
+    LocalTop<marks::account, Sum<>> top_accounts;
+    TH_FIELDS(words, top, top_accounts)
+  };
+
+  static Plan handle(const Request& request, Args args) {
+    args.accepted = accepted_at(request);
+    return scan(marks::ts >= args.from, marks::amount >= args.least_amount)
+        .keys(args.accounts)
+        .windows({Filter{}, marks::ts >= parse_time("2026-01-01T00:30:00Z")})
+        .run<Contest>(args);
+  }
+
+  // As Ledger::check_declared().
+  static void rank(const Args& args, Partial& out) {
+    const auto sum = out.top.measure();
+    const auto count = out.top.measure(&Totals::count);
+    if (args.k % 2 == 0) out.top.by(sum - sum.in_window(1));
+    if (args.k % 2 == 1) out.top.by(sum / count.in_window(1)).having(count >= 2);
+    out.top.keep(args.k);
+    out.top_accounts.lowest_first().keep(args.k);
+  }
+
+  static void row(Row<marks::account, marks::mark, marks::bucket, marks::amount> row, Partial& out) {
+    auto [account, mark, bucket, amount] = row;
+    Audit::add_mark(mark, out);
+    add_to_each(out.top[bucket], amount);
+    out.top_accounts[account] += amount;
+  }
+
+  static Response reduce(const Args& args, std::span<const Partial> windows) {
+    const Partial& all = windows[0];
+    return json({{"accepted", args.accepted},
+                 {"words", table(all.words, "index")},
+                 {"top", table(all.top, "bucket")},
+                 {"top_accounts", table(all.top_accounts, "account", "sum")}});
+  }
+};
+TH_ROUTE("POST /contest", Contest);

@@ -40,6 +40,9 @@ u32 w2c_tallyhost_owns_int_key(struct w2c_tallyhost* self, u32 input, u64 key) {
 u32 w2c_tallyhost_owns_text_key(struct w2c_tallyhost* self, u32 input, u32 address, u32 size) {
   return th_request(self, TH_OWNS_TEXT_KEY, input, address, size);
 }
+u32 w2c_tallyhost_zone_offset(struct w2c_tallyhost* self, u32 address, u32 size, u32 time) {
+  return th_request(self, TH_ZONE_OFFSET, address, size, time);
+}
 void w2c_tallyhost_log(struct w2c_tallyhost* self, u32 address, u32 size) {
   th_request(self, TH_LOG, address, size, 0);
 }

@@ -105,9 +105,10 @@ void write_columns(Writer& out, Values values, std::size_t rows) {
 
 // `values` are new, one for each key of the tally.
 template <class Values>
-void read_columns(const abi::TallyView& tally, Values values) {
+void read_columns(const abi::TallyView& tally, Values values, std::size_t window) {
   using Value = std::remove_cvref_t<decltype(values[0])>;
-  auto column = tally.columns.begin();
+  const std::size_t first = std::min(window * count_measures<Value>(), tally.columns.size());
+  auto column = tally.columns.begin() + static_cast<std::ptrdiff_t>(first);
   each_measure<Value>([&](auto pick) {
     constexpr abi::ColumnHeader kColumn = std::remove_cvref_t<decltype(pick(values[0]))>::kColumn;
     if (column == tally.columns.end() || column->header != kColumn) fail("the partial is not of this stage");

@@ -24,6 +24,7 @@ TH_IMPORT("next_partition") std::uint32_t next_partition();
 TH_IMPORT("next_chunk") std::uint32_t next_chunk(std::uint32_t input, void* buffer, std::uint32_t size);
 TH_IMPORT("owns_int_key") std::uint32_t owns_int_key(std::uint32_t input, std::int64_t key);
 TH_IMPORT("owns_text_key") std::uint32_t owns_text_key(std::uint32_t input, const char* key, std::uint32_t size);
+TH_IMPORT("zone_offset") std::int32_t zone_offset(const char* name, std::uint32_t size, const std::int64_t* time_s);
 TH_IMPORT("log") void log(const char* data, std::uint32_t size);
 [[noreturn]] TH_IMPORT("fail") void fail(std::uint32_t failure, const char* data, std::uint32_t size);
 

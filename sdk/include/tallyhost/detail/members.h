@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/podium.h"
 #include "tallyhost/detail/shape.h"
 
 namespace tallyhost::detail {
@@ -35,7 +36,7 @@ void write_partial(Partial& partial) {
 }
 
 template <class Partial>
-void read_partial(std::string_view bytes, Partial& partial) {
+void read_partial(std::string_view bytes, Partial& partial, std::size_t window = 0) {
   const auto tallies = abi::PartialReader::read(bytes);
   if (!tallies) fail("the merged partial is malformed");
   if (tallies->empty()) return;
@@ -43,9 +44,9 @@ void read_partial(std::string_view bytes, Partial& partial) {
   each_field(partial, [&]<class Member>(std::string_view name, Member& member) {
     if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
     if constexpr (Keyed<Member>) {
-      member.read(*tally);
+      member.read(*tally, window);
     } else if (tally->size() == 1) {
-      read_columns(*tally, &member);
+      read_columns(*tally, &member, window);
     }
     ++tally;
   });
@@ -70,7 +71,7 @@ abi::TallyLayout layout_of(std::string_view name) {
 template <class Member>
 bool is_untouched(const Member& member) {
   if constexpr (Keyed<Member>) {
-    return member.empty();
+    return !member.has_keys();
   } else {
     bool untouched = true;
     each_measure<Member>([&](auto pick) {
@@ -85,28 +86,67 @@ bool is_untouched(const Member& member) {
   }
 }
 
-using Keeps = std::vector<std::uint32_t>;  // For each member, how many of its keys the reducer wants.
+template <class Member>
+concept AnyTop = requires(Member member) { member.declared(); };
+
+using Keeps = std::vector<std::uint32_t>;  // For each member, the `keep` of its abi::Rank.
+
+// What rank() has declared, as a plan takes it.
+struct Rankings {
+  std::vector<abi::Rank> ranks;
+  std::vector<abi::Ordering> orderings;
+  std::string declarations;   // Of each top, for the reducer.
+  std::uint32_t windows = 1;  // They name none beyond so many.
+
+  // The next member is a top. The reducer ranks once more whatever keys reach it.
+  [[gnu::noinline]] void add(const Declaration& declared, bool takes_a_rank) {
+    abi::Writer(declarations).put(declared);
+    windows = std::max(windows, declared.windows);
+    const bool plain = takes_a_rank && declared.is_plain();
+    const bool drops_keys = declared.depth() != abi::kKeepAll || !declared.ordering.conditions.empty();
+    if (!plain && drops_keys && !declared.names_sparse) {
+      abi::Ordering& ordering = orderings.emplace_back(declared.ordering);
+      ordering.tally = static_cast<std::uint32_t>(ranks.size());
+      ordering.keep = declared.depth();
+    }
+    ranks.push_back({plain ? declared.depth() : abi::kKeepAll});
+  }
+};
 
 template <HasRank Stage>
-Keeps keeps_of(const typename Stage::Args& args) {
+Rankings rankings_of(const typename Stage::Args& args) {
   const auto partial = std::make_unique<typename Stage::Partial>();
   Stage::rank(args, *partial);
-  Keeps keeps;
-  each_field(*partial, [&](std::string_view name, const auto& member) {
+  Rankings rankings;
+  each_field(*partial, [&]<class Member>(std::string_view name, const Member& member) {
     if (!is_untouched(member)) {
-      fail(std::string(type_name<Stage>()) + "::rank() adds to " + std::string(name) + ", but may only call keep()");
+      fail(std::string(type_name<Stage>()) + "::rank() adds to " + std::string(name) +
+           ", but may only declare rankings");
     }
-    keeps.push_back(abi::kKeepAll);
-    if constexpr (requires { member.kept(); }) keeps.back() = member.kept();
+    if constexpr (AnyTop<Member>) {
+      static_assert(
+          !HasWindows<Stage> || !requires { typename Member::Kept; }, "a stage with windows has no LatestRows");
+      rankings.add(member.declared(), Member::kRanking != abi::Ranking::none && !HasWindows<Stage>);
+    } else {
+      rankings.ranks.emplace_back();
+    }
   });
-  return keeps;
+  return rankings;
 }
 
 template <class Partial>
 void apply_keeps(const Keeps& keeps, Partial& partial) {
-  each_field(partial, [next = keeps.begin()](std::string_view /*name*/, auto& member) mutable {
-    if constexpr (requires { member.kept(); }) member.keep(*next);
+  each_field(partial, [next = keeps.begin()]<class Member>(std::string_view /*name*/, Member& member) mutable {
+    if constexpr (AnyTop<Member>) member.keep(*next);
     ++next;
+  });
+}
+
+template <class Partial>
+void apply_declarations(std::string_view declarations, Partial& partial) {
+  abi::Reader in(declarations);
+  each_field(partial, [&]<class Member>(std::string_view /*name*/, Member& member) {
+    if constexpr (AnyTop<Member>) member.declare(in.get<Declaration>());
   });
 }
 

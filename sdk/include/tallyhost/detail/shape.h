@@ -3,6 +3,7 @@
 // Finds out which of row(), key() and partition() a stage has, and what it takes. A mistake in them is one compile
 // error, which names the function and says what to write.
 
+#include <span>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
@@ -173,6 +174,12 @@ template <class Stage, class Partial = typename Stage::Partial>
 concept HasRank = requires(const typename Stage::Args& args, Partial& partial) {
   { Stage::rank(args, partial) } -> std::same_as<void>;
 };
+
+// Its reducer takes a Partial for each of the plan's windows.
+template <class Stage, class Partial = typename Stage::Partial>
+concept HasWindows = !requires(const typename Stage::Args& args, const Partial& all) {
+  Stage::reduce(args, all);
+} && requires(const typename Stage::Args& args, std::span<const Partial> windows) { Stage::reduce(args, windows); };
 
 // Converts to every Row but these. Never called.
 template <class... Listed>

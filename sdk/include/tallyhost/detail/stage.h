@@ -87,13 +87,18 @@ struct StageAdapter {
     [&]<class... Inputs>(Types<Inputs...>) { call.tables = {Inputs::kTable...}; }(InputsOf<Stage>{});
     put_sortable<ShippedArgs<Stage>>(call.args, shipped_args<Stage>(args), false);
     put_sortable<Args>(call.state, args);
+    call.takes_windows = HasWindows<Stage>;
     if constexpr (HasRank<Stage>) {
-      const Keeps keeps = keeps_of<Stage>(args);
-      put_sortable<Keeps>(call.state, keeps);
+      Rankings rankings = rankings_of<Stage>(args);
+      call.state += rankings.declarations;
+      call.orderings = std::move(rankings.orderings);
+      call.least_windows = rankings.windows;
       if constexpr (kShape == abi::Shape::partition) {
+        Keeps keeps;
+        for (const abi::Rank rank : rankings.ranks) keeps.push_back(rank.keep);
         put_sortable<Keeps>(call.args, keeps);
       } else {
-        for (const std::uint32_t keep : keeps) call.ranks.push_back({.keep = keep});
+        call.ranks = std::move(rankings.ranks);
       }
     }
     return call;
@@ -109,18 +114,26 @@ struct StageAdapter {
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
-    const auto partial = std::make_unique<Partial>();
 #ifdef TH_SHOW_PARTIALS
     if (state == abi::kShowPartial) {
+      const auto partial = std::make_unique<Partial>();
       read_partial(merged, *partial);
       return json(shown(*partial));
     }
 #endif
     Args args{};
     get_sortable(state, args);
-    if constexpr (HasRank<Stage>) apply_keeps(from_sortable<Keeps>(state), *partial);
-    read_partial(merged, *partial);
-    return checked_reduction(Stage::reduce(std::as_const(args), std::as_const(*partial)));
+    const std::size_t windows = HasWindows<Stage> ? static_cast<std::uint8_t>(state.back()) : 1;
+    const auto partials = std::make_unique<Partial[]>(windows);
+    for (std::size_t window = 0; window < windows; ++window) {
+      if constexpr (HasRank<Stage>) apply_declarations(state, partials[window]);
+      read_partial(merged, partials[window], window);
+    }
+    if constexpr (HasWindows<Stage>) {
+      return checked_reduction(Stage::reduce(std::as_const(args), std::span<const Partial>(partials.get(), windows)));
+    } else {
+      return checked_reduction(Stage::reduce(std::as_const(args), std::as_const(partials[0])));
+    }
   }
 
   static inline const Registered<StageEntry> kRegistered{{describe, turns, start, reduce}};

@@ -1,4 +1,4 @@
-#include "os/process/time_zones.h"
+#include "sandbox/time_zones.h"
 
 #include <absl/strings/ascii.h>
 

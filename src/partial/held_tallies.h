@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "partial/ordering.h"
+#include "partial/protocol.h"
+
+namespace th {
+
+// The tallies of one partial that a host has held back, wholly or in part, and its answers to probes and slices of
+// them. Each call gets the tallies, as abridged ones may have been made whole meanwhile. Answers are safe from any
+// thread.
+class HeldTallies {
+ public:
+  void hold(std::uint32_t position, std::optional<Groups> groups = {}) { held_[position].groups = std::move(groups); }
+  bool empty() const { return held_.empty(); }
+  std::uint64_t size_bytes() const;
+
+  Result<Bytes> answer(std::span<const abi::TallyView> tallies, const disclosure::Probe& probe) const;
+  Result<Bytes> answer(std::span<const abi::TallyView> tallies, const disclosure::Slice& slice) const;
+
+ private:
+  // The rows of each slice, which are found together because all of them will be asked for.
+  struct Split {
+    std::uint32_t spread;
+    std::vector<TallyRows> slices;
+  };
+  struct Held {
+    std::optional<Groups> groups;  // If it has an ordering.
+    mutable std::shared_ptr<const Split> split;
+  };
+
+  std::shared_ptr<const Split> split(const Held& held, const abi::TallyView& tally, std::uint32_t count,
+                                     std::uint32_t spread) const;
+
+  std::map<std::uint32_t, Held> held_;  // By position.
+  mutable std::mutex mutex_;            // Guards each `split`.
+};
+
+}  // namespace th

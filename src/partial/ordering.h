@@ -1,0 +1,41 @@
+#pragma once
+
+#include "partial/tallies.h"
+#include "partial/text_index.h"
+
+// Ranks the keys of one encoded tally by an abi::Ordering.
+namespace th {
+
+// Whether an ordering, which is untrusted, can rank this tally. The rest of this file relies on it.
+Result<> check_ordering(const abi::Ordering& ordering, const abi::TallyView& tally);
+
+// The groups of a tally's keys, numbered in order of first appearance. Without parts, all keys are of group 0.
+class Groups {
+ public:
+  Groups(std::span<const abi::KeyPart> parts, const abi::TallyView& tally);
+
+  std::uint32_t size() const { return names_.size(); }
+  std::uint32_t of(std::size_t row) const { return by_row_.empty() ? 0 : by_row_[row]; }
+  std::string_view name(std::uint32_t group) const { return names_.key(group); }
+  std::optional<std::uint32_t> find(std::string_view name) const { return names_.find(name); }
+  std::uint64_t size_bytes() const;
+
+ private:
+  TextIndex names_;
+  TallyRows by_row_;
+};
+
+struct Contender {
+  abi::Score score;
+  std::uint32_t row;
+};
+
+// For each group, its `count` best keys that pass the conditions. The worst of them comes first.
+std::vector<std::vector<Contender>> best_of_groups(const abi::TallyView& tally, const abi::Ordering& ordering,
+                                                   const Groups& groups, std::uint32_t count);
+TallyRows rows_of(std::span<const std::vector<Contender>> groups);
+
+// The rows that the ordering keeps, in no order.
+TallyRows winners_of(const abi::TallyView& tally, const abi::Ordering& ordering);
+
+}  // namespace th

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "partial/protocol.h"
+#include "partial/tallies.h"
+
+namespace th {
+
+// Something that holds for the totals of every key that can still win: a weighted sum of two of its columns reaches
+// `least`. Sums add up over hosts, so some host holds a large part of that, and a sieve on each host finds the key.
+//
+// For example, a rate of at least 8% over at least 100 rows needs `disputes - 0.04 * rows >= 4`. One of three hosts
+// then has over 0.8 of that, and all three together exceed their 0.8 by at least 1.6.
+class Necessity {
+ public:
+  // One that every key meets.
+  explicit Necessity(const abi::Ordering& ordering) : weights_{.first = ordering.first, .second = ordering.first} {}
+  // Of keys that score at least `bar`. Nothing if its numbers are too large to weigh.
+  static std::optional<Necessity> of_score(const abi::Ordering& ordering, const abi::TallyView& like, abi::Score bar);
+  // Of keys that pass the conditions, if any of those is a bound.
+  static std::optional<Necessity> of_conditions(const abi::Ordering& ordering, const abi::TallyView& like);
+
+  disclosure::Sieve sieve(std::uint32_t hosts) const;
+  // What the excesses of such a key come to at least, over all those hosts.
+  Int128 least_excess(std::uint32_t hosts) const;
+
+ private:
+  Necessity(disclosure::Sieve weights, Int128 least, bool adds_up)
+      : weights_(weights), least_(least), shared_(adds_up && least > 0) {}
+
+  disclosure::Sieve weights_;
+  Int128 least_ = 0;
+  // Hosts may reach it together. Otherwise one reaches it alone: it has the minimum or maximum, or `least` is not
+  // positive, and parts that are all below it add up to less.
+  bool shared_ = false;
+};
+
+// By how much a host's row exceeds the threshold, or zero. The sieve's columns are dense.
+inline Int128 excess_of(const disclosure::Sieve& sieve, const abi::TallyView& tally, std::size_t row) {
+  using disclosure::Sieve;
+  const abi::Wide first = tally.columns[sieve.first].values.wide(row);
+  const abi::Wide second = tally.columns[sieve.second].values.wide(row);
+  if ((first.carry | second.carry) != 0 || (sieve.passes_negative_second && second.low < 0)) [[unlikely]] {
+    return tally.columns[sieve.first].header.merge == abi::Merge::sum || sieve.first_weight == 0 ? Sieve::kMostExcess
+                                                                                                 : 0;
+  }
+  const Int128 weighed = Int128{sieve.first_weight} * first.low + Int128{sieve.second_weight} * second.low;
+  return std::clamp<Int128>(weighed - sieve.threshold, 0, Sieve::kMostExcess);
+}
+
+}  // namespace th

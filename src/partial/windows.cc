@@ -1,0 +1,94 @@
+#include "partial/windows.h"
+
+#include "partial/merged.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint32_t kAbsent = UINT32_MAX;
+
+// `rows` has, for each key of all windows, its row in this one.
+void write_window(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
+  for (const abi::ColumnView& column : tally.columns) {
+    const abi::Merge merge = column.header.merge;
+    if (column.header.sparse) {
+      out.sparse_column(merge, rows.size(), [&](std::size_t key, auto emit) {
+        if (rows[key] == kAbsent) return;
+        for (auto [entry, end] = column.ends.extent(rows[key]); entry < end; ++entry) {
+          emit(column.indexes.narrow(entry), column.values.wide(entry));
+        }
+      });
+      continue;
+    }
+    const abi::Wide nothing = merge == abi::Merge::sum   ? abi::Wide()
+                              : merge == abi::Merge::min ? abi::kNoMinimum
+                                                         : abi::kNoMaximum;
+    out.column(merge, rows.size(),
+               [&](std::size_t key) { return rows[key] == kAbsent ? nothing : column.values.wide(rows[key]); });
+  }
+}
+
+Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows, Footprint& total,
+                      const abi::Budget& budget) {
+  const abi::TallyView& like = windows.front();
+  const std::size_t columns = windows.size() * like.columns.size();
+  if (columns > abi::kMaxTallyColumns) {
+    return fail(Code::failed, "bad_plan", "all windows of {} have {} measures together, and the limit is {}",
+                like.header.name, columns, abi::kMaxTallyColumns);
+  }
+  KeySet keys(like.header.key_kind);
+  std::vector<TallyRows> numbers;
+  for (const abi::TallyView& window : windows) {
+    if (window.header.keep != abi::kKeepAll) {
+      return fail(Code::failed, "function_trapped", "a stage with windows calls keep() in rank(), not in partition()");
+    }
+    TH_TRY(MergedTally(like).expect(window));
+    numbers.push_back(keys.insert(window));
+  }
+  total.keys += keys.size();
+  total.bytes += keys.size() * (Footprint::kKeyBytes + Footprint::kValueBytes * columns);
+  TH_TRY(total.check(budget));
+
+  keys.write(out, like.header, columns);
+  for (std::size_t window = 0; window < windows.size(); ++window) {
+    TallyRows rows(keys.size(), kAbsent);
+    for (std::uint32_t row = 0; row < numbers[window].size(); ++row) rows[numbers[window][row]] = row;
+    write_window(out, windows[window], rows);
+  }
+  return {};
+}
+
+Result<Bytes> side_by_side(std::span<const Disclosure> windows, const abi::Budget& budget) {
+  std::vector<std::span<const abi::TallyView>> partials;
+  for (const Disclosure& window : windows) partials.push_back(window.kept->listed()->views());
+  const auto like = std::ranges::max(partials, {}, [](auto tallies) { return tallies.size(); });
+  Bytes bytes;
+  if (like.empty()) return bytes;
+  TallyWriter out(like.size(), {&bytes});
+  Footprint total;
+  for (std::size_t position = 0; position < like.size(); ++position) {
+    std::vector<abi::TallyView> tallies;
+    for (const auto partial : partials) {
+      // A window without rows may have no tallies at all.
+      tallies.push_back(position < partial.size() ? partial[position] : like[position]);
+      if (position >= partial.size()) tallies.back().keys = {};
+    }
+    TH_TRY(write_joined(out, tallies, total, budget));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Result<Disclosure> disclose_together(std::span<const Disclosure> windows, std::span<const abi::Ordering> orderings,
+                                     std::uint32_t sources, const abi::Budget& budget, std::string_view forecast) {
+  if (windows.size() == 1) {
+    const KeptTallies& kept = *windows[0].kept;
+    return Partial(kept.listed()).disclose(sources, budget, forecast, kept.abridgement(), orderings);
+  }
+  Partial joined;
+  TH_TRY(joined.add(TH_TRY(side_by_side(windows, budget)), budget));
+  return std::move(joined).disclose(sources, budget, forecast, {}, orderings);
+}
+
+}  // namespace th
