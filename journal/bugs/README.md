@@ -5,29 +5,19 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
-- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
-- [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 
 ## Fixed in part
 
-- [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
-- [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
-- [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
-- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
+- [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 
 ## Fixed
 
@@ -41,6 +31,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
+- [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
@@ -65,6 +56,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file's claim expired while its first row lived](claim-expires-before-its-row.md)
 - [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
+- [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
@@ -140,6 +132,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
@@ -190,6 +183,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
+- [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A table without a key keeps one of five equal sales that have keys of their own](keyed-bodies-share-rows.md)
 - [`.keys()` applied to whatever column partitioned each table](keys-of-another-column.md)
 - [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
@@ -214,8 +208,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
-- [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
+- [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
@@ -245,6 +239,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
+- [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
 - [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)
@@ -281,6 +276,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A passing error of reading the log ended a running node](passing-log-error-ends-a-node.md)
 - [Half a second of `EIO` at their start made nodes discard all their data](passing-read-error-destroys-log.md)
 - [Two seconds of `EIO` on reads made every node set its results aside](passing-read-error-destroys-results.md)
+- [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
 - [`Tallyhost-Path` halved the longest path that the clients could call](path-header-halves-the-longest-path.md)
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
@@ -289,6 +285,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
+- [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
 - [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
@@ -354,6 +351,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
+- [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
 - [An insert that was sent again was lost if the restored cluster had been stopped before the restore](resent-insert-is-lost-in-a-spare-cluster.md)
 - [An insert that is sent again is lost if the restored cluster was stopped after the restore](resent-insert-is-lost-in-a-stopped-standby.md)
 - [An insert that is sent again after a restore meets a row that had expired, and is lost](resent-insert-meets-a-row-that-had-expired.md)
@@ -372,6 +370,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
+- [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
@@ -450,6 +449,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a reboot, the survivor of a rescue takes the catalog of a lost disk, and serves nothing](survivor-takes-the-catalog-of-a-lost-disk.md)
 - [A table adopted another table's key file, so reads and deletes by key hit the wrong rows](table-adopts-anothers-key-file.md)
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
+- [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
