@@ -160,6 +160,19 @@ void FlatTally::retain(std::span<const std::uint32_t> numbers) {
   keys_.retain(numbers);
 }
 
+bool FlatTally::list_cells(std::size_t measure, std::vector<Cell>& cells) const {
+  const auto& [values, sparse] = measures_[measure];
+  const std::vector<std::int64_t> pairs = sparse ? sparse->integers() : std::vector<std::int64_t>();
+  cells.clear();
+  for (std::uint32_t cell = 0; cell < (sparse ? pairs.size() : size()); ++cell) {
+    const abi::Wide value = values[cell];
+    if (value.carry != 0 && values.merge() == abi::Merge::sum) return false;
+    if (value.carry != 0) continue;
+    cells.push_back(sparse ? Cell{value.low, number_in(pairs[cell]), index_in(pairs[cell])} : Cell{value.low, cell});
+  }
+  return true;
+}
+
 Footprint FlatTally::least_footprint() const {
   return {size(), size() * (Footprint::kKeyBytes + Footprint::kValueBytes * measures_.size()) + keys_.key_bytes()};
 }

@@ -38,6 +38,15 @@ class FlatTally {
   std::uint64_t size_bytes() const;
   void write(TallyWriter& out, const abi::TallyHeader& header) const;
 
+  const KeySet& keys() const { return keys_; }
+  struct Cell {
+    std::int64_t value = 0;
+    std::uint32_t number = 0;  // Of its key.
+    std::int32_t index = 0;    // In a sparse measure.
+  };
+  // Those of one measure that have a value. False if a sum has passed 64 bits.
+  bool list_cells(std::size_t measure, std::vector<Cell>& cells) const;
+
  private:
   struct Measure {
     FlatColumn cells;

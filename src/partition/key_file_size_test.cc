@@ -1,5 +1,6 @@
 // A key file stays near the size of its blocks, and a search holds only a part of it.
 
+#include "base/metrics.h"
 #include "partition/test_node.h"
 
 namespace th::rig {
@@ -43,7 +44,7 @@ TEST_F(KeyFileSize, TextsThatRepeatOnlyAcrossPagesAreLeftOutOnce) {
   EXPECT_EQ(read_and_wait(), files);
 }
 
-TEST_F(KeyFileSize, AKeyWithTooManyPagesIsReadFromTheBlocks) {
+TEST_F(KeyFileSize, AKeyWithMorePagesThanTheCacheWouldHoldIsReadPageByPage) {
   Schema schema{.columns = {{kKey, "key"}, {kTime, "time", ColumnType::timestamp}},
                 .partition_by = kKey,
                 .order_by = kTime,
@@ -68,10 +69,11 @@ TEST_F(KeyFileSize, AKeyWithTooManyPagesIsReadFromTheBlocks) {
   const std::vector<std::string> files = files_ending(kDerivedSuffix);
   ASSERT_FALSE(files.empty());
 
-  // Up to eight blocks are not in the largest file. Three times as many must be read.
+  // Up to eight blocks are not in the largest file.
   const std::uint64_t before = rows::Block::reads_by_this_thread();
   EXPECT_EQ(read(kTable, schema, &busy), Rows(rows.begin() + 1, rows.end()));
-  EXPECT_GT(rows::Block::reads_by_this_thread(), before + 24 * schema.columns.size());
+  EXPECT_LE(rows::Block::reads_by_this_thread(), before + 8 * schema.columns.size());
+  EXPECT_LT(env->metrics.gauge("row_cache_bytes", "").Value(), 4_MiB);
   EXPECT_EQ(files_ending(kDerivedSuffix), files);
   EXPECT_EQ(replica->apply(DeleteRows{{}, kTable, busy, batch_of(schema, {})})->deleted, rows.size() - 1);
 }

@@ -42,14 +42,15 @@ class Store {
     return paths;
   }
 
-  Rows select(const ScanSpec& spec, const abi::Values& keys) {
-    Rows rows = scan(*replica->partition().version(), spec, model.schema, &keys).value();
+  Rows select(const ScanSpec& spec, const abi::Values* keys) {
+    Rows rows = scan(*replica->partition().version(), spec, model.schema, keys).value();
     std::ranges::sort(rows);
     return rows;
   }
 
-  void expect_scan(const ScanSpec& spec, const abi::Values& keys) {
-    Rows expected = model.select(spec, &keys);
+  void expect_scan(const ScanSpec& spec, const abi::Values& keys) { expect_scan(spec, &keys); }
+  void expect_scan(const ScanSpec& spec, const abi::Values* keys = nullptr) {
+    Rows expected = model.select(spec, keys);
     for (Row& row : expected) row = ModelTable::project(row, spec.columns);
     std::ranges::sort(expected);
     const Rows rows = select(spec, keys);
@@ -75,7 +76,16 @@ class Store {
   ModelTable model;
 };
 
-void run_trial(std::uint64_t seed) {
+std::vector<ColumnId> draw_indexes(fake::Random& random, const Schema& schema) {
+  std::vector<ColumnId> indexes;
+  for (const Column& column : std::span(schema.columns).subspan(1)) {
+    const bool fits = column.type != ColumnType::float64 && column.id != schema.order_by && indexes.size() < 3;
+    if (fits && random.chance(column.nullable ? 0.8 : 0.4)) indexes.push_back(column.id);
+  }
+  return indexes;
+}
+
+void run_trial(std::uint64_t seed, bool with_indexes = false) {
   fake::Random random(seed);
   Draws draws(random);
   Store node(seed, random.one_of<std::uint32_t>({4, 16, 64, 1024}));
@@ -114,6 +124,15 @@ void run_trial(std::uint64_t seed) {
     }
     ScanSpec spec = draws.spec(kTable, model);
     spec.grouped = spec.grouped && random.chance(0.5);
+    if (with_indexes && (step == 0 || random.chance(0.03))) {
+      model.schema.indexes = draw_indexes(random, model.schema);
+      ASSERT_TRUE(node.replica->apply(PutTable{kTable, ++schema_version, model.schema}));
+    }
+    if (!model.schema.indexes.empty()) {
+      const Column& column = *model.schema.find(random.pick(model.schema.indexes));
+      spec.filters.push_back({column.id, abi::Compare::in, draws.values(model, column, draws.list_length())});
+      node.expect_scan(spec);
+    }
     node.expect_scan(spec, draw_keys(draws.list_length()));
   }
   EXPECT_TRUE(node.replica->host().damage.empty());
@@ -129,6 +148,44 @@ TEST(KeyFilesModel, ScansAndDeletesMatchANaiveTableWhateverHappensToTheFiles) {
   }
   for (const char* probe : {"rows_key_page", "rows_key_file_unreadable"})
     EXPECT_GT(probe_counts()[probe], before[probe]);
+}
+
+TEST(KeyFilesModel, ScansByIndexMatchItTooWhileIndexesComeAndGo) {
+  for (std::uint64_t seed = 1; seed <= 25 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_trial(seed, true);
+  }
+}
+
+TEST(KeyFilesModel, JustTheDeadRowsAreLeftOutAtAnyDensity) {
+  fake::Random random(1);
+  for (const double listed_share : {0.01, 0.3, 1.0}) {
+    Store node(1, 4096);
+    node.world.limits().scrub_interval = 1h;
+    node.model.schema = {.columns = {{kKey, "key"}, {kTime, "time"}, {kNote, "note"}},
+                         .partition_by = kKey,
+                         .primary_key = {kKey, kTime}};
+    node.boot();
+    ASSERT_TRUE(node.replica->apply(PutTable{kTable, 1, node.model.schema}));
+    Rows rows;
+    while (rows.size() < 7 * 4096UZ)
+      rows.push_back({std::int64_t{random.chance(listed_share) ? 7 : 8}, std::ssize(rows), std::int64_t{0}});
+    node.write(rows);
+    const auto check = [&] { node.expect_scan({kTable, {kTime, kNote}}, std::vector<std::int64_t>{7}); };
+    check();
+    node.world.run_for(1s);
+    ASSERT_FALSE(node.key_files().empty());
+    for (std::int64_t note = 1; const double dead_share : {0.001, 0.01, 0.3}) {
+      Rows replaced;
+      for (const Row& row : rows) {
+        if (random.chance(dead_share)) replaced.push_back({row[0], row[1], ++note});
+      }
+      node.write(replaced);
+      // The first scan has yet to learn the keys of some blocks' dead rows.
+      check();
+      check();
+    }
+  }
 }
 
 // 100 blocks of 20 string keys in turn, whose notes name the key.
@@ -233,6 +290,42 @@ TEST_F(KeyFilesTest, DeletedRowsLeaveTheFilesEvenIfThereIsNoRoomForNewOnes) {
   world.run_for(15s);
   EXPECT_FALSE(key_files_hold("note-07"));
   expect_scan(notes, key(8));
+}
+
+TEST_F(KeyFilesTest, ABlockThatOnlyLostItsDeadRowsStaysInItsFile) {
+  const auto files = key_files();
+  erase(key(3));
+  while (replica->partition().compact(rows::Effort::purge) > 0) {
+  }
+  world.run_for(2s);
+  EXPECT_EQ(key_files(), files);
+  EXPECT_LE(block_reads([&] { expect_scan(notes, key(7)); }), kReadsOfNewBlocks);
+  expect_scan(notes, key(3));
+  erase(key(7));
+  expect_scan({kTable, {kNote}, {{kTime, abi::Compare::ge, std::vector<std::int64_t>{1000}}}}, key(0));
+}
+
+TEST_F(KeyFilesTest, AnIndexSparesTheOldBlocksAndLosesWhatIsPurged) {
+  const auto by_note = [](std::string note) {
+    return ScanSpec{kTable, {kAmount}, {{kNote, abi::Compare::eq, std::vector{std::move(note)}}}};
+  };
+  const auto without_index = key_files().size();
+  model.schema.indexes = {kNote};
+  ASSERT_TRUE(replica->apply(PutTable{kTable, 2, model.schema}));
+  expect_scan(by_note("note-01"));
+  world.run_for(2s);
+  boot();
+  EXPECT_LE(block_reads([&] { expect_scan(by_note("note-07")); }), kReadsOfNewBlocks);
+
+  erase(key(7));
+  for (auto step = replica->partition().shed(); !step().value();) {
+  }
+  EXPECT_FALSE(key_files_hold("note-07"));
+  world.run_for(5s);
+  EXPECT_EQ(key_files().size(), 2 * without_index);
+  model.schema.indexes = {};
+  ASSERT_TRUE(replica->apply(PutTable{kTable, 3, model.schema}));
+  EXPECT_EQ(key_files().size(), without_index);
 }
 
 TEST_F(KeyFilesTest, ADroppedTableLeavesNoFile) {

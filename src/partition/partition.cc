@@ -11,7 +11,7 @@
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
 #include "rows/block/cached_block.h"
-#include "rows/index/key_files.h"
+#include "rows/index/table_keys.h"
 
 namespace th {
 namespace {
@@ -124,7 +124,8 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   if (merges_wait_) host_->request_checkpoint();
   std::vector<rows::KeyFiles*> tables;
   for (const auto& [id, table] : contents_->tables) {
-    if (!table.rows.unused()) tables.push_back(table.rows.version().key_files.get());
+    if (table.rows.unused()) continue;
+    for (const auto& files : table.rows.version().keys->all()) tables.push_back(files.get());
   }
   rows::adopt_key_files(*home_, tables);
   if (!checkpoint.files.empty() && !untidy_.exchange(true)) upkeep_->wake();
@@ -321,12 +322,13 @@ bool Partition::has_stale_files() const {
 
 void Partition::purge_key_files() const {
   const auto current = version();
-  for (const auto& [id, table] : current->tables_) table.key_files->purge();
+  for (const auto& [id, table] : current->tables_) std::ranges::for_each(table.keys->all(), &rows::KeyFiles::purge);
 }
 
 void Partition::remove_derived_files() {
   const auto current = version();
-  for (const auto& [id, table] : current->tables_) table.key_files->remove_all();
+  for (const auto& [id, table] : current->tables_)
+    std::ranges::for_each(table.keys->all(), &rows::KeyFiles::remove_all);
   const std::lock_guard lock(mutex_);
   contents_->for_each_table([](rows::Table& table) {
     if (table.locators() != nullptr) table.locators()->remove_all();

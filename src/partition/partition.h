@@ -19,7 +19,9 @@ namespace th {
 
 namespace rows {
 class Table;
+class SpanTaker;
 class TableScan;
+struct KeySpan;
 }  // namespace rows
 struct Contents;
 class DiskRelief;
@@ -74,6 +76,10 @@ class Scanner {
   // replica and returned as Code::corrupt. A version that is older than the replica's files gives Code::unavailable.
   Result<std::uint32_t> next(std::span<std::byte> buffer);
 
+  // Before the first scan. See RowSelector for both.
+  void offer_spans_to(rows::SpanTaker& taker) { taker_ = &taker; }
+  void open(const rows::KeySpan& span);
+
   struct Upcoming {
     const PartitionVersion* version = nullptr;
     std::optional<std::span<const std::int64_t>> keys;  // Nothing for all rows; empty if they are strings.
@@ -94,6 +100,7 @@ class Scanner {
   Result<> bind(const PartitionVersion& version, const rows::TableVersion& table);
 
   const ScanSpec& spec_;
+  rows::SpanTaker* taker_ = nullptr;
   std::unique_ptr<rows::TableScan> scan_;
   bool open_ = false;
 };

@@ -39,6 +39,7 @@ Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion
   if (scan_ && &scan_->shape() == shape.get()) return {};
   open_ = false;
   scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
+  scan_->offer_spans_to(taker_);
   return {};
 }
 
@@ -75,6 +76,8 @@ Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys)
   open_ = true;
   return {};
 }
+
+void Scanner::open(const rows::KeySpan& span) { scan_->open(span); }
 
 Result<std::uint32_t> Scanner::next(std::span<std::byte> buffer) {
   return next(buffer, [](std::uint32_t) { return false; });

@@ -2,8 +2,8 @@
 
 #include "partition/contents.h"
 #include "partition/partition.h"
-#include "rows/index/key_files.h"
 #include "rows/index/key_shelf.h"
+#include "rows/index/table_keys.h"
 
 namespace th {
 namespace {
@@ -53,7 +53,8 @@ Fn<Result<bool>()> Partition::shed() {
       return false;
     }
     const auto current = version();
-    for (const auto& [id, table] : current->tables_) table.key_files->remove_outdated();
+    for (const auto& [id, table] : current->tables_)
+      std::ranges::for_each(table.keys->all(), &rows::KeyFiles::remove_outdated);
     TH_TRY(home_->keys->remove_leftovers());
     return true;
   };

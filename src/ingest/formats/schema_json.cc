@@ -91,7 +91,7 @@ Result<Json> parse_json(std::string_view text) {
 Result<Schema> parse_schema(std::string_view text) {
   Json json = TH_TRY(parse_json(text));
   TH_TRY(only_fields(json, "a schema",
-                     {"columns", "partition_by", "order_by", "primary_key", "retention_s", "version_by"}));
+                     {"columns", "partition_by", "order_by", "primary_key", "retention_s", "version_by", "indexes"}));
   Schema schema;
   if (!json["columns"].is_array()) return bad_schema("a schema needs 'columns' as a list");
   for (const Json& column : json["columns"]) {
@@ -108,6 +108,10 @@ Result<Schema> parse_schema(std::string_view text) {
     schema.retention_s = retention.get<std::int64_t>();
   }
   if (!json["version_by"].is_null()) schema.version_by = TH_TRY(column_named(schema, json["version_by"], "version_by"));
+  if (!json["indexes"].is_null() && !json["indexes"].is_array())
+    return bad_schema("indexes must be a list of column names");
+  for (const Json& name : json["indexes"]) schema.indexes.push_back(TH_TRY(column_named(schema, name, "indexes")));
+  std::ranges::sort(schema.indexes);
   TH_TRY(validate(schema));
   return schema;
 }
@@ -123,6 +127,7 @@ std::string schema_to_json(const Schema& schema) {
   for (const ColumnId id : schema.primary_key) json["primary_key"].push_back(schema.find(id)->name);
   if (schema.retention_s != 0) json["retention_s"] = schema.retention_s;
   if (schema.version_by) json["version_by"] = schema.find(schema.version_by)->name;
+  for (const ColumnId id : schema.indexes) json["indexes"].push_back(schema.find(id)->name);
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

@@ -16,11 +16,13 @@ thread_local std::uint64_t reads = 0;
 
 }  // namespace
 
-Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image)
+Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image,
+             std::shared_ptr<const Origin> origin)
     : image_(std::make_shared<const Bytes>(std::move(image.bytes))),
       home_(std::move(home)),
       shape_(std::move(shape)),
-      summary_(std::move(image.summary)) {}
+      summary_(std::move(image.summary)),
+      origin_(std::move(origin)) {}
 
 Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockSummary summary,
              std::string file_name)
@@ -73,7 +75,10 @@ Result<ColumnValues> Block::read_column(std::uint32_t position, ColumnType type,
   return only ? BlockReader(*this).read_rows(position, *only) : BlockReader(*this).read_values(position);
 }
 
-Result<CodedTokens> Block::read_partition_keys() const { return BlockReader(*this).read_partition_keys(); }
+Result<CodedTokens> Block::read_keys(std::uint32_t position, ColumnType type) const {
+  if (position < summary_.columns) return BlockReader(*this).read_keys(position);
+  return CodedTokens{ColumnValues::of(null_column(), 1, type).tokens(), std::vector<std::int64_t>(summary_.rows)};
+}
 
 Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).read_filter(lines); }
 
@@ -109,7 +114,7 @@ bool Block::evict_unmarked(PartId id) const {
 std::shared_ptr<CachedBlock> Block::pin() const {
   std::unique_lock lock(mutex_);
   if (cached_) return cached_;
-  auto fresh = cached_ = std::make_shared<CachedBlock>(*this, home_->cache);
+  auto fresh = cached_ = std::make_shared<CachedBlock>(*this, home_->cache, shape_->partition);
   cached_hint_.store(reinterpret_cast<const std::byte*>(fresh.get()), std::memory_order_relaxed);
   lock.unlock();
   home_->cache->admit(weak_from_this());

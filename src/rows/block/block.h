@@ -7,6 +7,7 @@
 
 #include "env/env.h"
 #include "rows/block/block_format.h"
+#include "rows/block/origin.h"
 #include "rows/block/part.h"
 
 namespace th::rows {
@@ -29,17 +30,20 @@ struct BlockHome {
 // finds is reported to the home and returned as Code::corrupt. Safe from any thread.
 class Block : public std::enable_shared_from_this<Block> {
  public:
-  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image);
+  Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image,
+        std::shared_ptr<const Origin> origin = nullptr);
   Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockSummary summary,
         std::string file_name);
 
   const BlockSummary& summary() const { return summary_; }
   const Shape& shape() const { return *shape_; }
+  // May be null.
+  const std::shared_ptr<const Origin>& origin() const { return origin_; }
   BlockCache& cache() const { return *home_->cache; }
 
   // These put no rows into the cache; see also BlockReader. A column that was added to the table later is all null.
   Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;
-  Result<CodedTokens> read_partition_keys() const;
+  Result<CodedTokens> read_keys(std::uint32_t position, ColumnType type) const;
   Result<Bytes> read_filter(Run lines) const;
   // How many such reads the calling thread has made, of any block.
   static std::uint64_t reads_by_this_thread();
@@ -118,6 +122,7 @@ class Block : public std::enable_shared_from_this<Block> {
   std::shared_ptr<const BlockHome> home_;
   std::shared_ptr<const Shape> shape_;
   BlockSummary summary_;
+  std::shared_ptr<const Origin> origin_;
   mutable absl::flat_hash_map<PartId, Slot> parts_;
 };
 

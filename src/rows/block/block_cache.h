@@ -40,6 +40,9 @@ class BlockCache {
   // leave the cache full of key indexes. Returns whether any such block stays.
   bool evict_unscanned();
 
+  // Names something that is derived from blocks. The node never gives out one twice.
+  std::uint64_t new_id() { return ++ids_; }
+
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   std::uint64_t used_bytes() const { return used_bytes_; }
   // Whether there is room for things that are only nice to have.
@@ -72,6 +75,7 @@ class BlockCache {
 
   std::atomic<std::uint64_t> capacity_bytes_;  // Less than was set, while the node is short of memory.
   std::atomic<std::uint64_t> used_bytes_ = 0;
+  std::atomic<std::uint64_t> ids_ = 0;
   prometheus::Counter& loads_;
   prometheus::Gauge& used_gauge_;
   std::mutex mutex_;

@@ -178,10 +178,8 @@ Result<OwnedColumn> BlockReader::read_whole(std::uint32_t position) {
                              shape.dictionaries[position].get()));
 }
 
-Result<CodedTokens> BlockReader::read_partition_keys() {
-  const Shape& shape = block_.shape();
-  return blamed(
-      decode_tokens(TH_TRY(read_column(shape.partition)), block_.summary().rows, shape.type(shape.partition)));
+Result<CodedTokens> BlockReader::read_keys(std::uint32_t position) {
+  return blamed(decode_tokens(TH_TRY(read_column(position)), block_.summary().rows, block_.shape().type(position)));
 }
 
 Result<Bytes> BlockReader::read_filter(Run lines) {

@@ -60,7 +60,7 @@ class BlockReader {
   Result<ColumnValues> read_values(std::uint32_t position);
   Result<OwnedColumn> read_whole(std::uint32_t position);
   Result<std::string_view> read_column(std::uint32_t position);  // As it is stored. Valid until the next read.
-  Result<CodedTokens> read_partition_keys();
+  Result<CodedTokens> read_keys(std::uint32_t position);
   Result<Bytes> read_filter(Run lines);
   Result<> verify();
 

@@ -6,10 +6,23 @@
 
 namespace th::rows {
 
-CachedBlock::CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache)
-    : columns_(block.summary().columns), slots_(std::size_t{columns_} * 2), block_(block), cache_(std::move(cache)) {}
+CachedBlock::CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache, std::uint32_t key_position)
+    : columns_(block.summary().columns),
+      slots_(std::size_t{columns_} * 2),
+      block_(block),
+      key_position_(key_position),
+      id_(cache->new_id()),
+      cache_(std::move(cache)) {}
 
 CachedBlock::~CachedBlock() { cache_->refund(charged_bytes_); }
+
+CachedBlock& CachedBlock::keyed_by(std::uint32_t position) {
+  if (position == key_position_) return *this;
+  const std::lock_guard lock(mutex_);
+  const auto known = std::ranges::find(by_other_keys_, position, &CachedBlock::key_position_);
+  if (known != by_other_keys_.end()) return **known;
+  return *by_other_keys_.emplace_back(std::make_unique<CachedBlock>(block_, cache_, position));
+}
 
 // `publish` returns false if another thread loaded the part first.
 template <class Part, class Publish>
@@ -51,7 +64,7 @@ Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOr
 
 Result<const KeyIndex*> CachedBlock::load_key_index() {
   if (const KeyIndex* index = loaded_key_index()) return index;
-  key_index_ = KeyIndex(TH_TRY(block_.read_partition_keys()));
+  key_index_ = KeyIndex(TH_TRY(BlockReader(block_).read_keys(key_position_)));
   has_key_index_ = true;
   keep(std::monostate(), key_index_.size_bytes(), [](std::monostate) { return true; });
   return &key_index_;
@@ -86,6 +99,11 @@ Result<> CachedBlock::load_like(const CachedBlock& other) {
       if (other.loaded_column(position, order) != nullptr) std::ignore = TH_TRY(column(position, order));
     }
   }
+  std::unique_lock lock(other.mutex_);
+  std::vector<const CachedBlock*> others;
+  for (const auto& keyed : other.by_other_keys_) others.push_back(keyed.get());
+  lock.unlock();
+  for (const CachedBlock* keyed : others) TH_TRY(keyed_by(keyed->key_position_).load_like(*keyed));
   return {};
 }
 

@@ -17,8 +17,13 @@ enum class RowOrder : std::uint8_t {
 // lock.
 class CachedBlock {
  public:
-  CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache);
+  CachedBlock(const Block& block, std::shared_ptr<BlockCache> cache, std::uint32_t key_position);
   ~CachedBlock();
+
+  // See BlockCache::new_id().
+  std::uint64_t id() const { return id_; }
+  // The same block with another column as its key, or this. The block has the column. It lives as long as this.
+  CachedBlock& keyed_by(std::uint32_t position);
 
   // The members that a hit reads come first, and take this much.
   static constexpr std::size_t kHotBytes = 48;
@@ -98,10 +103,13 @@ class CachedBlock {
   std::atomic<const HashIndex*> primary_index_ = nullptr;
   std::atomic<const Bytes*> key_filter_ = nullptr;
   const Block& block_;
+  const std::uint32_t key_position_;
+  const std::uint64_t id_;
   std::shared_ptr<BlockCache> cache_;
   std::mutex scans_turn_;
-  std::mutex mutex_;  // Never held while loading: the apply thread must not wait for a scan of low priority.
+  mutable std::mutex mutex_;  // Never held while loading: the apply thread must not wait for a scan of low priority.
   std::vector<std::shared_ptr<const void>> parts_;
+  std::vector<std::unique_ptr<CachedBlock>> by_other_keys_;
   std::uint64_t charged_bytes_ = 0;
 };
 

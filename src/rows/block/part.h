@@ -14,6 +14,7 @@ enum class PartKind : std::uint8_t {
   page,
   strip_map,  // A PageMap of strips.
   key_ranks,  // A Range for each strip of a column of the primary key.
+  dead_keys,  // A DeadKeys::Latest.
 };
 
 // Whether finding a part marks it as used.

@@ -14,7 +14,7 @@ Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, C
 // The same, straight into the form that scans read. `shared` is as for an OwnedColumn.
 Result<OwnedColumn> decode_whole(std::string_view bytes, std::uint32_t rows, ColumnType type, SharedDictionary* shared);
 
-// The same, for a column of keys without nulls. It keeps the stored dictionary, which spares hashing every row.
+// The same, for a column of keys. It keeps the stored dictionary, which spares hashing every row.
 Result<CodedTokens> decode_tokens(std::string_view bytes, std::uint32_t rows, ColumnType type);
 
 // Some bytes of a column.

@@ -31,17 +31,41 @@ void pack_bits(std::span<const std::int64_t> values, std::int64_t base, unsigned
   for (; done < values.size(); ++done) put(&values[done], 1);
 }
 
+// `base` is that of the frame before, here and in the next. It is left as this one's.
+void write_frame(std::span<const std::int64_t> values, std::int64_t& base, Bytes& out) {
+  const Range range = Range::of(values);
+  auto bits = static_cast<unsigned>(std::bit_width(range.spread()));
+  if (bits > kWidestShiftedBits) bits = 64;
+  abi::Writer writer(out);
+  writer.put(static_cast<std::int64_t>(Range{base, range.min}.spread()));
+  writer.put(bits);
+  base = range.min;
+  const auto pack = bits * 4 <= kWidestShiftedBits   ? pack_bits<4>
+                    : bits * 2 <= kWidestShiftedBits ? pack_bits<2>
+                                                     : pack_bits<1>;
+  const std::size_t start = out.size();
+  const std::size_t end = start + (values.size() * bits + 7) / 8;
+  out.resize_and_overwrite(end + sizeof(std::int64_t), [&](char* bytes, std::size_t /*size*/) {
+    pack(values, base, bits, bytes + start);
+    return end;
+  });
+}
+
+inline bool read_frame(abi::Reader& reader, std::uint32_t count, std::int64_t& base, Frame& frame) {
+  base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + reader.get<std::int64_t>());
+  const auto bits = reader.get<unsigned>();
+  if (bits > kWidestShiftedBits && bits != 64) return false;
+  frame = {reader.bytes((std::size_t{count} * bits + 7) / 8).data(), base, bits, count};
+  return reader.ok();
+}
+
 // Calls `visit` with each frame. The last ones may not be read as they are, since no slack follows them.
 template <class Visit>
 bool walk(abi::Reader& reader, std::uint32_t count, std::int64_t& base, Visit visit) {
   for (std::uint32_t start = 0; start < count; start += kFrameRows) {
-    const std::uint32_t size = std::min(kFrameRows, count - start);
-    base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + reader.get<std::int64_t>());
-    const auto bits = reader.get<unsigned>();
-    if (bits > kWidestShiftedBits && bits != 64) return false;
-    const std::string_view packed = reader.bytes((size * bits + 7) / 8);
-    if (!reader.ok()) return false;
-    visit(Frame{packed.data(), base, bits, size});
+    Frame frame;
+    if (!read_frame(reader, std::min(kFrameRows, count - start), base, frame)) return false;
+    visit(frame);
   }
   return true;
 }
@@ -85,23 +109,19 @@ Range reach_of(std::span<const Frame> frames) {
 }  // namespace
 
 void put_frames(std::span<const std::int64_t> values, Bytes& out) {
-  abi::Writer writer(out);
   std::int64_t base = 0;
-  std::array<char, kMostFrameBytes + sizeof(std::int64_t)> packed{};
-  for (std::size_t start = 0; start < values.size(); start += kFrameRows) {
-    const auto frame = values.subspan(start, std::min<std::size_t>(kFrameRows, values.size() - start));
-    const Range range = Range::of(frame);
-    auto bits = static_cast<unsigned>(std::bit_width(range.spread()));
-    if (bits > kWidestShiftedBits) bits = 64;
-    writer.put(static_cast<std::int64_t>(Range{base, range.min}.spread()));
-    writer.put(bits);
-    base = range.min;
-    const auto pack = bits * 4 <= kWidestShiftedBits   ? pack_bits<4>
-                      : bits * 2 <= kWidestShiftedBits ? pack_bits<2>
-                                                       : pack_bits<1>;
-    pack(frame, base, bits, packed.data());
-    out.append(packed.data(), (frame.size() * bits + 7) / 8);
-  }
+  for (std::size_t start = 0; start < values.size(); start += kFrameRows)
+    write_frame(values.subspan(start, std::min<std::size_t>(kFrameRows, values.size() - start)), base, out);
+}
+
+void put_frame(std::span<const std::int64_t> values, Bytes& out) {
+  std::int64_t base = 0;
+  write_frame(values, base, out);
+}
+
+bool get_frame(abi::Reader& reader, std::uint32_t count, Frame& frame) {
+  std::int64_t base = 0;
+  return read_frame(reader, count, base, frame);
 }
 
 bool get_frames(abi::Reader& reader, std::uint32_t count, std::vector<std::int64_t>& values, OnlyRows only,

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "rows/column/column.h"
+#include "rows/column/kernels.h"
 
 namespace th::rows {
 
@@ -16,6 +17,9 @@ struct Frames {
 };
 
 void put_frames(std::span<const std::int64_t> values, Bytes& out);
+// One frame of any length but zero, whose values can be read at random. Slack must follow the reader's bytes.
+void put_frame(std::span<const std::int64_t> values, Bytes& out);
+bool get_frame(abi::Reader& reader, std::uint32_t count, Frame& frame);
 
 // These read `count` values, are safe on any bytes, and fail for unsound ones. `base` is as in Frames.
 bool get_frames(abi::Reader& reader, std::uint32_t count, std::vector<std::int64_t>& values,

@@ -101,6 +101,24 @@ Result<> validate_version(const Schema& schema) {
   return {};
 }
 
+Result<> validate_indexes(const Schema& schema) {
+  if (schema.indexes.size() > kMaxIndexes) return bad_schema("a table may have up to {} indexes", kMaxIndexes);
+  std::set<ColumnId> seen;
+  for (const ColumnId id : schema.indexes) {
+    const Column* column = schema.find(id);
+    if (column == nullptr) return bad_schema("indexes must name columns of the table");
+    if (!seen.insert(id).second) return bad_schema("indexes names '{}' twice", column->name);
+    if (column->type == ColumnType::float64) {
+      return bad_schema("column '{}' is in indexes, so it cannot be a float64", column->name);
+    }
+    if (id == schema.partition_by || id == schema.order_by) {
+      return bad_schema("column '{}' is in {}, so it needs no index", column->name,
+                        id == schema.partition_by ? "partition_by" : "order_by");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 const Column* Schema::find(std::string_view name) const {
@@ -117,6 +135,7 @@ Result<> validate(const Schema& schema) {
   TH_TRY(validate_columns(schema));
   TH_TRY(validate_keys(schema));
   TH_TRY(validate_version(schema));
+  TH_TRY(validate_indexes(schema));
   return validate_order(schema);
 }
 

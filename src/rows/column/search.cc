@@ -11,11 +11,7 @@ std::uint32_t Search::finish(const Packed& sorted) const {
   for (std::uint32_t step = 16; step < rest.run.size(); step *= 4) {
     if (rest.split_at(sorted, ahead ? rest.run.begin + step : rest.run.end - step) != ahead) break;
   }
-  std::uint32_t first = rest.run.begin;
-  for (std::uint32_t size = rest.run.size(); size > 0; size /= 2) {
-    first += (size - size / 2) * static_cast<std::uint32_t>(sorted[first + size / 2] < target);
-  }
-  return first;
+  return first_reaching(sorted, rest.run, target);
 }
 
 Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted) {

@@ -4,6 +4,15 @@
 
 namespace th::rows {
 
+// By bisection, the first row of an ascending run whose value is at least `target`, or the run's end.
+template <class Values>
+std::uint32_t first_reaching(const Values& values, Run run, std::int64_t target) {
+  std::uint32_t first = run.begin;
+  for (std::uint32_t size = run.size(); size > 0; size /= 2)
+    first += (size - size / 2) * static_cast<std::uint32_t>(values[first + size / 2] < target);
+  return first;
+}
+
 // A search for the first row of an ascending run whose value is at least `target`. Times are spread about evenly, so
 // interpolation gets close in a few cache misses where bisection takes a dozen.
 struct Search {

@@ -1,37 +1,44 @@
 #include "rows/index/key_cover.h"
 
 namespace th::rows {
+namespace {
 
-KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files,
-                   const KeyCover* earlier) {
-  std::vector<std::pair<KeyFile::Part, std::uint32_t>> by_content;
-  for (const Segment& segment : layout.segments)
-    by_content.emplace_back(KeyFile::Part::of(*segment.block), by_content.size());
-  std::ranges::sort(by_content);
+struct Candidate {
+  KeyFile::Part content;
+  bool is_origin = false;
+  std::uint32_t segment = 0;
+  auto operator<=>(const Candidate&) const = default;
+};
+
+}  // namespace
+
+KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files)
+    : blocks_hash(layout.blocks_hash) {
+  std::vector<Candidate> candidates;
+  for (std::uint32_t at = 0; at < layout.segments.size(); ++at) {
+    const Block& block = *layout.segments[at].block;
+    candidates.push_back({KeyFile::Part::of(block), false, at});
+    if (const auto& origin = block.origin()) candidates.push_back({{origin->sum, origin->rows}, true, at});
+  }
+  std::ranges::sort(candidates);
   std::vector<bool> held(layout.segments.size());
 
   for (const auto& file : files) {
     Entry& entry = entries.emplace_back(file);
-    std::vector<DeadInFile::Part> dead_parts;
     for (std::uint32_t first = 0; const KeyFile::Part& part : file->parts()) {
       const Run rows{first, first + part.rows};
       first = rows.end;
-      DeadRows& dead = dead_parts.emplace_back(rows).dead;
       // Of blocks with the same content, any will do.
-      const auto same = std::ranges::equal_range(by_content, part, {}, [](const auto& each) { return each.first; });
-      const auto free = std::ranges::find_if(same, [&](const auto& each) { return !held[each.second]; });
+      const auto same = std::ranges::equal_range(candidates, part, {}, &Candidate::content);
+      const auto free = std::ranges::find_if(same, [&](const Candidate& each) { return !held[each.segment]; });
+      entry.outdated = entry.outdated || free == same.end() || free->is_origin;
       if (free == same.end()) continue;
-      const Segment& segment = layout.segments[free->second];
-      held[free->second] = true;
-      entry.parts.push_back({free->second, rows, segment.order});
+      const Segment& segment = layout.segments[free->segment];
+      held[free->segment] = true;
+      entry.parts.push_back({free->segment, rows, segment.order, free->is_origin ? segment.block->origin() : nullptr});
       entry.orders = entry.orders | segment.order;
-      dead = segment.dead;
     }
-    const std::size_t at = entries.size() - 1;
-    const bool known = earlier != nullptr && at < earlier->entries.size() && earlier->entries[at].file == file;
-    if (known) entry.dead = earlier->entries[at].dead;
-    if (!known || !std::ranges::equal(entry.dead->parts(), dead_parts))
-      entry.dead = std::make_shared<const DeadInFile>(std::move(dead_parts), entry.dead.get());
+    entry.has_every_part = entry.parts.size() == file->parts().size();
   }
   for (std::uint32_t segment = 0; segment < held.size(); ++segment) {
     if (!held[segment]) loose.push_back(segment);

@@ -1,30 +1,22 @@
 #pragma once
 
 #include "rows/index/key_file.h"
-#include "rows/version/table_version.h"
 
 namespace th::rows {
 
-// Which key file holds which block of one layout. Immutable.
+// Which key file holds which block, in all layouts that have the same blocks. Immutable.
 struct KeyCover {
-  // A block of a file that the layout still has.
-  struct Part {
-    std::uint32_t segment = 0;
-    Run rows;  // By the file's numbers.
-    Range order;
-  };
   struct Entry {
     std::shared_ptr<const KeyFile> file;
-    std::vector<Part> parts;  // Ascending by row.
-    Range orders;             // Of those.
-    std::shared_ptr<const DeadInFile> dead;
-
-    bool has_every_block() const { return parts.size() == file->parts().size(); }
+    std::vector<KeyedPart> parts;  // Those that the layout still has, ascending by row.
+    Range orders;                  // Of those.
+    bool has_every_part = false;
+    bool outdated = false;  // It holds rows that are in no block any more.
   };
 
-  // `earlier` is null, or a cover that may spare some of the work.
-  KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files, const KeyCover* earlier);
+  KeyCover(const Layout& layout, std::span<const std::shared_ptr<const KeyFile>> files);
 
+  std::uint64_t blocks_hash;  // As in Layout.
   std::vector<Entry> entries;
   std::vector<std::uint32_t> loose;  // The segments that no file holds, ascending.
 };

@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
-#include "base/limits.h"
+#include "rows/block/block_cache.h"
 #include "rows/index/key_shelf.h"
 
 namespace th::rows {
@@ -11,9 +11,8 @@ namespace {
 
 constexpr std::string_view kSuffix = ".keys.derived";  // The replica spares names that end in kDerivedSuffix.
 constexpr std::size_t kWriteBytes = 1_MiB;
-// The pages that one search holds cannot be evicted, and several searches run at once.
-constexpr std::uint64_t kShareOfTheCache = 8;
-constexpr std::uint64_t kLeastFoundBytes = 4_MiB;
+// To add up that many takes 0.2 ms, or as long as looking up 500 sums.
+constexpr std::size_t kPagesOfABusyToken = 32;
 
 // Ends the file.
 struct Tail {
@@ -77,93 +76,86 @@ Result<KeyFile::Head> KeyFile::read_head(const BlockHome& home, const std::strin
 
 void KeyFile::remove(const BlockHome& home, const std::string& name) { home.keys->remove_file(path_of(home, name)); }
 
-bool KeyFile::fits(const Head& head, const Shape& shape) {
+bool KeyFile::fits(const Head& head, const Shape& shape, std::uint32_t key_position) {
   std::uint64_t rows = 0;
   for (const Part& part : head.parts) rows += part.rows;
-  return head.table == shape.table && head.key_position == shape.partition && rows <= UINT32_MAX &&
+  return head.table == shape.table && head.key_position == key_position && rows <= UINT32_MAX &&
          std::ranges::is_sorted(head.positions) &&
          (head.positions.empty() || head.positions.back() < shape.columns()) &&
-         (!stored_in_key_page(shape, shape.partition) || contains(head.positions, shape.partition));
+         (tokens_tell(shape, key_position) || contains(head.positions, key_position)) &&
+         head.texts.size() == head.positions.size() &&
+         std::ranges::all_of(head.texts, [](const auto& texts) { return texts.size() <= kMostTexts; });
 }
 
 KeyFile::KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::string name, Head head)
     : head_(std::move(head)),
-      cached_(head_.pages.size()),
+      id_(home->cache->new_id()),
       home_(std::move(home)),
       shape_(std::move(shape)),
       name_(std::move(name)) {
   for (const Part& part : head_.parts) rows_ += part.rows;
   first_tokens_.reserve(head_.pages.size());
   for (const PageEntry& page : head_.pages) first_tokens_.push_back(page.first_token);
+  for (std::size_t page = kPagesOfABusyToken; page < first_tokens_.size(); page += kPagesOfABusyToken) {
+    if (first_tokens_[page] == first_tokens_[page - kPagesOfABusyToken]) busy_tokens_.push_back(first_tokens_[page]);
+  }
+  for (const std::uint32_t position : head_.positions) {
+    if (position == head_.key_position && shape_->type(position) == ColumnType::string) text_keys_ = columns_.size();
+    columns_.push_back(KeyColumn::of(*shape_, position, head_.texts[columns_.size()]));
+  }
   home_->keys->add_file(head_.pages.back().end, directory_bytes());
 }
 
-KeyFile::~KeyFile() {
-  for (const auto& page : cached_) {
-    if (page) home_->keys->refund(page->size_bytes());
-  }
-  home_->keys->forget_file(head_.pages.back().end, directory_bytes());
-}
+KeyFile::~KeyFile() { home_->keys->forget_file(head_.pages.back().end, directory_bytes()); }
 
 std::size_t KeyFile::directory_bytes() const {
-  return head_.pages.size() * (sizeof(PageEntry) + sizeof first_tokens_[0] + sizeof cached_[0]);
+  std::size_t total = head_.pages.size() * (sizeof(PageEntry) + sizeof first_tokens_[0]);
+  // The head has the texts too.
+  for (const KeyColumn& column : columns_) total += column.texts ? 2 * column.texts->size_bytes() : 0;
+  return total;
 }
 
-Result<bool> KeyFile::find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const {
-  const std::uint64_t most_bytes = std::max(home_->env.limits.row_cache_bytes / kShareOfTheCache, kLeastFoundBytes);
-  std::uint64_t held_bytes = 0;
-  std::optional<std::size_t> last_page;
-  std::shared_ptr<File> file;
-  for (const std::int64_t token : tokens) {
-    // A token that does not start a page lies wholly in one. Those of a busy token follow each other by row.
-    std::size_t end = std::ranges::upper_bound(first_tokens_, token) - first_tokens_.begin();
-    if (end == 0) continue;
-    std::size_t begin = end - 1;
-    while (begin > 0 && first_tokens_[begin - 1] == token && head_.pages[begin].first_row > rows.begin) --begin;
-    while (end > begin + 1 && head_.pages[end - 1].first_row >= rows.end) --end;
-    for (; begin < end; ++begin) {
-      auto page = TH_TRY(page_at(begin, file));
-      const Run places = page->places_of(token);
-      if (places.size() == 0) continue;
-      // Tokens ascend, so those of one page follow each other. They share it even if the cache has not kept it.
-      if (std::exchange(last_page, begin) == begin) {
-        page = found.back().page;
-      } else if ((held_bytes += page->size_bytes()) > most_bytes) {
-        return false;
-      }
-      found.push_back({std::move(page), places});
-    }
-  }
-  return true;
+// A token that does not start a page lies wholly in one. Those of a busy token follow each other by row.
+Run KeyFile::pages_of(std::int64_t token, Run rows) const {
+  const auto count = static_cast<std::uint32_t>(first_tokens_.size());
+  const std::uint32_t first = first_reaching(first_tokens_, {0, count}, token);
+  if (first == count || first_tokens_[first] != token) return {std::max(first, 1U) - 1, first};
+  std::uint32_t more = 1;
+  while (first + more < count && first_tokens_[first + more] == token) more *= 2;
+  const auto later = std::span(head_.pages).first(std::min(first + more, count)).subspan(first + 1);
+  const auto starting_before = [&](std::uint32_t row) {
+    const auto does = [&](const PageEntry& page) { return page.first_token == token && page.first_row < row; };
+    return static_cast<std::uint32_t>(std::ranges::partition_point(later, does) - later.begin());
+  };
+  return {first + starting_before(rows.begin + 1), first + 1 + starting_before(rows.end)};
 }
 
-Result<std::shared_ptr<const KeyPage>> KeyFile::page_at(std::size_t index, std::shared_ptr<File>& file) const {
+Result<std::shared_ptr<File>> KeyFile::open() const {
   std::unique_lock lock(mutex_);
-  auto page = cached_[index];
+  if (file_) return file_;
   lock.unlock();
-  if (page) {
-    page->mark_used();
-    return page;
-  }
-  if (!file) file = TH_TRY(home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read));
-  const PageEntry& entry = head_.pages[index];
-  const Bytes bytes = TH_TRY(read_checked(*file, index == 0 ? 0 : head_.pages[index - 1].end, entry.end, entry.sum));
-  page = TH_TRY(KeyPage::decode(bytes, *shape_, head_.positions, rows_));
+  const auto file = TH_TRY(home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read));
   lock.lock();
-  if (cached_[index]) return page;
-  cached_[index] = page;
+  if (file_) return file_;
+  file_ = file;
   lock.unlock();
-  home_->keys->admit(weak_from_this(), static_cast<std::uint32_t>(index), page->size_bytes());
-  return page;
+  home_->keys->note_open(weak_from_this());
+  return file;
 }
 
-bool KeyFile::evict_if_unused(std::uint32_t page) const {
-  std::unique_lock lock(mutex_);
-  if (cached_[page]->clear_used()) return false;
-  const auto evicted = std::exchange(cached_[page], nullptr);
-  lock.unlock();
-  home_->keys->refund(evicted->size_bytes());
-  return true;
+void KeyFile::close() const {
+  std::shared_ptr<File> closed_after_unlock;
+  const std::lock_guard lock(mutex_);
+  closed_after_unlock.swap(file_);
+}
+
+Result<> KeyFile::read(std::uint32_t page, KeyPage& into) const {
+  const PageEntry& entry = head_.pages[page];
+  const std::uint64_t begin = page == 0 ? 0 : head_.pages[page - 1].end;
+  const std::span<char> bytes = into.room(entry.end - begin);
+  TH_TRY(TH_TRY(open())->read(begin, bytes));
+  if (checksum({bytes.data(), bytes.size()}) != entry.sum) return damaged();
+  return into.open(columns_);
 }
 
 }  // namespace th::rows

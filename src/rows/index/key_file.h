@@ -2,16 +2,17 @@
 
 #include <mutex>
 
-#include "rows/block/block.h"
+#include "rows/index/dead_keys.h"
 #include "rows/index/key_page.h"
 
 namespace th::rows {
 
-// A copy of some columns of some blocks, sorted by partition key (docs/formats/keys.md). It numbers the rows through
-// all of its blocks, dead ones too, and so says nothing that the blocks do not. Safe from any thread.
+// A copy of some columns of some blocks, sorted by one column, its *key* (docs/formats/keys.md). It numbers the rows
+// through all of its blocks, dead ones too, and so says nothing that the blocks do not. Safe from any thread.
 class KeyFile : public std::enable_shared_from_this<KeyFile> {
  public:
-  static constexpr std::uint32_t kFormat = 2;
+  static constexpr std::uint32_t kFormat = 3;
+  static constexpr std::size_t kMostTexts = 256;
 
   // Names a block by its content.
   struct Part {
@@ -29,16 +30,12 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   struct Head {
     std::uint32_t format = kFormat;
     std::vector<Part> parts;
-    std::vector<std::uint32_t> positions;  // Ascending.
+    std::vector<std::uint32_t> positions;  // Of the columns in its pages, ascending.
     std::vector<PageEntry> pages;
     // Two tables may have blocks that are equal byte for byte.
     TableId table;
-    std::uint32_t key_position = 0;  // Of the column that it is sorted by.
-  };
-  // Some rows of one token.
-  struct Found {
-    std::shared_ptr<const KeyPage> page;
-    Run places;
+    std::uint32_t key_position = 0;
+    std::vector<std::vector<std::string>> texts;  // For each column, its distinct strings if they are few.
   };
 
   static bool has_name_of_one(std::string_view name);
@@ -48,8 +45,8 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   static Result<> write(const BlockHome& home, const std::string& name, Head& head, std::span<const Bytes> pages);
   static Result<Head> read_head(const BlockHome& home, const std::string& name);
   static void remove(const BlockHome& home, const std::string& name);
-  // Whether the head, which may have come from a disk, is that of a file of this table.
-  static bool fits(const Head& head, const Shape& shape);
+  // Whether the head, which may have come from a disk, is that of a file of this table and key.
+  static bool fits(const Head& head, const Shape& shape, std::uint32_t key_position);
 
   KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::string name, Head head);
   KeyFile(const KeyFile&) = delete;
@@ -57,28 +54,40 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   ~KeyFile();
 
   const std::string& name() const { return name_; }
+  // See BlockCache::new_id().
+  std::uint64_t id() const { return id_; }
   std::span<const Part> parts() const { return head_.parts; }
   std::span<const std::uint32_t> positions() const { return head_.positions; }
   std::uint32_t rows() const { return rows_; }
+  // Which of its columns has the keys, if they are strings. Different strings may share a token.
+  std::optional<std::size_t> text_keys() const { return text_keys_; }
+  const DeadKeys::Latest& dead_keys() const { return dead_keys_; }
 
-  // Adds the places of the tokens, in each page that may hold one of these rows of theirs. After an error the file is
-  // of no use, and its blocks are unharmed. It gives up, and returns false, if those pages are too large to hold at
-  // once. The caller then reads the blocks, one at a time.
-  Result<bool> find(std::span<const std::int64_t> tokens, Run rows, std::vector<Found>& found) const;
-
-  // Drops a page from memory unless it was used since the last call. Returns whether it is gone.
-  bool evict_if_unused(std::uint32_t page) const;
+  // The pages that may hold one of these rows of the token.
+  Run pages_of(std::int64_t token, Run rows) const;
+  // Whether the token has many pages.
+  bool is_busy(std::int64_t token) const { return std::ranges::binary_search(busy_tokens_, token); }
+  std::uint32_t first_row_of(std::uint32_t page) const { return head_.pages[page].first_row; }
+  // Nothing is cached: the operating system holds a page in a third of the room, and to read it takes a microsecond.
+  // After an error the file is of no use, and its blocks are unharmed.
+  Result<> read(std::uint32_t page, KeyPage& into) const;
+  // The next read opens it again.
+  void close() const;
 
  private:
-  // `file` is opened on the first miss.
-  Result<std::shared_ptr<const KeyPage>> page_at(std::size_t index, std::shared_ptr<File>& file) const;
+  Result<std::shared_ptr<File>> open() const;
   std::size_t directory_bytes() const;
 
   const Head head_;
+  const std::uint64_t id_;
   std::vector<std::int64_t> first_tokens_;  // Apart from the entries, so that a search touches few cache lines.
+  std::vector<std::int64_t> busy_tokens_;
+  std::vector<KeyColumn> columns_;
+  std::optional<std::size_t> text_keys_;
   std::uint32_t rows_ = 0;
-  mutable std::mutex mutex_;                                    // Held only to copy or swap a pointer of the next.
-  mutable std::vector<std::shared_ptr<const KeyPage>> cached_;  // By page.
+  DeadKeys::Latest dead_keys_;
+  mutable std::mutex mutex_;  // Held only to copy or swap the next.
+  mutable std::shared_ptr<File> file_;
   const std::shared_ptr<const BlockHome> home_;
   const std::shared_ptr<const Shape> shape_;
   const std::string name_;

@@ -11,9 +11,9 @@
 namespace th::rows {
 namespace {
 
-// With the default block_rows, a page has 512 to 8,192 rows. Decoding the fewest takes as long as the read, and the
-// most are what a window's edge may decode in vain.
-constexpr std::uint32_t kLeastPagesInABlock = 16;
+// With the default block_rows, a page has 512 to 1,024 rows. To copy and check those takes about as long as the system
+// call that reads them.
+constexpr std::uint32_t kLeastPagesInABlock = 128;
 constexpr std::uint32_t kMostPagesInABlock = 256;
 
 // A row's move, and its value in the column in hand.
@@ -25,6 +25,12 @@ constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(st
 constexpr std::uint64_t kBytesOfAnyFile = 1_MiB;
 constexpr std::uint64_t kMostTimesBlocks = 2;
 constexpr std::uint64_t kMostBytesForARow = 16;
+
+// Those stay in memory for as long as their file exists.
+bool are_few(std::span<const std::string_view> texts) {
+  return texts.size() <= KeyFile::kMostTexts && std::transform_reduce(texts.begin(), texts.end(), 0UZ, std::plus(),
+                                                                      std::ranges::size) <= SharedDictionary::kMaxBytes;
+}
 
 // Where the rows of one block go. They are listed in the order of their places, so that a column is read at random
 // only within one block, which fits in the CPU's cache, and is written in one ascending sweep.
@@ -44,16 +50,19 @@ struct Moves {
 // Sorts the blocks' rows by token, and encodes them into pages, one column at a time.
 class Maker {
  public:
-  Maker(const Shape& shape, std::span<const std::shared_ptr<const Block>> blocks, std::uint32_t block_rows)
+  Maker(const Shape& shape, std::uint32_t key_position, std::span<const std::shared_ptr<const Block>> blocks,
+        std::uint32_t block_rows)
       : shape_(shape),
+        key_position_(key_position),
         blocks_(blocks),
         least_page_rows_(std::max(block_rows / kMostPagesInABlock, 2U)),
         most_page_rows_(std::max(block_rows / kLeastPagesInABlock, 4U)) {}
 
   Result<> place_rows();
   void begin_pages(std::vector<KeyFile::PageEntry>& entries);
-  // Returns false, and adds nothing, if the column would take more than `most_bytes`.
-  Result<bool> add_column(std::uint32_t position, std::uint64_t most_bytes);
+  // Returns false, and adds nothing, if the column would take more than `most_bytes`. It lists the column's
+  // strings in `few_texts` if the pages have only their codes.
+  Result<bool> add_column(std::uint32_t position, std::uint64_t most_bytes, std::vector<std::string>& few_texts);
   std::uint64_t size_bytes() const;
   std::span<const Bytes> pages() const { return pages_; }
 
@@ -61,6 +70,7 @@ class Maker {
   ColumnValues slice(Run places, std::span<const std::string_view> texts) const;
 
   const Shape& shape_;
+  std::uint32_t key_position_;
   std::span<const std::shared_ptr<const Block>> blocks_;
   std::uint32_t least_page_rows_;
   std::uint32_t most_page_rows_;
@@ -78,7 +88,7 @@ Result<> Maker::place_rows() {
   Numbering<std::int64_t> keys;
   std::vector<std::uint32_t> next_place;  // By the number of a key. Until they are placed, the count of its rows.
   for (const auto& block : blocks_) {
-    const CodedTokens coded = TH_TRY(block->read_partition_keys());
+    const CodedTokens coded = TH_TRY(block->read_keys(key_position_, shape_.type(key_position_)));
     const KeyIndex index(coded);
     std::vector<std::int64_t> tokens = coded.tokens;
     std::ranges::sort(tokens);
@@ -143,7 +153,7 @@ std::uint64_t Maker::size_bytes() const {
   return std::transform_reduce(pages_.begin(), pages_.end(), std::uint64_t{0}, std::plus(), std::ranges::size);
 }
 
-Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes) {
+Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes, std::vector<std::string>& few_texts) {
   const ColumnType type = shape_.type(position);
   Numbering<std::string_view> texts;
   std::vector<std::shared_ptr<const void>> text_owners;
@@ -162,11 +172,20 @@ Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes)
     nulls_.resize(numbers_.size());
     moves_[at].apply(nulls_, [&](std::uint32_t row) { return column.nulls[row]; });
   }
+  if (are_few(texts.keys())) few_texts.assign(texts.keys().begin(), texts.keys().end());
   std::vector<std::size_t> sizes_before;
   std::uint64_t added_bytes = 0;
   for (std::size_t page = 0; page < pages_.size() && added_bytes <= most_bytes; ++page) {
     sizes_before.push_back(pages_[page].size());
-    add_to_key_page(slice(page_places_[page], texts.keys()), type, pages_[page]);
+    const Run places = page_places_[page];
+    const auto nulls = nulls_.empty() ? std::span(nulls_) : std::span(nulls_).subspan(places.begin, places.size());
+    // One value would widen all the nulls of its page.
+    const bool sparse = std::ranges::count(nulls, 1) > places.size() / 4 * 3;
+    if (type == ColumnType::string ? few_texts.empty() : sparse) {
+      add_whole_to_key_page(slice(places, texts.keys()), type, pages_[page]);
+    } else {
+      add_to_key_page(std::span(numbers_).subspan(places.begin, places.size()), nulls, pages_[page]);
+    }
     added_bytes += pages_[page].size() - sizes_before.back();
   }
   if (added_bytes <= most_bytes) return true;
@@ -195,11 +214,12 @@ ColumnValues Maker::slice(Run places, std::span<const std::string_view> texts) c
 
 Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const BlockHome>& home,
                                                      const std::shared_ptr<const Shape>& shape,
+                                                     std::uint32_t key_position,
                                                      std::span<const std::shared_ptr<const Block>> blocks,
                                                      std::vector<std::uint32_t> positions) {
-  if (stored_in_key_page(*shape, shape->partition) && !contains(positions, shape->partition))
-    positions.insert(std::ranges::lower_bound(positions, shape->partition), shape->partition);
-  KeyFile::Head head{.positions = std::move(positions), .table = shape->table, .key_position = shape->partition};
+  if (!tokens_tell(*shape, key_position) && !contains(positions, key_position))
+    positions.insert(std::ranges::lower_bound(positions, key_position), key_position);
+  KeyFile::Head head{.positions = std::move(positions), .table = shape->table, .key_position = key_position};
   for (const auto& block : blocks) head.parts.push_back(KeyFile::Part::of(*block));
 
   // The pages are guessed at their columns' share of the blocks, with the row numbers as one more column.
@@ -215,16 +235,16 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
   MemoryAccount::Lease lease;
   TH_TRY(lease.grow_to(scratch_bytes + guessed_bytes));
 
-  Maker maker(*shape, blocks, std::min(home->env.limits.block_rows, kMaxBlockRows));
+  Maker maker(*shape, key_position, blocks, std::min(home->env.limits.block_rows, kMaxBlockRows));
   TH_TRY(maker.place_rows());
   maker.begin_pages(head.pages);
   for (const std::uint32_t position : std::exchange(head.positions, {})) {
-    if (stored_in_key_page(*shape, position)) {
-      const bool bounded = shape->type(position) == ColumnType::string && position != shape->partition;
-      const std::uint64_t room_bytes = most_bytes - std::min(most_bytes, maker.size_bytes());
-      if (!TH_TRY(maker.add_column(position, bounded ? room_bytes : UINT64_MAX))) continue;
-      TH_TRY(lease.grow_to(scratch_bytes + maker.size_bytes()));
-    }
+    const bool bounded = shape->type(position) == ColumnType::string && position != key_position;
+    const std::uint64_t room_bytes = most_bytes - std::min(most_bytes, maker.size_bytes());
+    std::vector<std::string> few_texts;
+    if (!TH_TRY(maker.add_column(position, bounded ? room_bytes : UINT64_MAX, few_texts))) continue;
+    TH_TRY(lease.grow_to(scratch_bytes + maker.size_bytes()));
+    head.texts.push_back(std::move(few_texts));
     head.positions.push_back(position);
   }
   std::string name = KeyFile::new_name(*home);

@@ -9,6 +9,7 @@ namespace th::rows {
 // far larger than its blocks are left out.
 Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const BlockHome>& home,
                                                      const std::shared_ptr<const Shape>& shape,
+                                                     std::uint32_t key_position,
                                                      std::span<const std::shared_ptr<const Block>> blocks,
                                                      std::vector<std::uint32_t> positions);
 

@@ -20,41 +20,23 @@ constexpr std::uint64_t kFreeTimesBlocks = 32;
 // keep calls waiting for over 10 ms.
 constexpr std::size_t kBlocksWorthAnIndex = 48;
 
-template <class T>
-bool same_owner(const std::weak_ptr<T>& weak, const std::shared_ptr<T>& shared) {
-  return !weak.owner_before(shared) && !shared.owner_before(weak);
-}
-
 }  // namespace
 
-KeyFiles::KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout)
-    : home_(std::move(home)), layout_(std::move(layout)) {}
+KeyFiles::KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout,
+                   std::uint32_t key_position)
+    : key_position_(key_position), home_(std::move(home)), layout_(std::move(layout)) {}
 
-std::shared_ptr<const KeyCover> KeyFiles::cover_of(const std::shared_ptr<const Layout>& layout) {
+std::uint32_t KeyFiles::block_rows() const { return std::clamp(home_->env.limits.block_rows, 1U, kMaxBlockRows); }
+
+std::shared_ptr<const KeyCover> KeyFiles::cover_of(const Layout& layout) {
   if (!has_files_) return nullptr;
   std::unique_lock lock(mutex_);
-  if (same_owner(covered_layout_, layout) && same_owner(covered_files_, files_)) return cover_;
-  if (same_owner(covered_files_, files_)) {
-    for (const auto& [older, cover] : older_covers_) {
-      if (same_owner(older, layout)) return cover;
-    }
-  }
+  if (cover_ && cover_->blocks_hash == layout.blocks_hash) return cover_;
   const auto files = files_;
-  const auto earlier = cover_;
   lock.unlock();
-  auto cover = std::make_shared<const KeyCover>(*layout, *files, earlier.get());
+  auto cover = std::make_shared<const KeyCover>(layout, *files);
   lock.lock();
-  if (files != files_) return cover;
-  if (!same_owner(covered_files_, files_)) {
-    if (layout != layout_) return cover;
-    older_covers_.clear();
-  } else if (layout == layout_) {
-    older_covers_.emplace_back(covered_layout_, cover_);
-  } else {
-    older_covers_.emplace_back(layout, cover);
-  }
-  std::erase_if(older_covers_, [](const auto& each) { return each.first.expired(); });
-  if (layout == layout_) std::tie(cover_, covered_layout_, covered_files_) = std::tie(cover, layout, files);
+  if (files == files_ && layout.blocks_hash == layout_->blocks_hash) cover_ = cover;
   return cover;
 }
 
@@ -62,13 +44,14 @@ void KeyFiles::demand(std::span<const std::uint32_t> positions, std::int64_t fro
   const std::lock_guard lock(mutex_);
   KeyDemand& wanted = add_demand(positions);
   wanted.from = std::min(wanted.from, from);
-  home_->keys->share_demand(layout_->shape, wanted.positions);
+  home_->keys->share_demand(layout_->shape, key_position_, wanted.positions);
   wake();
 }
 
 KeyDemand& KeyFiles::add_demand(std::span<const std::uint32_t> positions) {
   KeyDemand& wanted = demand_ ? *demand_ : demand_.emplace();
   for (const std::uint32_t position : positions) {
+    if (position == key_position_ && tokens_tell(*layout_->shape, position)) continue;
     const auto at = std::ranges::lower_bound(wanted.positions, position);
     if (position < layout_->shape->columns() && (at == wanted.positions.end() || *at != position))
       wanted.positions.insert(at, position);
@@ -92,7 +75,7 @@ void KeyFiles::follow(std::shared_ptr<const Layout> layout) {
   const std::lock_guard lock(mutex_);
   layout_.swap(layout);
   // Dead rows are no reason for another file.
-  if (!std::ranges::equal(layout->segments, layout_->segments, {}, &Segment::block, &Segment::block)) wake();
+  if (layout->blocks_hash != layout_->blocks_hash) wake();
 }
 
 std::shared_ptr<const Layout> KeyFiles::current_layout() const {
@@ -103,7 +86,8 @@ std::shared_ptr<const Layout> KeyFiles::current_layout() const {
 bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
   const auto layout = current_layout();
   const auto is_held = [&](const Segment& one) { return contains(head.parts, KeyFile::Part::of(*one.block)); };
-  if (!KeyFile::fits(head, *layout->shape) || std::ranges::none_of(layout->segments, is_held)) return false;
+  if (!KeyFile::fits(head, *layout->shape, key_position_) || std::ranges::none_of(layout->segments, is_held))
+    return false;
   demand(head.positions, INT64_MAX);
   swap_files({}, std::make_shared<const KeyFile>(home_, layout->shape, name, head));
   return true;
@@ -118,11 +102,11 @@ void KeyFiles::purge() {
 
 void KeyFiles::remove_outdated() {
   const std::lock_guard stepping(step_mutex_);
-  const auto cover = cover_of(current_layout());
+  const auto cover = cover_of(*current_layout());
   if (!cover) return;
   Files outdated;
   for (const KeyCover::Entry& entry : cover->entries) {
-    if (!entry.has_every_block()) outdated.push_back(entry.file);
+    if (entry.outdated) outdated.push_back(entry.file);
   }
   if (!outdated.empty()) swap_files(outdated, nullptr);
 }
@@ -143,7 +127,7 @@ void KeyFiles::remove_all() {
 
 void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> added) {
   const auto layout = current_layout();
-  const std::int64_t reach = added ? KeyCover(*layout, {&added, 1}, nullptr).entries[0].orders.max : INT64_MIN;
+  const std::int64_t reach = added ? KeyCover(*layout, {&added, 1}).entries[0].orders.max : INT64_MIN;
   const auto is_removed = [&](const auto& file) { return contains(removed, file); };
   std::shared_ptr<const KeyCover> freed_after_unlock;
   std::unique_lock lock(mutex_);
@@ -153,9 +137,7 @@ void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> a
   reach_ = std::max(reach_.load(), reach);
   files_ = std::move(files);
   has_files_ = !files_->empty();
-  if (!removed.empty()) freed_after_unlock.swap(cover_);
-  covered_files_.reset();
-  const auto older_freed_after_unlock = std::exchange(older_covers_, {});
+  freed_after_unlock.swap(cover_);
   wake();
   lock.unlock();
   for (const auto& file : removed) KeyFile::remove(*home_, file->name());
@@ -164,7 +146,7 @@ void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> a
 
 void KeyFiles::wake() {
   if (retired_ || queued_ || (layout_->segments.size() <= kRecentSegments && !has_files_)) return;
-  if (const auto shared = home_->keys->shared_demand(layout_->shape)) add_demand(*shared);
+  if (const auto shared = home_->keys->shared_demand(layout_->shape, key_position_)) add_demand(*shared);
   queued_ = demand_.has_value();
   if (queued_) home_->keys->enqueue(weak_from_this());
 }
@@ -180,11 +162,11 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   const bool purge_due = std::exchange(purge_due_, false);
   lock.unlock();
 
-  auto cover = cover_of(layout);
-  if (!cover) cover = std::make_shared<const KeyCover>(*layout, Files(), nullptr);
+  auto cover = cover_of(*layout);
+  if (!cover) cover = std::make_shared<const KeyCover>(*layout, Files());
   Files doomed;
   for (const KeyCover::Entry& entry : cover->entries) {
-    if (purge_due ? !entry.has_every_block() : contains(doomed_, entry.file->name())) doomed.push_back(entry.file);
+    if (purge_due ? entry.outdated : contains(doomed_, entry.file->name())) doomed.push_back(entry.file);
   }
   doomed_.clear();
   for (const auto& file : doomed) doomed_.push_back(file->name());
@@ -192,7 +174,7 @@ KeyFiles::Step KeyFiles::step(bool rested) {
     if (!doomed.empty()) swap_files(doomed, nullptr);
     return Step::nothing_to_do;
   }
-  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, std::max(home_->env.limits.block_rows, 1U));
+  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, block_rows());
   if (!plan) return Step::nothing_to_do;
   if (plan->segments.empty()) {
     swap_files(plan->replaced, nullptr);
@@ -221,10 +203,11 @@ Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, cons
   for (const std::uint32_t segment : plan.segments)
     size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
   TH_TRY(check_room_for_derived(home_->env, kFreeTimesBlocks * size_bytes));
-  auto file = TH_TRY(make_key_file(home_, layout.shape, blocks, demand.positions));
+  auto file = TH_TRY(make_key_file(home_, layout.shape, key_position_, blocks, demand.positions));
   // The key indexes that scans built meanwhile are of no more use.
   for (const auto& block : blocks) {
-    if (const auto cached = block->cached(); cached && cached->loaded_key_index() != nullptr) block->evict();
+    const auto cached = key_position_ < block->summary().columns ? block->cached() : nullptr;
+    if (cached && cached->keyed_by(key_position_).loaded_key_index() != nullptr) block->evict();
   }
   return file;
 }

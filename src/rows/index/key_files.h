@@ -4,15 +4,19 @@
 
 namespace th::rows {
 
-// The key files of one table of one replica (docs/storage.md). A small table has none until a scan or a delete by
-// key has read it on this node. They are made in the background, nothing waits for them, and any may be lost. Safe from
+// The key files of one table of one replica, by one column (docs/storage.md). There are none until something demands
+// them. They are made in the background, nothing waits for them, and any may be lost. Safe from
 // any thread.
 class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
  public:
-  KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout);
+  KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout, std::uint32_t key_position);
+
+  std::uint32_t key_position() const { return key_position_; }
+  // Limits::block_rows.
+  std::uint32_t block_rows() const;
 
   // Null if there are no files. The layout is any that the table has had.
-  std::shared_ptr<const KeyCover> cover_of(const std::shared_ptr<const Layout>& layout);
+  std::shared_ptr<const KeyCover> cover_of(const Layout& layout);
   // Whether a file may hold a row at or after this order.
   bool reaches(std::int64_t order) const { return has_files_ && reach_ >= order; }
   // Says that these columns were read by key from an old block, for orders from this one on.
@@ -52,16 +56,13 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
 
   std::atomic<bool> has_files_ = false;
   std::atomic<std::int64_t> reach_ = INT64_MIN;
+  const std::uint32_t key_position_;
   const std::shared_ptr<const BlockHome> home_;
 
   mutable std::mutex mutex_;  // Guards the next group. Writes take it, so it is never held for long.
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const Files> files_;     // Null until there are some.
-  std::shared_ptr<const KeyCover> cover_;  // Of those files and the next. It may be stale.
-  std::weak_ptr<const Layout> covered_layout_;
-  std::weak_ptr<const Files> covered_files_;
-  // Of the same files, for the layouts that orders in the queue still hold. Each replace makes a new layout.
-  std::vector<std::pair<std::weak_ptr<const Layout>, std::shared_ptr<const KeyCover>>> older_covers_;
+  std::shared_ptr<const KeyCover> cover_;  // Null, or of those files and some layout.
   std::optional<KeyDemand> demand_;
   bool purge_due_ = false;
   bool queued_ = false;

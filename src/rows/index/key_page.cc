@@ -5,33 +5,32 @@
 #include "base/codec.h"
 #include "rows/block/block_format.h"
 #include "rows/column/column_codec.h"
-#include "rows/column/predicate.h"
-#include "rows/column/search.h"
 
 namespace th::rows {
 namespace {
 
-// Searching a page for one dead row takes as long as testing this many of its rows.
-constexpr std::size_t kTestsLikeASearch = 16;
-// More would outnumber that share of the rows of nearly any key.
-constexpr std::size_t kMostListedDead = 4096;
+enum class Form : std::uint8_t { flat, flat_with_nulls, whole };
 
 std::unexpected<Error> bad_page() { return fail(Code::corrupt, "bad_key_page", "a page cannot be decoded"); }
 
-void add_numbers(std::span<const std::int64_t> numbers, Bytes& page) {
-  add_to_key_page({.numbers = {numbers.begin(), numbers.end()}}, ColumnType::int64, page);
+std::uint32_t most_bits_of(ColumnType type) {
+  return type == ColumnType::boolean ? 1 : type == ColumnType::string ? 8 : type == ColumnType::int32 ? 32 : 64;
 }
 
-Result<std::string_view> take_column(std::string_view& bytes) {
-  abi::Reader reader(bytes);
-  const auto column = reader.get<std::string_view>();
-  if (!reader.ok()) return bad_page();
-  bytes = reader.rest();
-  return column;
+// `first` is a multiple of 8, so it starts a byte.
+Packed unpack(Frame frame, std::uint32_t first, std::uint32_t end, std::int64_t base, std::uint8_t width,
+              Buffer& storage) {
+  frame.packed += std::size_t{first} / 8 * frame.bits;
+  frame.count = end - first;
+  storage.make_room(std::size_t{frame.count} * width);
+  unpack_frames({&frame, 1}, base, width, storage.data());
+  return {storage.data(), base, width};
 }
 
-Result<std::vector<std::int64_t>> take_numbers(std::string_view& bytes, std::uint32_t count) {
-  return TH_TRY(decode_column(TH_TRY(take_column(bytes)), count, ColumnType::int64)).numbers;
+Packed unpack_numbers(const Frame& frame, std::uint32_t first, std::uint32_t end, Buffer& storage) {
+  if (frame.bits == 0) return {.base = frame.base};
+  const auto width = static_cast<std::uint8_t>(std::bit_ceil((frame.bits + 7) / 8));
+  return unpack(frame, first, end, width == 8 ? 0 : frame.base, width, storage);
 }
 
 }  // namespace
@@ -46,140 +45,110 @@ void sorted_tokens(const abi::Values& keys, std::vector<std::int64_t>& tokens) {
   tokens.erase(std::ranges::unique(tokens).begin(), tokens.end());
 }
 
+bool tokens_tell(const Shape& shape, std::uint32_t key_position) {
+  return shape.type(key_position) != ColumnType::string && !shape.schema.columns[key_position].nullable;
+}
+
 Bytes begin_key_page(std::span<const std::int64_t> tokens, std::span<const std::int64_t> counts,
                      std::span<const std::int64_t> rows) {
   Bytes page;
   abi::Writer(page).put(tokens.size());
   abi::Writer(page).put(rows.size());
-  add_numbers(tokens, page);
-  add_numbers(counts, page);
-  std::vector<std::int64_t> firsts;
-  std::vector<std::int64_t> gaps;
-  gaps.reserve(rows.size());
-  for (const std::int64_t count : counts) {
-    firsts.push_back(rows[0]);
-    for (std::int64_t at = 1; at < count; ++at) gaps.push_back(rows[at] - rows[at - 1]);
-    rows = rows.subspan(count);
-  }
-  add_numbers(firsts, page);
-  add_numbers(gaps, page);
+  std::vector<std::int64_t> ends(counts.size());
+  std::partial_sum(counts.begin(), counts.end(), ends.begin());
+  for (const std::span numbers : {tokens, std::span<const std::int64_t>(ends), rows}) put_frame(numbers, page);
   return page;
 }
 
-bool stored_in_key_page(const Shape& shape, std::uint32_t position) {
-  return position != shape.partition || shape.type(position) == ColumnType::string;
+void add_to_key_page(std::span<const std::int64_t> numbers, std::span<const std::int64_t> nulls, Bytes& page) {
+  const bool has_nulls = Range::of(nulls).max > 0;
+  abi::Writer(page).put(has_nulls ? Form::flat_with_nulls : Form::flat);
+  if (has_nulls) put_frame(nulls, page);
+  put_frame(numbers, page);
 }
 
-void add_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page) {
+void add_whole_to_key_page(const ColumnValues& column, ColumnType type, Bytes& page) {
   Bytes encoded;
   encode_column(column, type, encoded);
+  abi::Writer(page).put(Form::whole);
   abi::Writer(page).put(encoded);
 }
 
-DeadInFile::DeadInFile(std::vector<Part> parts, const DeadInFile* earlier) : parts_(std::move(parts)) {
-  std::size_t count = 0;
-  for (const Part& part : parts_) count += count_dead(part.dead);
-  if (count > kMostListedDead) return;
-  std::vector<std::uint32_t>& listed = listed_.emplace();
-  listed.reserve(count);
-  for (std::size_t at = 0; at < parts_.size(); ++at) {
-    const auto& [rows, dead] = parts_[at];
-    if (earlier != nullptr && earlier->listed_ && earlier->parts_[at] == parts_[at]) {
-      listed.insert(listed.end(), std::ranges::lower_bound(*earlier->listed_, rows.begin),
-                    std::ranges::lower_bound(*earlier->listed_, rows.end));
-    } else if (dead) {
-      dead->list(rows.begin, listed);
-    }
-  }
-}
-
-Result<> KeyPage::read_keys(std::string_view& bytes, std::uint32_t file_rows) {
-  abi::Reader reader(bytes);
-  const auto keys = reader.get<std::uint32_t>();
-  const auto places = reader.get<std::uint32_t>();
-  if (!reader.ok() || keys == 0 || keys > places || places > std::min(file_rows, kMaxBlockRows)) return bad_page();
-  bytes = reader.rest();
-  const auto tokens = TH_TRY(take_numbers(bytes, keys));
-  const auto counts = TH_TRY(take_numbers(bytes, keys));
-  const auto firsts = TH_TRY(take_numbers(bytes, keys));
-  const auto gaps = TH_TRY(take_numbers(bytes, places - keys));
-  if (!Range{1, places}.contains(Range::of(counts)) || !Range{0, file_rows}.contains(Range::of(firsts)) ||
-      (!gaps.empty() && !Range{1, file_rows}.contains(Range::of(gaps))) ||
-      std::reduce(counts.begin(), counts.end()) != places) {
-    return bad_page();
-  }
-
-  std::vector<std::int64_t> rows(places);
-  keys_.reserve(keys);
-  for (std::uint32_t key = 0, place = 0; key < keys; ++key) {
-    const Run run{place, place + static_cast<std::uint32_t>(counts[key])};
-    keys_.push_back({tokens[key], run});
-    std::int64_t row = rows[place] = firsts[key];
-    for (++place; place < run.end; ++place) rows[place] = row += gaps[place - key - 1];
-    if (row >= file_rows) return bad_page();
-  }
-  rows_ = pack(rows, row_storage_);
-  return {};
-}
-
-ColumnValues KeyPage::integer_keys() const {
-  ColumnValues column;
-  for (const Key& key : keys_) column.numbers.resize(key.places.end, key.token);
+KeyColumn KeyColumn::of(const Shape& shape, std::uint32_t position, std::span<const std::string> texts) {
+  KeyColumn column{shape.type(position), shape.dictionaries[position].get()};
+  if (texts.empty() || column.type != ColumnType::string) return column;
+  ColumnValues values{.numbers = std::vector<std::int64_t>(texts.size()), .texts = {texts.begin(), texts.end()}};
+  std::iota(values.numbers.begin(), values.numbers.end(), 0);
+  const Packed& codes = column.texts.emplace(std::move(values), column.dictionary).view().values;
+  for (std::size_t code = 0; code < texts.size(); ++code)
+    column.codes.push_back(static_cast<std::uint8_t>(codes[code]));
   return column;
 }
 
-Result<std::shared_ptr<const KeyPage>> KeyPage::decode(std::string_view bytes, const Shape& shape,
-                                                       std::span<const std::uint32_t> positions,
-                                                       std::uint32_t file_rows) {
-  auto page = std::make_shared<KeyPage>();
-  TH_TRY(page->read_keys(bytes, file_rows));
-  page->columns_.reserve(positions.size());
-  for (const std::uint32_t position : positions) {
-    if (!stored_in_key_page(shape, position)) {
-      page->columns_.emplace_back(page->integer_keys(), nullptr);
-      continue;
-    }
-    page->columns_.push_back(TH_TRY(decode_whole(TH_TRY(take_column(bytes)), page->keys_.back().places.end,
-                                                 shape.type(position), shape.dictionaries[position].get())));
-    if (position == shape.partition) page->text_keys_ = &page->columns_.back().view();
+std::span<char> KeyPage::room(std::size_t size_bytes) {
+  tokens_ = {};
+  size_bytes_ = size_bytes;
+  bytes_.make_room(size_bytes);
+  return {reinterpret_cast<char*>(bytes_.data()), size_bytes};
+}
+
+Result<> KeyPage::open(std::span<const KeyColumn> columns) {
+  abi::Reader reader({reinterpret_cast<const char*>(bytes_.data()), size_bytes_});
+  const auto keys = reader.get<std::uint32_t>();
+  const auto places = reader.get<std::uint32_t>();
+  bool sound = keys > 0 && keys <= places && places <= kMaxBlockRows && get_frame(reader, keys, tokens_) &&
+               get_frame(reader, keys, ends_) && get_frame(reader, places, rows_);
+  shared_ = columns;
+  columns_.resize(std::max(columns_.size(), columns.size()));
+  for (std::size_t at = 0; sound && at < columns.size(); ++at) {
+    Column& column = columns_[at];
+    const auto form = reader.get<Form>();
+    column.decoded.reset();
+    column.viewed = {};
+    column.nulls = {};
+    column.whole = form == Form::whole ? reader.get<std::string_view>() : std::string_view();
+    if (!column.whole.empty()) continue;
+    sound = (form == Form::flat || (form == Form::flat_with_nulls && get_frame(reader, places, column.nulls))) &&
+            get_frame(reader, places, column.values) && column.nulls.bits <= 1 &&
+            column.values.bits <= most_bits_of(columns[at].type) &&
+            (columns[at].type != ColumnType::string || columns[at].texts);
   }
-  if (!bytes.empty()) return bad_page();
-  return page;
+  if (sound && reader.ok() && reader.rest().empty()) return {};
+  tokens_ = {};
+  return bad_page();
 }
 
-Run KeyPage::places_of(std::int64_t token) const {
-  const auto key = std::ranges::lower_bound(keys_, token, {}, &Key::token);
-  return key != keys_.end() && key->token == token ? key->places : Run();
+Run KeyPage::places_of(std::int64_t token, Run rows) const {
+  const std::uint32_t key = first_reaching(tokens_, {0, tokens_.count}, token);
+  if (key == tokens_.count || tokens_[key] != token) return {};
+  Run places{0, static_cast<std::uint32_t>(std::clamp<std::int64_t>(ends_[key], 0, rows_.count))};
+  if (key > 0) places.begin = static_cast<std::uint32_t>(std::clamp<std::int64_t>(ends_[key - 1], 0, places.end));
+  if (places.size() > 0 && rows_[places.begin] < rows.begin) places.begin = first_reaching(rows_, places, rows.begin);
+  if (places.size() > 0 && rows_[places.end - 1] >= rows.end) places.end = first_reaching(rows_, places, rows.end);
+  return places;
 }
 
-void KeyPage::keep_keys(Run places, const abi::Values& keys, std::uint64_t* mask) const {
-  if (text_keys_ != nullptr) keep_listed(*text_keys_, places, keys, mask);
-}
-
-void KeyPage::clear_dead(Run places, const DeadInFile& dead, std::uint64_t* mask) const {
-  const Range rows{rows_[places.begin], rows_[places.end - 1]};
-  std::span<const std::uint32_t> near;
-  if (dead.listed_)
-    near = {std::ranges::lower_bound(*dead.listed_, rows.min), std::ranges::upper_bound(*dead.listed_, rows.max)};
-  if (!dead.listed_ || near.size() * kTestsLikeASearch > places.size()) {
-    auto part = dead.parts_.begin();
-    for (std::uint32_t at = 0; at < places.size(); ++at) {
-      const auto row = static_cast<std::uint32_t>(rows_[places.begin + at]);
-      while (row >= part->rows.end) ++part;
-      mask[at / 64] &= ~(std::uint64_t{is_dead(part->dead, row - part->rows.begin)} << (at % 64));
-    }
-    return;
+Result<const ColumnView*> KeyPage::view(std::size_t index, Run places) {
+  const KeyColumn& shared = shared_[index];
+  Column& column = columns_[index];
+  ColumnView& view = column.view;
+  if (column.viewed == places) return &view;
+  const std::uint32_t first = first_viewed(places);
+  if (!column.whole.empty()) {
+    if (!column.decoded)
+      column.decoded = TH_TRY(decode_whole(column.whole, rows_.count, shared.type, shared.dictionary));
+    view = column.decoded->view();
+    for (Packed* part : {&view.values, &view.nulls}) part->data += std::size_t{first} * part->width;
+  } else {
+    view = shared.texts ? shared.texts->view() : ColumnView();
+    view.nulls = unpack_numbers(column.nulls, first, places.end, column.null_storage);
+    view.values = shared.texts ? unpack(column.values, first, places.end, 0, 1, column.value_storage)
+                               : unpack_numbers(column.values, first, places.end, column.value_storage);
+    if (shared.texts)
+      translate_bytes(shared.codes, {reinterpret_cast<std::uint8_t*>(column.value_storage.data()), places.end - first});
   }
-  for (const std::uint32_t row : near) {
-    const std::uint32_t place = row == rows.min ? places.begin : Search{places, rows, row}.finish(rows_);
-    if (rows_[place] == row) mask[(place - places.begin) / 64] &= ~(std::uint64_t{1} << ((place - places.begin) % 64));
-  }
-}
-
-std::size_t KeyPage::size_bytes() const {
-  std::size_t total = sizeof *this + keys_.size() * sizeof(Key) + row_storage_.size_bytes();
-  for (const OwnedColumn& column : columns_) total += column.size_bytes();
-  return total;
+  column.viewed = places;
+  return &view;
 }
 
 }  // namespace th::rows

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "fake/random.h"
 #include "rows/column/predicate.h"
 
@@ -10,76 +12,78 @@ namespace {
 
 using Numbers = std::vector<std::int64_t>;
 
+constexpr Run kAllRows{0, UINT32_MAX};
+
 std::shared_ptr<const Shape> keyed_by(ColumnType type) {
   return Shapes().get(
       TableId(1), {.columns = {{ColumnId(1), "key", type}}, .partition_by = ColumnId(1), .primary_key = {ColumnId(1)}});
 }
 
-TEST(KeyPage, StringsThatShareATokenAreToldApart) {
-  const auto shape = keyed_by(ColumnType::string);
-  Bytes bytes = begin_key_page(Numbers{5, 9}, Numbers{3, 1}, Numbers{0, 2, 3, 1});
-  add_to_key_page({.numbers = {0, 1, 0, 2}, .texts = {"a", "b", "c"}}, ColumnType::string, bytes);
-  const auto page = KeyPage::decode(bytes, *shape, std::array{0U}, 4).value();
-  const auto kept = [&](std::int64_t token, std::string key) {
-    Mask mask;
-    fill_mask(page->places_of(token).size(), mask.data());
-    page->keep_keys(page->places_of(token), std::vector{std::move(key)}, mask.data());
-    return mask[0];
-  };
-  EXPECT_EQ(kept(5, "a"), 0b101);
-  EXPECT_EQ(kept(5, "b"), 0b010);
-  EXPECT_EQ(kept(9, "c"), 1);
-  EXPECT_EQ(kept(9, "d"), 0);
+Result<> open(KeyPage& page, std::string_view bytes, std::span<const KeyColumn> columns) {
+  std::ranges::copy(bytes, page.room(bytes.size()).begin());
+  return page.open(columns);
 }
 
-TEST(KeyPage, ClearsJustTheDeadRowsAtAnyDensity) {
-  const auto shape = keyed_by(ColumnType::int64);
-  fake::Random random(1);
-  constexpr std::uint32_t kRows = 5000;
-  for (int trial = 0; trial < 300; ++trial) {
-    const double listed_share = random.one_of({0.01, 0.3, 1.0});
-    const double dead_share = random.one_of({0.0, 0.01, 0.3, 1.0});
-    Numbers rows;
-    std::vector<std::uint32_t> dead;
-    for (std::uint32_t row = 0; row < kRows; ++row) {
-      if (random.chance(listed_share) || row == kRows / 2) rows.push_back(row);
-      if (random.chance(dead_share)) dead.push_back(row);
-    }
-    std::vector<DeadInFile::Part> parts;
-    std::vector<DeadInFile::Part> earlier_parts;
-    for (rows::Run rest{0, kRows}; rest.size() > 0; rest.begin = parts.back().rows.end) {
-      const rows::Run block = rest.first(static_cast<std::uint32_t>(1 + random.below(kRows / 2)));
-      const auto set = std::make_shared<RowSet>();
-      for (const std::uint32_t row : dead) {
-        if (row >= block.begin && row < block.end) set->add(row - block.begin);
-      }
-      parts.push_back({block, set->size() > 0 ? set : nullptr});
-      earlier_parts.push_back({block, random.chance(0.5) ? parts.back().dead : nullptr});
-    }
-    const DeadInFile earlier(earlier_parts, nullptr);
-    const DeadInFile dead_in_file(parts, random.chance(0.5) ? &earlier : nullptr);
-    ASSERT_EQ(dead_in_file.empty(), dead.empty());
-    const auto page = KeyPage::decode(begin_key_page(Numbers{7}, Numbers{std::ssize(rows)}, rows), *shape, {}, kRows);
-    const auto places = static_cast<std::uint32_t>(rows.size());
-    const rows::Run run = rows::Run{static_cast<std::uint32_t>(random.below(places)), places}.first(kMaskRows);
-    Mask mask;
-    fill_mask(run.size(), mask.data());
-    page.value()->clear_dead(run, dead_in_file, mask.data());
-    for (std::uint32_t at = 0; at < run.size(); ++at)
-      ASSERT_EQ((mask[at / 64] >> (at % 64) & 1) == 0, std::ranges::binary_search(dead, rows[run.begin + at]));
+TEST(KeyPage, StringsThatShareATokenAreToldApart) {
+  const auto shape = keyed_by(ColumnType::string);
+  for (const bool coded : {false, true}) {
+    Bytes bytes = begin_key_page(Numbers{5, 9}, Numbers{3, 1}, Numbers{0, 2, 3, 1});
+    coded ? add_to_key_page(Numbers{0, 1, 0, 2}, {}, bytes)
+          : add_whole_to_key_page({.numbers = {0, 1, 0, 2}, .texts = {"a", "b", "c"}}, ColumnType::string, bytes);
+    const KeyColumn column =
+        KeyColumn::of(*shape, 0, coded ? std::vector<std::string>{"a", "b", "c"} : std::vector<std::string>());
+    KeyPage page;
+    ASSERT_TRUE(open(page, bytes, {&column, 1}));
+    const auto kept = [&](std::int64_t token, std::string key) {
+      const rows::Run places = page.places_of(token, kAllRows);
+      Mask mask;
+      fill_mask(places.size(), mask.data());
+      keep_listed(*page.view(0, places).value(), places, std::vector{std::move(key)}, mask.data());
+      return mask[0];
+    };
+    EXPECT_EQ(kept(5, "a"), 0b101);
+    EXPECT_EQ(kept(5, "b"), 0b010);
+    EXPECT_EQ(kept(9, "c"), 1);
+    EXPECT_EQ(kept(9, "d"), 0);
   }
 }
 
-TEST(KeyPage, AChangedOrShortPageIsRefusedOrStaysInsideItsBlocks) {
-  const auto shape = keyed_by(ColumnType::int64);
+TEST(KeyPage, AnyRowsOfATokenAreDecodedAtAnyWidth) {
+  const KeyColumn column;
+  fake::Random random(1);
+  KeyPage page;
+  for (unsigned bits = 0; bits <= 64; ++bits) {
+    Numbers rows(300);
+    std::iota(rows.begin(), rows.end(), 1000);
+    Numbers values(rows.size());
+    Numbers nulls(rows.size());
+    for (std::int64_t& value : values)
+      value = static_cast<std::int64_t>((bits == 0 ? 0 : random.next() >> (64 - bits)) - 7);
+    for (std::int64_t& null : nulls) null = bits % 2 == 1 && random.chance(0.3) ? 1 : 0;
+    Bytes bytes = begin_key_page(Numbers{-4, 8}, Numbers{13, 287}, rows);
+    add_to_key_page(values, nulls, bytes);
+    ASSERT_TRUE(open(page, bytes, {&column, 1}));
+    const auto begin = static_cast<std::uint32_t>(13 + random.below(200));
+    const rows::Run places = page.places_of(8, {1000 + begin, 1080 + begin});
+    ASSERT_EQ(places, rows::Run(begin, begin + 80));
+    const ColumnView& view = *page.view(0, places).value();
+    for (std::uint32_t place = places.begin; place < places.end; ++place) {
+      ASSERT_EQ(view.values[place - KeyPage::first_viewed(places)], values[place]) << bits;
+      ASSERT_EQ(view.nulls[place - KeyPage::first_viewed(places)], nulls[place]) << bits;
+    }
+  }
+}
+
+TEST(KeyPage, AChangedOrShortPageIsRefusedOrStaysInsideItself) {
   const Bytes sound = begin_key_page(Numbers{5, 9}, Numbers{3, 2}, Numbers{0, 2, 90, 1, 50});
+  KeyPage page;
   for (std::size_t bit = 0; bit < sound.size() * 8; ++bit) {
-    EXPECT_FALSE(KeyPage::decode(std::string_view(sound).substr(0, bit / 8), *shape, {}, 100));
+    EXPECT_FALSE(open(page, std::string_view(sound).substr(0, bit / 8), {}));
     Bytes bytes = sound;
     bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << (bit % 8));
-    const auto page = KeyPage::decode(bytes, *shape, std::array{0U}, 100);
-    const rows::Run run = page ? (*page)->places_of(9) : rows::Run();
-    for (std::uint32_t at = run.begin; at < run.end; ++at) EXPECT_TRUE(Range(0, 99).contains((*page)->rows()[at]));
+    const bool opened = open(page, bytes, {}).has_value();
+    const rows::Run run = page.places_of(9, {0, 100});
+    EXPECT_TRUE(run.begin <= run.end && run.end <= (opened ? page.rows().count : 0));
   }
 }
 

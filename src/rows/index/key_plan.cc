@@ -40,7 +40,7 @@ class Planner {
 
   std::optional<KeyPlan> remake(const KeyCover::Entry& entry, bool doomed) const {
     std::uint64_t rows = 0;
-    for (const KeyCover::Part& part : entry.parts) rows += part.rows.size();
+    for (const KeyedPart& part : entry.parts) rows += part.rows.size();
     const bool lacks_columns = !std::ranges::includes(entry.file->positions(), demand_.positions);
     const bool wasteful = rows * 4 < std::uint64_t{entry.file->rows()} * 3;
     if (!doomed && !lacks_columns && !wasteful) return std::nullopt;
@@ -64,7 +64,7 @@ class Planner {
 
  private:
   static KeyPlan joined(KeyPlan plan, const KeyCover::Entry& entry) {
-    for (const KeyCover::Part& part : entry.parts) plan.segments.push_back(part.segment);
+    for (const KeyedPart& part : entry.parts) plan.segments.push_back(part.segment);
     std::ranges::sort(plan.segments);
     plan.replaced.push_back(entry.file);
     return plan;

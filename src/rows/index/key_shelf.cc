@@ -12,6 +12,8 @@ namespace {
 
 // Files that no call is waiting for take a tenth of one thread's time.
 constexpr int kRestPerWork = 9;
+// A year of twelve partitions by two keys has about 300 files. To open one takes as long as to read two pages.
+constexpr std::size_t kMostOpenFiles = 384;
 
 }  // namespace
 
@@ -46,40 +48,30 @@ void KeyShelf::forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes)
   cache_->refund(memory_bytes);
 }
 
-void KeyShelf::refund(std::uint64_t size_bytes) {
-  page_bytes_ -= size_bytes;
-  cache_->refund(size_bytes);
+void KeyShelf::note_open(std::weak_ptr<const KeyFile> file) {
+  std::unique_lock lock(open_mutex_);
+  open_.push_back(std::move(file));
+  if (open_.size() <= kMostOpenFiles) return;
+  const auto oldest = open_.front().lock();
+  open_.pop_front();
+  lock.unlock();
+  if (oldest) oldest->close();
 }
 
-void KeyShelf::admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes) {
-  page_bytes_ += size_bytes;
-  cache_->charge(size_bytes);
-  const std::lock_guard lock(clock_mutex_);
-  if (clock_.size() >= sweep_at_) {
-    std::erase_if(clock_, [](const Held& held) { return held.file.expired(); });
-    sweep_at_ = clock_.size() * 2 + 64;
-  }
-  clock_.push_back({std::move(file), page});
-  for (std::size_t steps = 2 * clock_.size(); steps > 0 && !clock_.empty(); --steps) {
-    if (page_bytes_ <= cache_->capacity_bytes() / 2) return;
-    Held held = std::move(clock_.front());
-    clock_.pop_front();
-    const auto holder = held.file.lock();
-    if (holder && !holder->evict_if_unused(held.page)) clock_.push_back(std::move(held));
-  }
-}
-
-void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions) {
+void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position,
+                            std::span<const std::uint32_t> positions) {
   const std::lock_guard lock(demand_mutex_);
   std::erase_if(demands_, [](const auto& each) { return each.first.expired(); });
-  demands_[shape].insert(positions.begin(), positions.end());
+  demands_[shape][key_position].insert(positions.begin(), positions.end());
 }
 
-std::optional<std::vector<std::uint32_t>> KeyShelf::shared_demand(const std::shared_ptr<const Shape>& shape) {
+std::optional<std::vector<std::uint32_t>> KeyShelf::shared_demand(const std::shared_ptr<const Shape>& shape,
+                                                                  std::uint32_t key_position) {
   const std::lock_guard lock(demand_mutex_);
   const auto found = demands_.find(shape);
-  if (found == demands_.end()) return std::nullopt;
-  return std::vector(found->second.begin(), found->second.end());
+  if (found == demands_.end() || !found->second.contains(key_position)) return std::nullopt;
+  const std::set<std::uint32_t>& positions = found->second[key_position];
+  return std::vector(positions.begin(), positions.end());
 }
 
 void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {

@@ -8,15 +8,14 @@
 
 #include "base/metrics.h"
 #include "env/env.h"
+#include "rows/index/span_store.h"
 
 namespace th::rows {
 
-class BlockCache;
-class KeyFile;
 class KeyFiles;
-struct Shape;
 
-// What the key files of a node share: their part of the row cache, and the turn to be made. Safe from any thread.
+// What the key files of a node share: the sums of their spans, open files, and the turn to be made. Safe from any
+// thread.
 class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
  public:
   // `run_id` is never the same twice.
@@ -30,42 +29,38 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   void remove_file(const std::string& path);
   Result<> remove_leftovers();
 
-  // Counts a page that a file now holds. Pages take at most half of the row cache: beyond that a clock hand evicts
-  // those that were not used since it last passed, or only by the scan that read them.
-  void admit(std::weak_ptr<const KeyFile> file, std::uint32_t page, std::uint64_t size_bytes);
-  void refund(std::uint64_t size_bytes);
+  // Beyond a bound, the file that was opened first is closed.
+  void note_open(std::weak_ptr<const KeyFile> file);
+  SpanStore& spans() { return spans_; }
 
   // The columns that any of a table's replicas here was asked for by key, ascending. Its followers make files of them
   // too, so that one that takes over finds them there. Nothing if no replica was asked.
-  void share_demand(const std::shared_ptr<const Shape>& shape, std::span<const std::uint32_t> positions);
-  std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape);
+  void share_demand(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position,
+                    std::span<const std::uint32_t> positions);
+  std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape,
+                                                          std::uint32_t key_position);
 
   // Runs the table's steps until it has none left. One step runs at a time, which bounds their memory. Pool::storage
   // goes before scans, so a file that no call needs is made on Pool::spare, where it cannot stall a host's only core.
   void enqueue(std::weak_ptr<KeyFiles> table);
 
  private:
-  struct Held {
-    std::weak_ptr<const KeyFile> file;
-    std::uint32_t page = 0;
-  };
-
   void take_turn();
 
   Env& env_;
   const std::shared_ptr<BlockCache> cache_;
   const std::uint64_t run_id_;
   std::atomic<std::uint64_t> names_ = 0;
-  std::atomic<std::uint64_t> page_bytes_ = 0;
+  SpanStore spans_{cache_};
   prometheus::Gauge& disk_gauge_;
   prometheus::Counter& made_;
 
-  std::mutex clock_mutex_;
-  std::deque<Held> clock_;
-  std::size_t sweep_at_ = 0;  // The length at which the pages of files that no longer exist are cleared out.
+  std::mutex open_mutex_;
+  std::deque<std::weak_ptr<const KeyFile>> open_;
 
   std::mutex demand_mutex_;
-  std::map<std::weak_ptr<const Shape>, std::set<std::uint32_t>, std::owner_less<>> demands_;
+  using PositionsByKey = std::map<std::uint32_t, std::set<std::uint32_t>>;
+  std::map<std::weak_ptr<const Shape>, PositionsByKey, std::owner_less<>> demands_;
 
   std::mutex leftovers_mutex_;
   std::set<std::string> leftovers_;

@@ -1,6 +1,6 @@
 #include "rows/scan/key_scan.h"
 
-#include "rows/index/key_files.h"
+#include "rows/index/table_keys.h"
 
 namespace th::rows {
 namespace {
@@ -11,6 +11,8 @@ constexpr std::size_t kMostProbesOfTarget = 4096;
 constexpr std::int64_t kLeadRows = 1024;
 constexpr std::uint32_t kRowsLikeAMiss = 32;
 constexpr std::uint32_t kRowsNearGuess = 8;
+// Only the RowSelector offers spans. Its cache misses take about as long as adding up half of this many rows.
+constexpr std::uint32_t kRowsWorthOffering = 4096;
 
 Run from(std::uint32_t row, Run run) { return {std::max(row, run.begin), run.end}; }
 
@@ -67,7 +69,7 @@ bool KeyScan::list_sources(Located& target) {
   if (version.layout->shape.get() != &shape || shape.type(shape.partition) == ColumnType::string) return false;
   const Range window = selector_.window();
   const std::vector<Segment>& segments = version.layout->segments;
-  if (segments.size() > kRecentSegments && version.key_files && version.key_files->reaches(window.min)) return false;
+  if (segments.size() > kRecentSegments && version.keys && version.keys->all()[0]->reaches(window.min)) return false;
   if (version.memory_order.overlaps(window) && version.memory->may_hold_any(target.tokens)) {
     prefetch(version.memory.get(), 1);
     sources_.push_back({&target});
@@ -119,7 +121,9 @@ void KeyScan::list_stretches(Source& source) {
   const std::size_t before = stretches_.size();
   const KeyIndex& index = *source.cached->loaded_key_index();
   for (const std::int64_t token : source.target->tokens) {
-    if (const Run run = index.find(token); run.size() > 0) stretches_.push_back({&source, run});
+    const Run run = index.find(token);
+    if (run.size() > 0) stretches_.push_back({&source, run});
+    if (run.size() >= kRowsWorthOffering && selector_.offers_spans()) source.target->version = nullptr;
   }
   if (stretches_.size() == before) return;
   for (const std::uint32_t position : selector_.positions()) source.cached->prefetch_column(position, RowOrder::by_key);

@@ -1,6 +1,7 @@
 #include "rows/scan/row_selector.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "rows/column/kernels.h"
 #include "rows/column/search.h"
 
@@ -22,6 +23,23 @@ bool is_among_newest(std::span<const Segment> newer) {
 
 }  // namespace
 
+const BoundFilter* indexed_filter(const Shape& shape, std::span<const BoundFilter> filters) {
+  const auto count_of = [](const BoundFilter* filter) { return std::visit(std::ranges::size, filter->values); };
+  const BoundFilter* best = nullptr;
+  for (const BoundFilter& filter : filters) {
+    const bool lists = filter.compare == abi::Compare::eq || filter.compare == abi::Compare::in;
+    if (!lists || !contains(shape.schema.indexes, filter.column)) continue;
+    if (best == nullptr || count_of(&filter) < count_of(best)) best = &filter;
+  }
+  return best;
+}
+
+bool is_of_window(const Shape& shape, const BoundFilter& filter) {
+  using enum abi::Compare;
+  return shape.order && filter.column == shape.schema.order_by &&
+         contains(std::array{eq, lt, le, gt, ge}, filter.compare);
+}
+
 RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
                          std::span<const BoundFilter> filters)
     : shape_(std::move(shape)), outputs_(positions.size()), positions_(positions.begin(), positions.end()) {
@@ -35,9 +53,21 @@ RowSelector::RowSelector(std::shared_ptr<const Shape> shape, std::span<const std
     }
   }
   views_.resize(positions_.size());
+  if (const BoundFilter* indexed = indexed_filter(*shape_, filters)) {
+    indexed_position_ = shape_->position_of(indexed->column);
+    indexed_values_ = indexed->values;
+    std::visit(
+        [](auto& list) {
+          std::ranges::sort(list);
+          list.erase(std::ranges::unique(list).begin(), list.end());
+        },
+        indexed_values_);
+  }
 }
 
 void RowSelector::open(const TableVersion& version, const abi::Values* keys, Range within) {
+  const std::uint32_t key_position = keys != nullptr ? shape_->partition : indexed_position_.value_or(0);
+  if (keys == nullptr && indexed_position_) keys = &indexed_values_;
   version_ = &version;
   keys_ = keys;
   stretches_due_ = {};
@@ -49,7 +79,7 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
       window_.empty() || (keys != nullptr && std::visit([](const auto& list) { return list.empty(); }, *keys));
   memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
   segments_due_ = hopeless || keys != nullptr ? 0 : version_->layout->segments.size();
-  if (keys != nullptr) keyed_.open(version, *keys, window_, positions_);
+  if (keys != nullptr) keyed_.open(version, {key_position, keys, window_, positions_, taker_});
 }
 
 Result<> RowSelector::open(const Segment& segment, Run rows) {
@@ -127,7 +157,9 @@ Result<bool> RowSelector::next_run() {
     return true;
   }
   leave();
-  return keys_ != nullptr ? keyed_.next({views_.data(), views_.size()}, runs_) : false;
+  const Run run = keys_ != nullptr ? TH_TRY(keyed_.next({views_.data(), views_.size()})) : Run();
+  if (run.size() > 0) runs_.push_back(run);
+  return run.size() > 0;
 }
 
 void RowSelector::leave() {
@@ -166,7 +198,7 @@ void RowSelector::enter_memory() {
 void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_window) {
   leave();
   for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &table.column(positions_[at]);
-  if (keys_ != nullptr) key_column_ = &table.column(shape_->partition);
+  if (keys_ != nullptr && keys_ != &indexed_values_) key_column_ = &table.column(shape_->partition);
   if (shape_->order && !all_in_window) order_column_ = &table.column(*shape_->order).values;
   runs_.push_back(run);
 }

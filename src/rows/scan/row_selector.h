@@ -27,6 +27,11 @@ struct Stretch {
   Range orders = Range::all();
 };
 
+// The filter whose values a scan without keys looks up in an index, or null.
+const BoundFilter* indexed_filter(const Shape& shape, std::span<const BoundFilter> filters);
+// Whether the filter only bounds the order column.
+bool is_of_window(const Shape& shape, const BoundFilter& filter);
+
 // Finds the rows of a table that a scan wants: the memory table first, then the blocks from the newest. Filters on the
 // order column become a window, which prunes blocks and narrows runs by search; the others are applied to what is left.
 // The newest blocks, which most scans read, are cached in whole columns, and the others in pages. Once it has warmed up
@@ -42,10 +47,15 @@ class RowSelector {
 
   // For all later scans; see BlockReader.
   void pass_pages_to(PassingPages* passing) { passing_ = passing; }
+  // For all later scans by key or by index. The taker may be null.
+  void offer_spans_to(SpanTaker* taker) { taker_ = taker; }
+  bool offers_spans() const { return taker_ != nullptr; }
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
   // `within` narrows the window.
   void open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
+  // Once a scan has ended, for a span that was taken from it.
+  void open(const KeySpan& span) { keyed_.open(span); }
   // For the live ones among these rows of a block, as far as they are in the window. The segment outlives the scan.
   Result<> open(const Segment& segment, Run rows);
   // For these rows in place of a version's. They outlive the scan.
@@ -86,6 +96,9 @@ class RowSelector {
   Positions positions_;  // The outputs, then one for each predicate.
   absl::InlinedVector<Predicate, 1> predicates_;
   Range whole_window_ = Range::all();
+  std::optional<std::uint32_t> indexed_position_;  // These two are of the indexed_filter(), which is also a predicate.
+  abi::Values indexed_values_;
+  SpanTaker* taker_ = nullptr;
 
   const TableVersion* version_ = nullptr;
   const abi::Values* keys_ = nullptr;

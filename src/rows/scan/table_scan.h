@@ -20,10 +20,12 @@ class TableScan {
 
   const Shape& shape() const { return *shape_; }
   void pass_pages_to(PassingPages* passing) { selector_.pass_pages_to(passing); }
+  void offer_spans_to(SpanTaker* taker) { selector_.offer_spans_to(taker); }
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
   Result<> open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());
   // See RowSelector.
+  void open(const KeySpan& span) { selector_.open(span); }
   Result<> open(const Segment& segment, Run rows);
   void open(std::span<const Stretch> stretches);
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);

@@ -5,8 +5,8 @@
 #include "rows/block/cached_block.h"
 #include "rows/column/kernels.h"
 #include "rows/column/predicate.h"
-#include "rows/index/key_files.h"
-#include "rows/table/key_places.h"
+#include "rows/index/key_places.h"
+#include "rows/index/table_keys.h"
 #include "rows/table/update_plan.h"
 #include "rows/table/write_plan.h"
 
@@ -129,7 +129,7 @@ Table::Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape>
 
 void Table::start_using(std::shared_ptr<const Layout> layout) {
   state_ = std::make_unique<State>(first_version(std::move(layout)), Locators(home_));
-  if (home_->keys) state_->version.key_files = std::make_shared<KeyFiles>(home_, state_->version.layout);
+  if (home_->keys) state_->version.keys = std::make_shared<TableKeys>(home_, state_->version.layout, nullptr);
 }
 
 void Table::use() {
@@ -210,8 +210,11 @@ Result<std::vector<Place>> Table::find_keys(const abi::Values& partition_keys) c
     return !filed.searched[&one - state_->version.layout->segments.data()];
   };
   std::vector<Place> places = TH_TRY(select_all(state_->version, shape().partition, listed, unfiled));
-  const auto middle = places.insert(places.end(), filed.places.begin(), filed.places.end());
-  std::ranges::inplace_merge(places, middle);
+  const std::ptrdiff_t middle = std::ssize(places);
+  for (const auto& [segment, rows] : filed.found) {
+    for (const std::uint32_t row : rows) places.push_back({segment, row});
+  }
+  std::ranges::inplace_merge(places, places.begin() + middle);
   return places;
 }
 
@@ -304,7 +307,7 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
   seal();
   state_->version.history.start_epoch();
   state_->version.layout = std::make_shared<const Layout>(std::move(shape), state_->version.layout->segments);
-  if (state_->version.key_files) state_->version.key_files->follow(state_->version.layout);
+  if (auto& keys = state_->version.keys) keys = std::make_shared<TableKeys>(home_, state_->version.layout, keys.get());
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
@@ -330,7 +333,7 @@ void Table::seal() {
                      .history = std::move(state_->version.history),
                      .journal = std::move(state_->version.journal),
                      .position = state_->version.position,
-                     .key_files = std::move(state_->version.key_files)};
+                     .keys = std::move(state_->version.keys)};
 }
 
 bool Table::install(const Merge& merge) {
@@ -364,7 +367,7 @@ bool Table::install(const Merge& merge) {
 void Table::retire() {
   if (unused_) return;
   for (const Segment& segment : state_->version.layout->segments) segment.block->retire(false);
-  if (state_->version.key_files) state_->version.key_files->retire();
+  if (const auto& keys = state_->version.keys) std::ranges::for_each(keys->all(), &KeyFiles::retire);
 }
 
 std::uint64_t Table::unsaved_bytes() const {
@@ -380,7 +383,8 @@ void Table::set_segments(std::vector<Segment> segments) {
   if (!std::ranges::equal(segments, state_->version.layout->segments, {}, &Segment::block, &Segment::block))
     state_->locators.blocks_changed();
   state_->version.layout = std::make_shared<const Layout>(state_->version.layout->shape, std::move(segments));
-  if (state_->version.key_files) state_->version.key_files->follow(state_->version.layout);
+  if (!state_->version.keys) return;
+  for (const auto& files : state_->version.keys->all()) files->follow(state_->version.layout);
 }
 
 }  // namespace th::rows

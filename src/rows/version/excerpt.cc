@@ -3,19 +3,25 @@
 #include "rows/column/predicate.h"
 
 namespace th::rows {
+namespace {
 
-Result<Excerpt> Excerpt::read(const Segment& segment, const Shape& shape, const abi::Values& keys, Range window,
-                              std::span<const std::uint32_t> positions) {
+Result<OwnedColumn> read_owned(const Block& block, const Shape& shape, std::uint32_t position, OnlyRows only) {
+  return OwnedColumn(TH_TRY(block.read_column(position, shape.type(position), only)),
+                     shape.dictionaries[position].get());
+}
+
+}  // namespace
+
+Result<std::vector<std::uint32_t>> find_in_block(const Segment& segment, const Shape& shape, std::uint32_t position,
+                                                 const abi::Values& keys) {
+  const OwnedColumn column = TH_TRY(read_owned(*segment.block, shape, position, std::nullopt));
+  return select_rows(segment.rows, segment.dead,
+                     [&](Run run, std::uint64_t* mask) { keep_listed(column.view(), run, keys, mask); });
+}
+
+Result<Excerpt> Excerpt::read(const Segment& segment, const Shape& shape, std::span<const std::uint32_t> listed,
+                              Range window, std::span<const std::uint32_t> positions) {
   const Block& block = *segment.block;
-  const auto read_owned = [&](std::uint32_t position, OnlyRows only) -> Result<OwnedColumn> {
-    return OwnedColumn(TH_TRY(block.read_column(position, shape.type(position), only)),
-                       shape.dictionaries[position].get());
-  };
-  const OwnedColumn key_column = TH_TRY(read_owned(shape.partition, std::nullopt));
-  std::vector<std::uint32_t> listed = select_rows(segment.rows, segment.dead, [&](Run run, std::uint64_t* mask) {
-    keep_listed(key_column.view(), run, keys, mask);
-  });
-
   std::span<const std::uint32_t> rows = listed;
   if (!rows.empty() && shape.order && !window.contains(segment.order)) {
     const auto order = TH_TRY(block.read_column(*shape.order, shape.type(*shape.order), rows)).numbers;
@@ -24,7 +30,8 @@ Result<Excerpt> Excerpt::read(const Segment& segment, const Shape& shape, const 
   }
   Excerpt excerpt{.rows = static_cast<std::uint32_t>(rows.size())};
   if (rows.empty()) return excerpt;
-  for (const std::uint32_t position : positions) excerpt.columns.push_back(TH_TRY(read_owned(position, rows)));
+  for (const std::uint32_t position : positions)
+    excerpt.columns.push_back(TH_TRY(read_owned(block, shape, position, rows)));
   return excerpt;
 }
 

@@ -65,6 +65,13 @@ Result<std::vector<BlockImage>> write_blocks(const MergePlan& plan, std::vector<
   return images;
 }
 
+std::shared_ptr<const Origin> as_origin(const Segment& source) {
+  if (!source.dead || source.dead->size() > Origin::kMostDropped) return nullptr;
+  auto origin = std::make_shared<Origin>(source.block->summary().sum, source.rows);
+  source.dead->list(0, origin->dropped);
+  return origin;
+}
+
 }  // namespace
 
 std::shared_ptr<const Block> seal_memory(const TableVersion& version, const std::shared_ptr<const BlockHome>& home) {
@@ -94,9 +101,11 @@ Result<Merge> merge_segments(MergePlan plan, const std::shared_ptr<const BlockHo
     }
     return all;
   };
-  for (BlockImage& image : TH_TRY(write_blocks(plan, merge.origins, read))) {
-    merge.blocks.push_back(std::make_shared<const Block>(home, plan.shape, std::move(image)));
-  }
+  std::vector<BlockImage> images = TH_TRY(write_blocks(plan, merge.origins, read));
+  const bool only_drops = merge.sources.size() == 1 && images.size() == 1 && std::ranges::is_sorted(merge.origins);
+  const auto origin = only_drops ? as_origin(merge.sources[0]) : nullptr;
+  for (BlockImage& image : images)
+    merge.blocks.push_back(std::make_shared<const Block>(home, plan.shape, std::move(image), origin));
   return merge;
 }
 

@@ -1,5 +1,7 @@
 #include "rows/version/table_version.h"
 
+#include "base/secret_hash.h"
+
 namespace th::rows {
 namespace {
 
@@ -19,6 +21,7 @@ Layout::Layout(std::shared_ptr<const Shape> table_shape, std::vector<Segment> ol
     for (std::size_t key = 0; key < key_ranks.size(); ++key) key_ranks[key] = key_ranks[key] | summary.key_ranks[key];
     live_rows += segment.live_rows();
     size_bytes += summary.size_bytes;
+    blocks_hash = mix_key(blocks_hash + secret_seed(), static_cast<std::int64_t>(summary.sum));
   }
   group_orders.resize(segments.size() / kGroupSegments);
   for (std::size_t at = 0; at < group_orders.size() * kGroupSegments; ++at)

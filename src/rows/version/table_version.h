@@ -8,7 +8,7 @@
 
 namespace th::rows {
 
-class KeyFiles;
+class TableKeys;
 
 // A block as one version of a table sees it.
 struct Segment {
@@ -37,6 +37,7 @@ struct Layout {
   std::vector<Range> group_orders;  // Of each whole group of segments, so that a search can pass over it.
   std::uint64_t live_rows = 0;
   std::uint64_t size_bytes = 0;
+  std::uint64_t blocks_hash = 0;  // Of their contents in turn, whatever rows are dead. It is never stored.
 };
 
 // A table at one moment. Cheap to copy, and safe to read from any thread.
@@ -48,8 +49,8 @@ struct TableVersion {
   Range memory_order;
   History history;  // Of a table with an order column.
   std::shared_ptr<Journal> journal;
-  std::uint64_t position = 0;           // In the journal.
-  std::shared_ptr<KeyFiles> key_files;  // May be null.
+  std::uint64_t position = 0;             // In the journal.
+  std::shared_ptr<const TableKeys> keys;  // May be null.
 
   // Contains the order of every row.
   Range orders() const { return layout->orders | memory_order; }

@@ -3,6 +3,7 @@
 #include "partition/partition.h"
 #include "sandbox/program.h"
 #include "shard/run/protocol.h"
+#include "shard/run/span_sums.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th {
@@ -25,8 +26,8 @@ class ChunkBuffer {
 // The rows of one partition at a time, for all inputs of a job. One thread.
 class Feed {
  public:
-  // The job outlives the feed.
-  explicit Feed(const Job& job);
+  // Both outlive the feed. With `sums`, the job has one input, and the rows that they stand for are not delivered.
+  explicit Feed(const Job& job, SpanSums* sums = nullptr);
 
   struct Shard {
     std::size_t position;  // In the targets.
@@ -46,15 +47,21 @@ class Feed {
   bool join(const PartitionVersion& version, const Targets& targets, std::size_t position, std::uint64_t most_rows);
   // See RowSource::owns().
   bool owns(std::variant<std::int64_t, std::string_view> key) const;
-  // Delivered since open().
+  // That have matched since open().
   std::uint64_t rows() const { return rows_; }
+  // That have matched in all partitions, and were not delivered.
+  std::uint64_t spared_rows() const { return spared_rows_; }
 
  private:
+  Result<std::uint32_t> next_of_spans(std::span<std::byte> buffer);
+
   const Job& job_;
+  SpanSums* const sums_;
   absl::InlinedVector<Scanner, 2> scanners_;
   PartitionId partition_;
   abi::Values keys_;
   std::uint64_t rows_ = 0;
+  std::uint64_t spared_rows_ = 0;
   std::uint64_t joined_rows_ = 0;  // Of the partitions from the last open() up to the current one.
 };
 

@@ -40,6 +40,10 @@ std::uint64_t rows_in_window(const ScanSpec& spec, const rows::TableVersion& tab
   return static_cast<std::uint64_t>(total);
 }
 
+bool uses_index(const ScanSpec& spec, const rows::TableVersion& table) {
+  return rows::indexed_filter(*table.layout->shape, spec.filters) != nullptr;
+}
+
 // Measured times are no guide: they grow when the cores are busy, and would send cheap orders to wait among dear ones.
 bool looks_dear(const OrderRun::Setup& setup) {
   if (setup.order.targets.keys) return false;
@@ -47,7 +51,8 @@ bool looks_dear(const OrderRun::Setup& setup) {
     const std::uint64_t most_rows = input.grouped ? kDearGroupedRows : kDearRows;
     return std::ranges::any_of(setup.shards, [&](const OrderRun::Shard& shard) {
       const rows::TableVersion* const table = shard.version->find(input.table);
-      return table != nullptr && table->live_rows() > most_rows && rows_in_window(input, *table) > most_rows;
+      return table != nullptr && table->live_rows() > most_rows && !uses_index(input, *table) &&
+             rows_in_window(input, *table) > most_rows;
     });
   });
 }
@@ -55,6 +60,19 @@ bool looks_dear(const OrderRun::Setup& setup) {
 // Whether one run of the function may take several partitions. A `partition` function could carry state between them.
 bool shares_runs(const OrderRun::Setup& setup) {
   return setup.program->manifest().stages[setup.job.stage].shape != abi::Shape::partition && !setup.plain;
+}
+
+// Null unless the order reads by key and may reuse sums. A function that fails to start is left to its run.
+std::unique_ptr<SpanSums> span_sums_for(const Limits& limits, const OrderRun::Setup& setup) {
+  const Job& job = setup.job;
+  if (setup.plain || limits.partial_cache_bytes == 0 || !can_reuse(*setup.program, job)) return nullptr;
+  if (!setup.order.targets.keys) {
+    const rows::TableVersion* const table = setup.shards[0].version->find(job.inputs[0].table);
+    if (table == nullptr || !uses_index(job.inputs[0], *table)) return nullptr;
+  }
+  const Allowance allowance = Allowance{job.budget, Scheduler::kLongTask, false}.cut_to(Scheduler::kLongTask);
+  const Result<Digest> function = setup.program->row_digest(job.stage, job.args, allowance);
+  return function ? std::make_unique<SpanSums>(job, setup.program->manifest().stages[job.stage], *function) : nullptr;
 }
 
 // Then its trial would be wasted, at a higher priority than the dear orders that it holds up.
@@ -69,7 +87,12 @@ bool is_usually_dear(Scheduler& scheduler, const OrderRun::Setup& setup) {
 class OrderRun::Slice final : RowSource {
  public:
   explicit Slice(OrderRun& run)
-      : run_(run), setup_(run.setup_), feed_(setup_.job), began_(run.env_.loop.now()), now_(began_) {}
+      : run_(run),
+        setup_(run.setup_),
+        sums_(span_sums_for(run.env_.limits, setup_)),
+        feed_(setup_.job, sums_.get()),
+        began_(run.env_.loop.now()),
+        now_(began_) {}
 
   Result<Partial> scan() {
     Partial partial;
@@ -80,8 +103,8 @@ class OrderRun::Slice final : RowSource {
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
       const Allowance whole{setup_.job.budget, setup_.deadline - now_};
-      auto output =
-          run_stage(*setup_.program, setup_.job, *this, setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
+      auto output = run_stage(*setup_.program, setup_.job, *this,
+                              setup_.dear ? whole : whole.cut_to(kTrialOfAPartition), {}, sums_.get());
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
@@ -91,6 +114,7 @@ class OrderRun::Slice final : RowSource {
     return partial;
   }
 
+  std::uint64_t spared_rows() const { return feed_.spared_rows(); }
   Duration elapsed() const { return run_.env_.loop.now() - began_; }
 
  private:
@@ -206,6 +230,7 @@ class OrderRun::Slice final : RowSource {
 
   OrderRun& run_;
   const Setup& setup_;
+  const std::unique_ptr<SpanSums> sums_;  // May be null.
   Feed feed_;
   const Instant began_;
   Instant now_;                                       // As of the last price_closed().
@@ -284,6 +309,7 @@ void OrderRun::run_slice() {
     if (!partial) next_shard_ = setup_.shards.size();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();
+    spared_rows_ += slice.spared_rows();
     cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
     if (partial) {
       partials_.push_back(*std::move(partial));
@@ -342,6 +368,8 @@ void OrderRun::finish() {
   const Instant start = env_.loop.now();
   Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),
                   cold_,      setup_.dear,         setup_.warms};
+  outcome.cached_rows = spared_rows_;
+  outcome.reused = spared_rows_ > 0;
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -93,6 +93,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::vector<Partial> partials_;
   std::optional<Error> error_;
   Duration worked_{};
+  std::uint64_t spared_rows_ = 0;
   bool cold_ = false;
 };
 

@@ -24,12 +24,13 @@ class WatchedRows final : public RowSource {
 }  // namespace
 
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
-                        TopForm form) {
+                        TopForm form, SpanSums* sums) {
   const abi::Stage& stage = program.manifest().stages[job.stage];
   if (stage.shape == abi::Shape::partition) return program.run_partitions(job.stage, job.args, rows, allowance);
   Adder adder(stage, job.ranks, allowance.budget, form);
   WatchedRows watched(rows, adder);
-  TH_TRY(program.run_shaped(job.stage, job.args, watched, adder, allowance));
+  EmitSink& sink = sums != nullptr ? sums->in_front_of(adder) : adder;
+  TH_TRY(program.run_shaped(job.stage, job.args, watched, sink, allowance));
   return adder.finish();
 }
 
