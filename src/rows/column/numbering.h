@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -13,7 +14,7 @@ namespace th::rows {
 template <class Key>
 class Numbering {
  public:
-  // Whether a key is new is as good as random, so for integers no branch depends on it.
+  // Whether a key is new is as good as random, so no branch depends on it.
   std::uint32_t number_of(Key key) {
     if (count_ == keys_.size()) grow();
     Slot& slot = find(key);
@@ -22,6 +23,12 @@ class Numbering {
     count_ += static_cast<std::uint32_t>(fresh);
     slot = {key, slot.ordinal | (count_ * static_cast<std::uint32_t>(fresh))};
     return slot.ordinal - 1;
+  }
+
+  // Sets numbers[i] to the number of key_at(i).
+  template <class KeyAt>
+  void number_all(KeyAt key_at, std::span<std::uint32_t> numbers) {
+    for (std::size_t i = 0; i < numbers.size(); ++i) numbers[i] = number_of(key_at(i));
   }
 
   std::span<const Key> keys() const { return {keys_.data(), count_}; }
@@ -39,13 +46,7 @@ class Numbering {
   };
 
   Slot& find(Key key) {
-    std::uint64_t hash = 0;
-    if constexpr (std::is_integral_v<Key>) {
-      hash = mix_key(secret_seed(), key);
-    } else {
-      hash = static_cast<std::uint64_t>(secret_token(key));
-    }
-    for (;; ++hash) {
+    for (std::uint64_t hash = mix_key(secret_seed(), key);; ++hash) {
       Slot& slot = slots_[hash & mask_];
       if (std::min(slot.ordinal, static_cast<std::uint32_t>(slot.key != key)) == 0) return slot;
     }
@@ -66,6 +67,81 @@ class Numbering {
   std::uint32_t count_ = 0;
   std::vector<Slot> slots_;
   std::size_t mask_ = 0;
+};
+
+template <>
+class Numbering<std::string_view> {
+ public:
+  // About as many loads as a core can have under way, twice over.
+  static constexpr std::size_t kBatchKeys = 64;
+
+  std::uint32_t number_of(std::string_view key) {
+    make_room(1);
+    return number_of(key, hash_of(key));
+  }
+
+  // It works in batches, so that the misses of the CPU's cache overlap: for the strings, their slots and their equals.
+  template <class KeyAt>
+  void number_all(KeyAt key_at, std::span<std::uint32_t> numbers) {
+    std::array<std::string_view, kBatchKeys> keys;
+    std::array<std::uint32_t, kBatchKeys> hashes;
+    for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
+      const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
+      make_room(count);
+      for (std::size_t i = 0; i < count; ++i) __builtin_prefetch((keys[i] = key_at(first + i)).data());
+      for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&slot_at(hashes[i] = hash_of(keys[i])));
+      for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(keys_[slot_at(hashes[i]).ordinal].data());
+      for (std::size_t i = 0; i < count; ++i) numbers[first + i] = number_of(keys[i], hashes[i]);
+    }
+  }
+
+  std::span<const std::string_view> keys() const { return std::span(keys_).subspan(keys_.empty() ? 0 : 1); }
+
+  void clear(std::uint32_t expected) {
+    keys_.clear();
+    slots_.clear();
+    make_room(expected);
+  }
+
+ private:
+  struct Slot {
+    std::uint32_t hash;
+    std::uint32_t ordinal;  // The number plus one; 0 in a free slot.
+  };
+
+  static std::uint32_t hash_of(std::string_view key) { return static_cast<std::uint32_t>(secret_token(key)); }
+  Slot& slot_at(std::size_t place) { return slots_[place & (slots_.size() - 1)]; }
+
+  std::uint32_t number_of(std::string_view key, std::uint32_t hash) {
+    for (std::size_t place = hash;; ++place) {
+      Slot& slot = slot_at(place);
+      if (slot.ordinal == 0) {
+        slot = {hash, static_cast<std::uint32_t>(keys_.size())};
+        keys_.push_back(key);
+      } else if (slot.hash != hash || keys_[slot.ordinal] != key) {
+        continue;
+      }
+      return slot.ordinal - 1;
+    }
+  }
+
+  void make_room(std::size_t more) {
+    if (keys_.empty()) keys_.emplace_back();
+    const std::size_t least = 2 * (keys_.size() + more);
+    if (least <= slots_.size()) return;
+    const std::vector<Slot> old = slots_;
+    slots_.clear();
+    slots_.resize(std::bit_ceil(least));
+    keys_.reserve(slots_.size() / 2);
+    for (const Slot& slot : old) {
+      std::size_t place = slot.hash;
+      while (slot.ordinal != 0 && slot_at(place).ordinal != 0) ++place;
+      if (slot.ordinal != 0) slot_at(place) = slot;
+    }
+  }
+
+  std::vector<std::string_view> keys_;  // By ordinal.
+  std::vector<Slot> slots_;
 };
 
 }  // namespace th::rows

@@ -40,6 +40,23 @@ T* array_at(std::span<std::byte> buffer, std::uint32_t offset) {
   return reinterpret_cast<T*>(buffer.data() + offset);
 }
 
+constexpr std::size_t kBatchRows = Numbering<std::string_view>::kBatchKeys;
+
+// The rows lie anywhere. So each step from a row to its string is taken for all of them, and their misses overlap.
+void number_texts(const RowList& list, std::span<const RowList::Entry> batch, std::size_t column,
+                  Numbering<std::string_view>& texts, std::span<std::uint32_t> numbers) {
+  for (const RowList::Entry entry : batch) {
+    const Packed& codes = list.view(entry, column).values;
+    __builtin_prefetch(codes.data + std::size_t{entry.row} * codes.width);
+  }
+  for (const RowList::Entry entry : batch) {
+    const ColumnView& view = list.view(entry, column);
+    __builtin_prefetch(view.bounds + view.values[entry.row]);
+  }
+  texts.number_all([&](std::size_t i) { return list.view(batch[i], column).text_at(batch[i].row); },
+                   numbers.first(batch.size()));
+}
+
 }  // namespace
 
 ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions) {
@@ -135,11 +152,14 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
   std::uint32_t known = texts_.number_of("") + 1;  // A null has code 0.
   std::size_t text_bytes = 0;
   std::size_t rows = 0;
+  std::array<std::uint32_t, kBatchRows> numbers;
   for (; rows < entries.size(); ++rows) {
-    const std::string_view text = list.view(entries[rows], column).text_at(entries[rows].row);
-    const std::uint32_t code = texts_.number_of(text);
+    if (rows % kBatchRows == 0) {
+      number_texts(list, entries.subspan(rows, std::min(kBatchRows, entries.size() - rows)), column, texts_, numbers);
+    }
+    const std::uint32_t code = numbers[rows % kBatchRows];
     if (code == known) {
-      text_bytes += text.size();
+      text_bytes += texts_.keys()[code].size();
       if (bounds_bytes(known + 1) + text_bytes > text_room_bytes_) break;
       ++known;
     }

@@ -96,7 +96,9 @@ Result<std::uint32_t> RowList::number_groups(std::size_t key) {
     for (std::size_t at = 0; at < entries_.size();) {
       const std::size_t end = std::min(at + kRowsBetweenLeases, entries_.size());
       TH_TRY(lease(entries_.size(), numbering.keys().size() + end - at));
-      for (; at < end; ++at) group_of_[at] = numbering.number_of(key_at(entries_[at]));
+      numbering.number_all([&](std::size_t i) { return key_at(entries_[at + i]); },
+                           std::span(group_of_).subspan(at, end - at));
+      at = end;
     }
     return static_cast<std::uint32_t>(numbering.keys().size());
   };
