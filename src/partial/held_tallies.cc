@@ -33,20 +33,20 @@ Result<> write_found(TallyWriter& out, const abi::TallyView& tally, const Groups
 
 Result<> write_found(TallyWriter& out, const abi::TallyView& tally, const Groups& groups,
                      const disclosure::Sieves& sieves) {
-  std::vector<const Sieve*> by_group(groups.size(), &sieves.others);
+  std::vector<Sieve> by_group(groups.size(), sieves.others);
   for (const auto& [name, sieve] : sieves.by_group) {
-    if (const auto group = groups.find(name)) by_group[*group] = &sieve;
+    if (const auto group = groups.find(name)) by_group[*group] = sieve;
   }
-  for (const Sieve* sieve : by_group) {
-    for (const std::uint32_t column : {sieve->first, sieve->second}) {
+  for (const Sieve& sieve : by_group) {
+    for (const std::uint32_t column : {sieve.first, sieve.second}) {
       if (column >= tally.columns.size() || tally.columns[column].header.sparse) return bad_question();
     }
   }
-  const auto excess = [&](std::uint32_t row) { return excess_of(*by_group[groups.of(row)], tally, row); };
+  const auto excess = [&](std::uint32_t row) { return excess_of(by_group[groups.of(row)], tally, row); };
   TallyRows rows;
-  for (std::uint32_t row = 0, size = static_cast<std::uint32_t>(tally.size()); row < size; ++row) {
+  sift(tally, groups, by_group, [&](std::uint32_t row) {
     if (excess(row) != 0) rows.push_back(row);
-  }
+  });
   write_keys(out, {.key_kind = tally.header.key_kind}, 1, tally, rows);
   out.column(abi::Merge::sum, rows.size(), [&](std::size_t i) { return abi::Wide::of(excess(rows[i])); });
   return {};

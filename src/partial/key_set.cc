@@ -1,5 +1,7 @@
 #include "partial/key_set.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -91,6 +93,28 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
         [=](std::uint32_t row) { return glance_at({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
   });
   return find_among(tally, {likely.get(), passed});
+}
+
+void KeySet::sort(std::span<std::uint32_t> numbers) const {
+  if (numbers.empty()) return;
+  // Ids often begin alike. The next eight bytes decide nearly every comparison, without a look at the strings.
+  std::string_view common = integer_ ? "" : text(numbers[0]);
+  for (std::size_t i = 1; i < numbers.size() && !common.empty(); ++i) {
+    common = {common.begin(), std::ranges::mismatch(common, text(numbers[i])).in1};
+  }
+  const auto word_of = [&](std::uint32_t number) {
+    if (integer_) return integers_.key(number);
+    std::uint64_t word = 0;
+    text(number).copy(reinterpret_cast<char*>(&word), sizeof word, common.size());
+    return static_cast<std::int64_t>(std::byteswap(word)) ^ INT64_MIN;
+  };
+  absl::FixedArray<std::pair<std::int64_t, std::uint32_t>, 32> items(numbers.size());
+  std::ranges::transform(numbers, items.begin(),
+                         [&](std::uint32_t number) { return std::pair(word_of(number), number); });
+  std::ranges::sort(items, [this](const auto& a, const auto& b) {
+    return a.first != b.first ? a.first < b.first : less(a.second, b.second);
+  });
+  std::ranges::copy(items | std::views::values, numbers.begin());
 }
 
 bool KeySet::operator==(const KeySet& other) const {

@@ -43,6 +43,9 @@ class KeySet {
     return integer_ ? integers_.key(a) < integers_.key(b) : strings_.key(a) < strings_.key(b);
   }
 
+  // Puts numbers in the order of their keys.
+  void sort(std::span<std::uint32_t> numbers) const;
+
   // The same keys under the same numbers.
   bool operator==(const KeySet& other) const;
 

@@ -123,7 +123,7 @@ TallyRows MergedTally::best(TallyRows rows, std::size_t count) const {
 
 TallyRows MergedTally::final_rows(TallyRows rows) const {
   if (ranking_ != abi::Ranking::none) rows = best(std::move(rows), keep_);
-  std::ranges::sort(rows, [this](std::uint32_t a, std::uint32_t b) { return keys_.less(a, b); });
+  keys_.sort(rows);
   return rows;
 }
 

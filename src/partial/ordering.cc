@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "partial/sieve.h"
+
 namespace th {
 namespace {
 
@@ -77,22 +79,24 @@ std::vector<std::vector<Contender>> best_of_groups(const abi::TallyView& tally, 
   const abi::ColumnView& first = tally.columns[ordering.first];
   const abi::ColumnView& second = tally.columns[ordering.second];
   std::vector<std::vector<Contender>> heaps(groups.size());
-  const auto size = static_cast<std::uint32_t>(count == 0 ? 0 : tally.size());
-  for (std::uint32_t row = 0; row < size; ++row) {
+  if (count == 0) return heaps;
+  std::vector<disclosure::Sieve> sieves(groups.size(), sieve_at(ordering, {}));
+  sift(tally, groups, sieves, [&](std::uint32_t row) {
     const auto holds = [&](const abi::Condition& each) {
       return abi::passes(each, value_at(tally.columns[each.column], row));
     };
-    if (!std::ranges::all_of(ordering.conditions, holds)) continue;
+    if (!std::ranges::all_of(ordering.conditions, holds)) return;
     const Contender contender{abi::score_of(ordering, value_at(first, row), value_at(second, row)), row};
     std::vector<Contender>& heap = heaps[groups.of(row)];
     if (heap.size() == count) {
-      if (!better(contender, heap.front())) continue;
+      if (!better(contender, heap.front())) return;
       std::ranges::pop_heap(heap, better);
       heap.pop_back();
     }
     heap.push_back(contender);
     std::ranges::push_heap(heap, better);
-  }
+    if (heap.size() == count) sieves[groups.of(row)] = sieve_at(ordering, heap.front().score);
+  });
   return heaps;
 }
 

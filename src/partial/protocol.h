@@ -87,7 +87,7 @@ struct Sieve {
 
   std::uint32_t first = 0;
   std::uint32_t second = 0;
-  std::int32_t first_weight = 0;
+  std::int64_t first_weight = 0;
   std::int64_t second_weight = 0;
   std::int64_t threshold = 0;
   bool passes_negative_second = false;  // With the most excess: a negative denominator turns a ratio's bound around.

@@ -1,6 +1,7 @@
 #include "partial/sieve.h"
 
 #include <algorithm>
+#include <array>
 
 namespace th {
 namespace {
@@ -40,15 +41,27 @@ std::optional<Int128> least_denominator(const abi::Ordering& ordering) {
   return least;
 }
 
+// It wraps only for weights that no Necessity gives.
+Int128 weighed(const Sieve& sieve, std::int64_t first, std::int64_t second) {
+  return static_cast<Int128>(static_cast<__uint128_t>(Int128{sieve.first_weight} * first) +
+                             static_cast<__uint128_t>(Int128{sieve.second_weight} * second - sieve.threshold));
+}
+
+// Of a score that is no ratio.
+Sieve weights_of(const abi::Ordering& ordering) {
+  const std::int64_t sign = ordering.ascending ? -1 : 1;
+  return {.first = ordering.first,
+          .second = ordering.formula == abi::Formula::first ? ordering.first : ordering.second,
+          .first_weight = sign,
+          .second_weight = ordering.formula == abi::Formula::difference ? -sign : 0};
+}
+
 }  // namespace
 
 std::optional<Necessity> Necessity::of_score(const abi::Ordering& ordering, const abi::TallyView& like,
                                              abi::Score bar) {
   if (bar.denominator == 0 || !fits(bar.numerator) || !fits(bar.denominator)) return std::nullopt;
-  const std::int32_t sign = ordering.ascending ? -1 : 1;
-  Sieve weights{.first = ordering.first, .second = ordering.second, .first_weight = sign};
-  if (ordering.formula == abi::Formula::first) weights.second = ordering.first;
-  if (ordering.formula == abi::Formula::difference) weights.second_weight = -sign;
+  Sieve weights = weights_of(ordering);
   if (ordering.formula != abi::Formula::ratio) {
     return Necessity(weights, bar.numerator, like.columns[ordering.first].header.merge == abi::Merge::sum);
   }
@@ -86,6 +99,68 @@ Sieve Necessity::sieve(std::uint32_t hosts) const {
 
 Int128 Necessity::least_excess(std::uint32_t hosts) const {
   return shared_ ? least_ - Int128{sieve(hosts).threshold} * hosts : 1;
+}
+
+Sieve sieve_at(const abi::Ordering& ordering, abi::Score bar) {
+  Sieve sieve = weights_of(ordering);
+  sieve.threshold = -1;
+  if (bar.denominator == 0 || !fits(bar.numerator) || !fits(bar.denominator)) {
+    sieve.first_weight = sieve.second_weight = 0;
+  } else if (ordering.formula != abi::Formula::ratio) {
+    sieve.threshold += static_cast<std::int64_t>(bar.numerator);
+  } else {
+    sieve.first_weight *= static_cast<std::int64_t>(bar.denominator);
+    sieve.second_weight = static_cast<std::int64_t>(-bar.numerator);
+    sieve.passes_negative_second = true;
+  }
+  return sieve;
+}
+
+Int128 excess_of(const Sieve& sieve, const abi::TallyView& tally, std::size_t row) {
+  const abi::Wide first = tally.columns[sieve.first].values.wide(row);
+  const abi::Wide second = tally.columns[sieve.second].values.wide(row);
+  if ((first.carry | second.carry) == 0 && !(sieve.passes_negative_second && second.low < 0)) {
+    return std::clamp<Int128>(weighed(sieve, first.low, second.low), 0, Sieve::kMostExcess);
+  }
+  const bool has_no_value = tally.columns[sieve.first].header.merge != abi::Merge::sum && sieve.first_weight != 0;
+  return has_no_value ? 0 : Sieve::kMostExcess;
+}
+
+void sift(const abi::TallyView& tally, const Groups& groups, std::span<const Sieve> by_group,
+          absl::FunctionRef<void(std::uint32_t)> visit) {
+  if (tally.size() == 0) return;
+  const Sieve like = by_group.front();
+  const abi::Ints& firsts = tally.columns[like.first].values;
+  const abi::Ints& seconds = tally.columns[like.second].values;
+  const auto size = static_cast<std::uint32_t>(tally.size());
+  const auto differs = [&](const Sieve& sieve) { return sieve.first != like.first || sieve.second != like.second; };
+  if (std::max(firsts.width(), seconds.width()) > sizeof(std::int64_t) || std::ranges::any_of(by_group, differs)) {
+    for (std::uint32_t row = 0; row < size; ++row) visit(row);
+    return;
+  }
+  // Each block is weighed without a branch, by the sieves as they were before it.
+  constexpr std::uint32_t kBlockRows = 256;
+  std::array<std::int64_t, kBlockRows> first;
+  std::array<std::int64_t, kBlockRows> second;
+  std::array<std::uint32_t, kBlockRows> passed;
+  for (std::uint32_t begin = 0; begin < size; begin += kBlockRows) {
+    const std::uint32_t rows = std::min(kBlockRows, size - begin);
+    const auto load = [begin, rows](const abi::Ints& ints, std::int64_t* __restrict to) {
+      ints.visit([=](auto value) {
+        for (std::size_t i = 0; i < rows; ++i) to[i] = static_cast<std::int64_t>(value(begin + i));
+      });
+    };
+    load(firsts, first.data());
+    load(seconds, second.data());
+    std::size_t count = 0;
+    for (std::uint32_t i = 0; i < rows; ++i) {
+      const Sieve& sieve = by_group[groups.of(begin + i)];
+      const bool exceeds = weighed(sieve, first[i], second[i]) > 0;
+      passed[count] = begin + i;
+      count += exceeds || (sieve.passes_negative_second && second[i] < 0) ? 1 : 0;
+    }
+    std::ranges::for_each(std::span(passed).first(count), visit);
+  }
 }
 
 }  // namespace th

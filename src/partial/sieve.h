@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
+#include "partial/ordering.h"
 #include "partial/protocol.h"
-#include "partial/tallies.h"
 
 namespace th {
 
@@ -36,17 +38,15 @@ class Necessity {
   bool shared_ = false;
 };
 
-// By how much a host's row exceeds the threshold, or zero. The sieve's columns are dense.
-inline Int128 excess_of(const disclosure::Sieve& sieve, const abi::TallyView& tally, std::size_t row) {
-  using disclosure::Sieve;
-  const abi::Wide first = tally.columns[sieve.first].values.wide(row);
-  const abi::Wide second = tally.columns[sieve.second].values.wide(row);
-  if ((first.carry | second.carry) != 0 || (sieve.passes_negative_second && second.low < 0)) [[unlikely]] {
-    return tally.columns[sieve.first].header.merge == abi::Merge::sum || sieve.first_weight == 0 ? Sieve::kMostExcess
-                                                                                                 : 0;
-  }
-  const Int128 weighed = Int128{sieve.first_weight} * first.low + Int128{sieve.second_weight} * second.low;
-  return std::clamp<Int128>(weighed - sieve.threshold, 0, Sieve::kMostExcess);
-}
+// Passes the keys of one tally that score at least `bar`, and perhaps others.
+disclosure::Sieve sieve_at(const abi::Ordering& ordering, abi::Score bar);
+
+// By how much a row exceeds the threshold, or zero. The sieve's columns are dense.
+Int128 excess_of(const disclosure::Sieve& sieve, const abi::TallyView& tally, std::size_t row);
+
+// Calls `visit` for each row that has an excess under its group's sieve, and perhaps for others. It may change the
+// sieves.
+void sift(const abi::TallyView& tally, const Groups& groups, std::span<const disclosure::Sieve> by_group,
+          absl::FunctionRef<void(std::uint32_t)> visit);
 
 }  // namespace th

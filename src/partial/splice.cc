@@ -54,7 +54,8 @@ void write_text_keys(TallyWriter& out, const abi::TallyView& like, std::span<con
     const auto shift = static_cast<std::int32_t>(bytes.size() - from);
     bytes.append(tally->key_bytes.substr(from, tally->keys.extent(end - 1).second - from));
     tally->keys.visit([=](auto end_at) {
-      for (std::size_t row = begin; row < end; ++row) next[row - begin] = static_cast<std::int32_t>(end_at(row)) + shift;
+      for (std::size_t row = begin; row < end; ++row)
+        next[row - begin] = static_cast<std::int32_t>(end_at(row)) + shift;
     });
     next += end - begin;
   }
@@ -62,7 +63,8 @@ void write_text_keys(TallyWriter& out, const abi::TallyView& like, std::span<con
   out.tally(like.header, like.columns.size(), count, packed, bytes);
 }
 
-void write_sparse(TallyWriter& out, abi::Merge merge, std::size_t column, std::span<const Run> runs, std::size_t count) {
+void write_sparse(TallyWriter& out, abi::Merge merge, std::size_t column, std::span<const Run> runs,
+                  std::size_t count) {
   std::size_t passed = 0;  // The rows of the runs that were taken off.
   out.sparse_column(merge, count, [&](std::size_t at, auto emit) {
     if (at - passed == runs.front().end - runs.front().begin) {
