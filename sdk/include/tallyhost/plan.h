@@ -112,6 +112,7 @@ class [[nodiscard]] Plan {
                    std::move(key_columns_),
                    std::move(call_->ranks),
                    std::move(call_->orderings),
+                   {},
                    {}};
     for (const Filter& window : windows_) plan.windows.push_back(by_input(window));
     return plan;

@@ -192,6 +192,16 @@ struct Ordering {
 using Window = std::vector<std::vector<Filter>>;
 inline constexpr std::uint32_t kMaxWindows = 16;
 
+// Has the hosts add a tally up once more, by the label that another table gives each of its keys. The reducer then gets
+// labels as its keys, and one zero byte for the keys that have none.
+//
+// That table's `stage` takes no arguments and runs on all its rows. Its one tally has a byte key for each: the length
+// of the label as a little-endian u32, the label, and the key, which for an integer is eight little-endian bytes.
+struct Reference {
+  std::uint32_t tally = 0;
+  std::uint32_t stage = 0;
+};
+
 struct Plan {
   std::uint32_t stage = 0;
   std::optional<Values> keys;                // Values of the partition column. Absent means all rows.
@@ -205,6 +215,7 @@ struct Plan {
   // If there are any, the stage runs once for each, on one snapshot of each partition. A tally then has
   // the keys of all windows, and the columns of one window after those of another.
   std::vector<Window> windows;
+  std::vector<Reference> references;  // In order of their tallies, which have neither a rank nor an ordering.
 };
 
 using Decision = std::variant<Response, Plan>;
