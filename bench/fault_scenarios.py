@@ -189,7 +189,7 @@ def rolling(cluster: Pinned) -> str:
 def deploy(change: Callable[[str], str], cluster: Pinned) -> str:
     service = cluster.build_risk(change)
     with at_peak(cluster) as load:
-        cluster.cli("deploy", service)
+        cluster.deploy_through_gateway(service)
         live_s = load.elapsed_s() - FAULT_AT_S
     return f"live after {live_s:.1f} s; {outcome(load.report)}"
 

@@ -118,6 +118,12 @@ class Pinned(Cluster):
         for node in nodes:
             self._processes.pop(node).wait()
 
+    def deploy_through_gateway(self, service: Path) -> None:
+        """The node that is sent a service compiles it."""
+        url = f"http://127.0.0.1:{self._port(self.gateways[0])}"
+        environment = os.environ | {"TALLYHOST_TOKEN": self._read("cluster.json")["token"]}
+        subprocess.run([self.tallyhost, "deploy", service, "--url", url], env=environment, check=True)
+
     def disk_bytes_a_row(self) -> float:
         """All files of the hosts, for one replica of a row."""
         used = 0
