@@ -60,6 +60,7 @@ void create_table(const Target& target, const LedgerShape& shape, const LoadOpti
     const bool is_id = column["name"] == "account_id" || column["name"] == "merchant_id";
     if (is_id && shape.string_ids) column["type"] = "string";
   }
+  if (options.index_merchants) schema["indexes"] = {"merchant_id"};
   put_table(target, "/v1/tables/activity", schema.dump());
   if (options.in_step) create_lockstep_table(target);
 }

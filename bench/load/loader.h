@@ -15,6 +15,7 @@ struct LoadOptions {
   size_t parts = 1;
   bool in_step = false;      // with the other parts, which run meanwhile; see Lockstep
   bool keep_stored = false;  // some of the rows may have been stored and replaced since
+  bool index_merchants = false;
 };
 
 void put_table(const Target& target, std::string_view path, std::string_view schema);

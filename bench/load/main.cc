@@ -194,6 +194,7 @@ void add_load(CLI::App& app, Arguments& args, Json& result) {
   CLI::App& command = *app.add_subcommand("load", "Create the table and load the ledger");
   add_target_options(command, args);
   add_ledger_options(command, args.setup.state);
+  command.add_flag("--index-merchants", args.load.index_merchants, "Give the table an index of merchant_id");
   command.add_option("--body-rows", args.load.body_rows)->check(CLI::Range(1, 600'000));
   command.add_option("--parallel", args.load.parallel, "Bodies in flight")->check(CLI::Range(1, 1024));
   const auto set_part = [&args](std::pair<size_t, size_t> part) { std::tie(args.load.part, args.load.parts) = part; };
