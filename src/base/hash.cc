@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>
 
 #include <algorithm>
 
@@ -20,7 +20,7 @@ Digest sha256(std::string_view bytes) {
 }
 
 std::uint64_t checksum(std::string_view bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
 }
 
 std::string to_hex(std::span<const std::uint8_t> bytes) {

@@ -1,5 +1,7 @@
 #include "base/secret_hash.h"
 
+// Most keys are short, and then the call takes as long as the hash.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <array>

@@ -14,6 +14,9 @@ struct CodedTexts {
   std::span<const std::int64_t> codes;  // Each is below `code_count`.
   std::uint32_t code_count = 0;
   absl::FunctionRef<std::string_view(std::int64_t)> text_of;
+  // The first `lasting_codes` have the same texts in all columns of this edition.
+  std::uint64_t edition = 0;
+  std::uint32_t lasting_codes = 0;
 
   // Ascending. It takes no branch, since whether a code is used is a coin toss.
   std::vector<std::uint32_t> used_codes() const {

@@ -65,14 +65,8 @@ void FlatTally::enter(const CodedTexts& keys) {
   few_ = {};
   const auto insert = [&](std::int64_t code) { return keys_.insert(keys.text_of(code)); };
   if (keys.codes.empty() || enter_if_few(keys.codes, insert)) return;
-  const TallyRows used = keys.used_codes();
-  by_value_.resize(used.size());
-  keys_.insert([&](std::size_t i) { return keys.text_of(used[i]); }, by_value_);
-  by_code_.resize(keys.code_count);
-  std::uint32_t* const by_code = by_code_.data();
-  for (std::size_t i = 0; i < used.size(); ++i) by_code[used[i]] = by_value_[i];
   by_entry_.resize(keys.codes.size());
-  std::ranges::transform(keys.codes, by_entry_.begin(), [by_code](std::int64_t code) { return by_code[code]; });
+  code_numbers_.number(keys, keys_, by_entry_);
   latest_ = by_entry_.back();
 }
 
@@ -158,6 +152,7 @@ void FlatTally::retain(std::span<const std::uint32_t> numbers) {
     measure.cells = measure.cells.subset(cells);
   }
   keys_.retain(numbers);
+  code_numbers_.forget();
 }
 
 bool FlatTally::list_cells(std::size_t measure, std::vector<Cell>& cells) const {

@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "partial/coded_texts.h"
+#include "partial/code_numbers.h"
 #include "partial/flat_column.h"
 #include "partial/key_set.h"
 
@@ -63,6 +63,7 @@ class FlatTally {
 
   KeySet keys_;
   absl::InlinedVector<Measure, 2> measures_;
+  CodeNumbers code_numbers_;
   bool scalar_;
   std::uint32_t latest_ = 0;  // The number of the latest entry's key.
 

@@ -59,7 +59,12 @@ void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std
     const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
     make_room(count);
     for (std::size_t i = 0; i < count; ++i) {
-      hashes[i] = hash_of(keys[i] = key(first + i));
+      keys[i] = key(first + i);
+      __builtin_prefetch(keys[i].data());
+      __builtin_prefetch(keys[i].data() + keys[i].size());
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      hashes[i] = hash_of(keys[i]);
       __builtin_prefetch(&slots_[home(hashes[i])]);
     }
     for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&bytes_[slots_[home(hashes[i])].begin]);

@@ -79,6 +79,8 @@ class Scanner {
   // Before the first scan. See RowSelector for both.
   void offer_spans_to(rows::SpanTaker& taker) { taker_ = &taker; }
   void open(const rows::KeySpan& span);
+  // Before the first scan. See TableScan.
+  void lend_texts() { lends_ = true; }
 
   struct Upcoming {
     const PartitionVersion* version = nullptr;
@@ -100,6 +102,7 @@ class Scanner {
   Result<> bind(const PartitionVersion& version, const rows::TableVersion& table);
 
   const ScanSpec& spec_;
+  bool lends_ = false;
   rows::SpanTaker* taker_ = nullptr;
   std::unique_ptr<rows::TableScan> scan_;
   bool open_ = false;

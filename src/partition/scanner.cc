@@ -40,6 +40,7 @@ Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion
   open_ = false;
   scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
   scan_->offer_spans_to(taker_);
+  if (lends_) scan_->lend_texts();
   return {};
 }
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/lent_texts.h"
+
 namespace th {
 
 Result<std::uint32_t> ChunkSource::next_columns(std::uint32_t input, std::span<CellColumn> columns) {
@@ -21,6 +23,10 @@ Result<std::uint32_t> ChunkSource::next_columns(std::uint32_t input, std::span<C
                   .codes = at.codes,
                   .bounds = reinterpret_cast<const std::uint32_t*>(chunk + at.bounds),
                   .text = reinterpret_cast<const char*>(chunk)};
+    if (at.codes != LentTexts::kMark) continue;
+    LentTexts lent;
+    std::memcpy(&lent, chunk + at.bounds, sizeof lent);
+    columns[i] = {columns[i].values, columns[i].nulls, lent.codes, lent.bounds, lent.text, lent.edition};
   }
   return rows;
 }

@@ -2,6 +2,7 @@
 
 // The flat columns that go into a `row` or `key` function, and those that come out. See tallyhost/abi/shapes.h.
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -18,6 +19,7 @@ struct CellColumn {
   std::uint32_t codes = 0;
   const std::uint32_t* bounds = nullptr;
   const char* text = nullptr;
+  std::uint64_t edition = 0;  // Set if the strings are LentTexts.
 };
 
 // Feeds a `row` or `key` stage. An error ends the run and is returned from it unchanged.
@@ -46,11 +48,19 @@ class EmittedTexts {
     std::uint32_t first_code = 0;
     const std::uint32_t* bounds = nullptr;
     const char* text = nullptr;
+    std::uint64_t edition = 0;  // As in CellColumn. Those that have one come first.
   };
 
   // In ascending order of code, from 0.
   EmittedTexts(std::span<const Dictionary> dictionaries, std::uint32_t size)
       : dictionaries_(dictionaries), size_(size) {}
+
+  // The first codes, which mean the same wherever the edition is the same.
+  std::uint64_t edition() const { return dictionaries_.empty() ? 0 : dictionaries_[0].edition; }
+  std::uint32_t lasting_codes() const {
+    const auto passing = std::ranges::find(dictionaries_, 0U, &Dictionary::edition);
+    return passing == dictionaries_.end() ? size_ : passing->first_code;
+  }
 
   std::uint32_t size() const { return size_; }
   std::string_view operator[](std::int64_t code) const {

@@ -37,7 +37,7 @@ Result<std::uint32_t> InputColumns::next(ColumnSource& source, std::uint32_t num
   TH_CHECK(rows_ <= abi::kChunkRows);
   for (std::size_t i = 0; rows_ != 0 && i < cells_.size(); ++i) {
     const abi::ColumnType type = input_->columns[i].type;
-    if (type == abi::ColumnType::string && cells_[i].nulls != nullptr) give_nulls_a_code(i);
+    if (type == abi::ColumnType::string && cells_[i].nulls != nullptr && cells_[i].edition == 0) give_nulls_a_code(i);
     columns_[i] = column_of(cells_[i], type);
   }
   target = {.columns = columns_.data(),
@@ -75,12 +75,12 @@ const std::int64_t* InputColumns::wide_keys() {
   return wide_keys_.data();
 }
 
-std::uint32_t InputColumns::number_codes(std::uint32_t first_code,
+std::uint32_t InputColumns::number_codes(bool lent, std::uint32_t first_code,
                                          std::vector<EmittedTexts::Dictionary>& dictionaries) {
   for (std::size_t i = 0; rows_ != 0 && i < cells_.size(); ++i) {
-    if (input_->columns[i].type != abi::ColumnType::string) continue;
+    if (input_->columns[i].type != abi::ColumnType::string || (cells_[i].edition != 0) != lent) continue;
     columns_[i].first_code = first_code;
-    dictionaries.push_back({first_code, cells_[i].bounds, cells_[i].text});
+    dictionaries.push_back({first_code, cells_[i].bounds, cells_[i].text, cells_[i].edition});
     first_code += cells_[i].codes;
   }
   return first_code;

@@ -18,8 +18,9 @@ class InputColumns {
   Result<std::uint32_t> next(ColumnSource& source, std::uint32_t number, ThInput& target);
   // The chunk's first column in 64 bits, or null if it is of strings.
   const std::int64_t* wide_keys();
-  // Appends the chunk's dictionaries with codes from `first_code` on, and returns the code after them.
-  std::uint32_t number_codes(std::uint32_t first_code, std::vector<EmittedTexts::Dictionary>& dictionaries);
+  // Appends the chunk's dictionaries with codes from `first_code` on, and returns the code after them. It
+  // takes either the lent ones or the others.
+  std::uint32_t number_codes(bool lent, std::uint32_t first_code, std::vector<EmittedTexts::Dictionary>& dictionaries);
 
  private:
   // A column of strings in which nulls have a code of their own, since code 0 is some other row's string.

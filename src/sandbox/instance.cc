@@ -133,6 +133,7 @@ Image Instance::capture(std::size_t globals_bytes, NullGuard guard) const {
 
 Result<> Instance::reset(const Image& image) {
   const std::size_t used_bytes = size_bytes_;
+  prepared_.reset();
   const bool fresh = open_bytes_ == 0;
   if (fresh) set_guard(image.guard);
   if (guard_open_) close_guard();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/memory_account.h"
@@ -33,6 +34,14 @@ struct Image {
   NullGuard guard;
   std::size_t memory_bytes = 0;
   std::vector<Piece> pieces;  // In order. The rest of the memory is zero.
+};
+
+// What th_prepare has made of some arguments. The numbers are those of ThTurns.
+struct Prepared {
+  Bytes args;
+  std::uint32_t scratch = 0;
+  std::uint32_t word = 0;
+  std::uint32_t frozen_word = 0;
 };
 
 // The address range of one guest instance, laid out as in native_abi.h. One thread at a time.
@@ -81,6 +90,14 @@ class Instance {
   void wipe_past_end();
   // Spares the next reset() the memory from this offset on. It lies past the image, and must be all zeros.
   void note_zeros_from(std::size_t offset) { unwiped_bytes_ = offset - guard_.size_bytes; }
+  // Turns leave nothing behind, so an instance whose turns all ended well can take more without a reset().
+  void keep_prepared(Prepared prepared) { prepared_ = std::move(prepared); }
+  bool is_prepared_for(std::string_view args) const { return prepared_ && prepared_->args == args; }
+  // Before any turn. Until they have ended, nothing is known of the memory.
+  std::optional<Prepared> take_prepared() {
+    unwiped_bytes_ = SIZE_MAX;
+    return std::exchange(prepared_, std::nullopt);
+  }
   // The image's guard may be larger than this instance's. What lies within it is left out.
   Image capture(std::size_t globals_bytes, NullGuard guard) const;
   // Always to the same image.
@@ -98,6 +115,7 @@ class Instance {
   std::byte* reservation_;
   std::byte* memory_;
   NullGuard guard_;
+  std::optional<Prepared> prepared_;
   volatile bool guard_open_ = false;
   std::size_t size_bytes_ = 0;
   std::byte* start_ = nullptr;  // The end of the guard. The sizes and pages below count from here.

@@ -65,11 +65,11 @@ InstancePool::~InstancePool() {
   for (const Idle& idle : idle_) all_idle_bytes -= weight(*idle.instance);
 }
 
-Result<std::unique_ptr<Instance>> InstancePool::take(const Image& image) {
+Result<std::unique_ptr<Instance>> InstancePool::take(const Image& image, std::optional<std::string_view> turn_args) {
   std::unique_ptr<Instance> instance = take_idle();
   // One that a dear call has left large must not get a cheap call refused.
   if (!instance || !instance->lease().adopt(instance->resident_bytes())) instance = TH_TRY(Instance::create());
-  TH_TRY(instance->reset(image));
+  if (!turn_args || !instance->is_prepared_for(*turn_args)) TH_TRY(instance->reset(image));
   return instance;
 }
 

@@ -17,8 +17,8 @@ class InstancePool {
   InstancePool& operator=(const InstancePool&) = delete;
   ~InstancePool();
 
-  // An instance in the state of `image`.
-  Result<std::unique_ptr<Instance>> take(const Image& image);
+  // An instance in the state of `image`, or one that is prepared for `turn_args`.
+  Result<std::unique_ptr<Instance>> take(const Image& image, std::optional<std::string_view> turn_args = std::nullopt);
   void give_back(std::unique_ptr<Instance> instance);
   // Frees the instances that were not used since the last trim.
   void trim();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/shapes.h"
@@ -15,6 +16,8 @@ constexpr std::size_t kWalkedFrames = 16;
 constexpr std::size_t kSavedRegisterBytes = 5 * sizeof(std::uintptr_t);
 // An access this close below the stack is reported as its overflow, and a lower one as a null pointer.
 constexpr std::size_t kLargestFrameBytes = kReservedGuard.size_bytes / 4;
+// An idle instance holds its arguments, within the overhead that its pool counts for it.
+constexpr std::size_t kMostPreparedArgumentBytes = 64_KiB;
 constexpr std::uint64_t kLongestCpuMs = 3'600'000;
 constexpr std::string_view kStackOverflow =
     "the stack of 64 KiB overflowed: keep large arrays in a std::vector, and recursion shallow";
@@ -82,14 +85,21 @@ Result<Bytes> Invocation::run(ThEntry entry, std::uint32_t index, std::string_vi
 
 Result<> Invocation::prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args,
                                    ThTurns& turns) {
-  turns.word = TH_TRY(call_with(TH_PREPARE, number, args));
-  if (turns.word != 0) {
-    std::memcpy(&turns.frozen_word, TH_TRY(writable_bytes(turns.word, sizeof turns.word)).data(), sizeof turns.word);
+  std::uint64_t scratch = 0;
+  if (const auto prepared = instance_.take_prepared()) {
+    TH_CHECK(prepared->args == args);
+    std::tie(scratch, turns.word, turns.frozen_word) =
+        std::tie(prepared->scratch, prepared->word, prepared->frozen_word);
+  } else {
+    turns.word = TH_TRY(call_with(TH_PREPARE, number, args));
+    if (turns.word != 0) {
+      std::memcpy(&turns.frozen_word, TH_TRY(writable_bytes(turns.word, sizeof turns.word)).data(), sizeof turns.word);
+    }
+    instance_.wipe_past_end();
+    scratch = instance_.size_bytes() + abi::kScratchStackBytes;
   }
   stage_ = &stage;
   turns_ = &turns;
-  instance_.wipe_past_end();
-  const std::uint64_t scratch = instance_.size_bytes() + abi::kScratchStackBytes;
   TH_TRY(grow(scratch + abi::kScratchHeapBytes));
   turns.scratch = static_cast<std::uint32_t>(scratch);
   return {};
@@ -108,7 +118,12 @@ Result<> Invocation::run_loop(std::uint32_t loop, TurnHost& host) {
   return {};
 }
 
-void Invocation::end_turns() { instance_.note_zeros_from(turns_->scratch - abi::kScratchStackBytes); }
+void Invocation::end_turns(std::string_view args) {
+  instance_.note_zeros_from(turns_->scratch - abi::kScratchStackBytes);
+  // Only a reset gives back memory that turns have reserved.
+  if (instance_.size_bytes() == turns_->scratch + abi::kScratchHeapBytes && args.size() <= kMostPreparedArgumentBytes)
+    instance_.keep_prepared({Bytes(args), turns_->scratch, turns_->word, turns_->frozen_word});
+}
 
 void Invocation::begin_partition() {
   partition_rows_ = 0;

@@ -33,14 +33,15 @@ class Invocation {
   // Calls th_alloc.
   Result<std::uint32_t> allocate(std::uint32_t size_bytes) { return call(TH_ALLOC, size_bytes); }
 
-  // Calls th_prepare, freezes the memory and opens the scratch. Only loops may run afterwards.
+  // Calls th_prepare unless the instance is prepared, freezes the memory and opens the scratch. Only loops may run
+  // afterwards.
   Result<> prepare_turns(const abi::Stage& stage, std::uint32_t number, std::string_view args, ThTurns& turns);
   // After that. Nothing unless all these bytes lie in the frozen memory.
   std::optional<std::string_view> frozen_bytes(ThRead read) const;
   // `loop` is a place in tallyhost_loops.
   Result<> run_loop(std::uint32_t loop, TurnHost& host);
   // After the last loop, if none failed.
-  void end_turns();
+  void end_turns(std::string_view args);
 
   // Restarts the caps on rows and CPU.
   void begin_partition();

@@ -147,16 +147,18 @@ struct Program::Parts {
     return {};
   }
 
-  // Calls `use` with an Invocation of a fresh instance.
+  enum class Task : std::uint8_t { no_rows, chunks, turns };
+
+  // Calls `use` with an Invocation of an instance that is as good as fresh.
   template <class Use, class Outcome = std::invoke_result_t<Use, Invocation&>>
-  Outcome with_instance(InstancePool& pool, std::string_view input, bool reads_rows, const Allowance& allowance,
+  Outcome with_instance(InstancePool& pool, std::string_view input, Task task, const Allowance& allowance,
                         Use use) const {
     if (allowance.time_left <= Duration::zero()) {
       return fail(Code::deadline, "slow_function", "the deadline passed before the function could start");
     }
-    if (guest_meter != nullptr) guest_meter(input, reads_rows);
+    if (guest_meter != nullptr) guest_meter(input, task != Task::no_rows);
     TH_TRY(Watch::prepare_thread());
-    auto instance = TH_TRY(pool.take(image));
+    auto instance = TH_TRY(pool.take(image, task == Task::turns ? std::optional(input) : std::nullopt));
     Outcome outcome = [&] {
       Invocation invocation(*code, *instance, allowance);
       return use(invocation);
@@ -167,10 +169,11 @@ struct Program::Parts {
 
   Result<Bytes> invoke(InstancePool& pool, ThEntry entry, std::uint32_t index, std::string_view input,
                        const Allowance& allowance, RowSource* rows = nullptr) const {
-    return with_instance(pool, input, rows != nullptr, allowance, [&](Invocation& invocation) {
-      if (rows != nullptr) invocation.feed(manifest.stages[index], *rows);
-      return invocation.run(entry, index, input);
-    });
+    return with_instance(pool, input, rows != nullptr ? Task::chunks : Task::no_rows, allowance,
+                         [&](Invocation& invocation) {
+                           if (rows != nullptr) invocation.feed(manifest.stages[index], *rows);
+                           return invocation.run(entry, index, input);
+                         });
   }
 
   // What decides the emits of a `row` stage, given its inputs and tallies.
@@ -264,7 +267,7 @@ Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, ColumnS
                              const Allowance& allowance) const {
   Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
   if (manifest().stages[stage].shape == abi::Shape::partition) return wrong_shape(stage);
-  return parts_->with_instance(pools.partition, args, true, allowance, [&](Invocation& invocation) {
+  return parts_->with_instance(pools.partition, args, Parts::Task::turns, allowance, [&](Invocation& invocation) {
     return TurnRun(invocation, manifest().stages[stage], pools.loops, source, sink).run(stage, args);
   });
 }
@@ -283,7 +286,7 @@ Result<Digest> Program::row_digest(std::uint32_t stage, std::string_view args, c
   if (const auto known = pools.digests.find(args); known != pools.digests.end()) return known->second;
   lock.unlock();
   const Bytes reach =
-      TH_TRY(parts_->with_instance(pools.partition, args, false, allowance, [&](Invocation& invocation) {
+      TH_TRY(parts_->with_instance(pools.partition, args, Parts::Task::no_rows, allowance, [&](Invocation& invocation) {
         return parts_->describe_rows(invocation, stage, args);
       }));
   const Digest digest =

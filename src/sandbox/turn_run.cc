@@ -44,7 +44,7 @@ Result<> TurnRun::run(std::uint32_t number, std::string_view args) {
     invocation_.begin_partition();
     TH_TRY(stage_.shape == abi::Shape::key ? each_key() : each_row());
   }
-  invocation_.end_turns();
+  invocation_.end_turns(args);
   return {};
 }
 
@@ -69,7 +69,9 @@ Result<std::uint32_t> TurnRun::read_chunk(std::uint32_t input, ThInput& target) 
   TH_TRY(invocation_.count_rows(rows));
   dictionaries_.clear();
   std::uint32_t codes = 0;
-  for (InputColumns& each : inputs_) codes = each.number_codes(codes, dictionaries_);
+  for (const bool lent : {true, false}) {
+    for (InputColumns& each : inputs_) codes = each.number_codes(lent, codes, dictionaries_);
+  }
   emitted_.follow_codes(codes);
   return rows;
 }

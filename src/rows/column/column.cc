@@ -123,10 +123,20 @@ void OwnedColumn::own_texts(const ColumnValues& values) {
   for (const std::string_view text : values.texts)
     bounds_.push_back(bounds_.back() + static_cast<std::uint32_t>(text.size()));
   text_.reserve(bounds_.back());
-  for (const std::string_view text : values.texts) text_.insert(text_.end(), text.begin(), text.end());
+  // Those of a block lie back to back, and are copied at once.
+  std::string_view joined;
+  for (const std::string_view text : values.texts) {
+    if (text.data() != joined.data() + joined.size()) {
+      text_.insert(text_.end(), joined.begin(), joined.end());
+      joined = text.substr(0, 0);
+    }
+    joined = {joined.data(), joined.size() + text.size()};
+  }
+  text_.insert(text_.end(), joined.begin(), joined.end());
   view_.bounds = bounds_.data();
   view_.text = text_.data();
   view_.own_codes = true;
+  view_.fixed_codes = static_cast<std::uint32_t>(values.texts.size());
 }
 
 }  // namespace th::rows

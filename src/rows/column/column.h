@@ -15,6 +15,7 @@ struct ColumnView {
   // Strings only: code c is text[bounds[c]] up to text[bounds[c + 1]]. Own codes are not those of the column's
   // SharedDictionary, and their strings may repeat.
   bool own_codes = false;
+  std::uint32_t fixed_codes = 0;  // How many own codes there are, or 0 if there may come more.
   const std::uint32_t* bounds = nullptr;
   const char* text = nullptr;
 

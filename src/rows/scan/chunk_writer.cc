@@ -108,7 +108,24 @@ Result<> ChunkWriter::begin(std::span<std::byte> buffer) {
 }
 
 bool ChunkWriter::takes_runs(std::span<const ColumnView* const> views) const {
-  return std::ranges::none_of(views.first(outputs_.size()), &ColumnView::own_codes);
+  return std::ranges::equal(views.first(outputs_.size()), outputs_, [](const ColumnView* view, const Output& output) {
+    return (view->own_codes ? view->bounds : nullptr) == output.lent.bounds;
+  });
+}
+
+bool ChunkWriter::can_lend(std::span<const ColumnView* const> views) const {
+  return std::ranges::all_of(views.first(outputs_.size()), [](const ColumnView* view) {
+    return !view->own_codes || (view->fixed_codes > 0 && view->fixed_codes <= UINT16_MAX && view->values.width <= 2);
+  });
+}
+
+void ChunkWriter::lend(std::span<const ColumnView* const> views) {
+  static std::atomic<std::uint64_t> editions = 0;
+  const std::uint64_t edition = views.empty() ? 0 : ++editions;
+  for (std::size_t column = 0; column < outputs_.size(); ++column) {
+    const ColumnView& view = views.empty() ? null_column() : *views[column];
+    outputs_[column].lent = view.own_codes ? LentTexts{view.bounds, view.text, view.fixed_codes, edition} : LentTexts();
+  }
 }
 
 void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& piece) {
@@ -229,6 +246,10 @@ std::uint32_t ChunkWriter::finish() {
     // Vectors are copied whole, and bring along whatever follows the last row.
     std::memset(&buffer_[output.values + std::size_t{rows_} * output.width], 0, kVectorSlackBytes);
     if (output.nullable) std::memset(&buffer_[output.nulls + rows_], 0, kVectorSlackBytes);
+    if (output.lent.bounds != nullptr) {
+      *array_at<LentTexts>(buffer_, output.texts) = output.lent;
+      output.codes = LentTexts::kMark;
+    }
     if (output.dictionary != nullptr && output.codes == 0) write_shared_texts(output);
     if (output.type == ColumnType::float64) {
       auto* values = array_at<std::int64_t>(buffer_, output.values);

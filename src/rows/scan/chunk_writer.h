@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lent_texts.h"
 #include "rows/scan/row_list.h"
 
 namespace th::rows {
@@ -18,8 +19,12 @@ class ChunkWriter {
   std::uint32_t rows() const { return rows_; }
   std::uint32_t room() const { return capacity_rows_ - rows_; }
 
-  // Whether rows of these columns can be appended: all their strings have shared codes.
+  // Whether rows of these columns can be appended: all their strings have shared codes, or are lent.
   bool takes_runs(std::span<const ColumnView* const> views) const;
+  // Whether they could be after lend(), which comes between chunks and lasts until the next. The views' strings
+  // outlive that. With no views, nothing is lent.
+  bool can_lend(std::span<const ColumnView* const> views) const;
+  void lend(std::span<const ColumnView* const> views);
   // There is room for the piece.
   void append(std::span<const ColumnView* const> views, const Piece& piece);
   // Takes as many rows as fit from the list, and at least one.
@@ -38,6 +43,7 @@ class ChunkWriter {
     std::uint32_t nulls = 0;
     std::uint32_t texts = 0;  // Room for the strings and their bounds.
     std::uint32_t codes = 0;  // In the current chunk. Zero while its rows have the codes of the SharedDictionary.
+    LentTexts lent;
   };
 
   void lay_out(std::size_t buffer_bytes);

@@ -1,7 +1,12 @@
 #include "rows/scan/table_scan.h"
 
+#include "base/check.h"
+
 namespace th::rows {
 namespace {
+
+// Lent strings end the chunk where their source ends. A chunk takes as long as copying this many strings.
+constexpr std::uint32_t kLeastRowsToLend = 32;
 
 Result<std::uint32_t> position_of(const Shape& shape, TableId table, ColumnId column) {
   if (const auto position = shape.position_of(column)) return *position;
@@ -51,6 +56,7 @@ Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, R
   const auto* integers = std::get_if<std::vector<std::int64_t>>(keys);
   if (integers != nullptr && within.contains(Range::all()) && open_located(version, *integers)) return {};
   located_ = false;
+  forget_source();
   selector_.open(version, keys, within);
   list_.clear();
   started_ = false;
@@ -64,6 +70,7 @@ Result<> TableScan::open(const Segment& segment, Run rows) {
 
 void TableScan::open(std::span<const Stretch> stretches) {
   located_ = false;
+  forget_source();
   selector_.open(stretches);
   list_.clear();
   started_ = false;
@@ -77,6 +84,7 @@ std::optional<std::uint64_t> TableScan::open_located(const TableVersion& version
 Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on) {
   TH_TRY(writer_.begin(buffer));
   if (located_) {
+    writer_.lend({});
     copy_located(go_on);
     return writer_.finish();
   }
@@ -87,6 +95,12 @@ Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer, absl::Functio
   }
   if (writer_.rows() == 0 && !list_.rest().empty()) writer_.gather(list_);
   return writer_.finish();
+}
+
+void TableScan::forget_source() {
+  held_back_ = {};
+  // Stretches have no owner, and last only for their own scan.
+  if (!lender_) writer_.lend({});
 }
 
 void TableScan::copy_located(absl::FunctionRef<bool(std::uint32_t)> go_on) {
@@ -104,11 +118,22 @@ Result<> TableScan::copy_runs() {
   // Filling the last of a chunk through a selective filter would take many short pieces.
   const std::uint32_t enough_rows = writer_.room() - writer_.room() / 4;
   while (writer_.rows() < enough_rows) {
-    const Piece piece = TH_TRY(selector_.next(writer_.room()));
+    const Piece piece =
+        held_back_.selected > 0 ? std::exchange(held_back_, {}) : TH_TRY(selector_.next(writer_.room()));
     if (piece.selected == 0) break;
     if (!writer_.takes_runs(selector_.columns())) {
-      TH_TRY(list_.add(selector_, piece));
-      return list_rows(enough_rows);
+      if (writer_.rows() > 0) {
+        held_back_ = piece;
+        break;
+      }
+      if (!lends_ || piece.run.size() < kLeastRowsToLend || !writer_.can_lend(selector_.columns())) {
+        writer_.lend({});
+        TH_TRY(list_.add(selector_, piece));
+        return list_rows(enough_rows);
+      }
+      TH_PROBE("rows_texts_lent");
+      writer_.lend(selector_.columns());
+      lender_ = selector_.owner();
     }
     writer_.append(selector_.columns(), piece);
   }

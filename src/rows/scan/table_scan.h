@@ -11,7 +11,7 @@ namespace th::rows {
 // One ScanSpec, bound to one shape of its table, run over one version after another. One thread.
 //
 // Runs of rows are copied into the chunk by vector code. Rows go through a RowList instead when they are to be grouped,
-// or when a string column has too many distinct values for shared codes.
+// or when a string column has too many distinct values for shared codes and cannot be lent.
 class TableScan {
  public:
   // A table never loses a column, so an unknown one is yet to come, and is Code::unavailable.
@@ -20,6 +20,8 @@ class TableScan {
 
   const Shape& shape() const { return *shape_; }
   void pass_pages_to(PassingPages* passing) { selector_.pass_pages_to(passing); }
+  // For chunks that go to Program::run_shaped() with a `row` stage. See LentTexts.
+  void lend_texts() { lends_ = !grouped_; }
   void offer_spans_to(SpanTaker* taker) { selector_.offer_spans_to(taker); }
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
@@ -44,6 +46,7 @@ class TableScan {
   TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape, Columns columns,
             std::uint64_t most_grouped_rows);
 
+  void forget_source();
   void copy_located(absl::FunctionRef<bool(std::uint32_t)> go_on);
   Result<> copy_runs();
   // Adds rows to the list until it has this many, or there are no more.
@@ -60,6 +63,9 @@ class TableScan {
   KeyScan key_scan_{selector_};
   ChunkWriter writer_;
   RowList list_;
+  bool lends_ = false;
+  std::shared_ptr<const void> lender_;
+  Piece held_back_;       // The selector's last, if its strings did not suit the last chunk.
   bool located_ = false;  // The rows come from key_scan_.
   bool started_ = false;
 };

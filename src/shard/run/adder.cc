@@ -68,7 +68,7 @@ bool Adder::enter(std::uint32_t position, const Emitted& emitted, const EmittedV
     return !tally.offers;
   }
   const auto text_of = [&](std::int64_t code) { return emitted.texts[code]; };
-  const CodedTexts texts{keys, emitted.texts.size(), text_of};
+  const CodedTexts texts{keys, emitted.texts.size(), text_of, emitted.texts.edition(), emitted.texts.lasting_codes()};
   const bool offered = tally.offers && taker_ != nullptr && !keys.empty() && has_one_each(*measures, keys.size());
   if (offered && taker_->take(position, texts, measures->values)) return false;
   tally.flat.enter(texts);

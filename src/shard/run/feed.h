@@ -29,6 +29,9 @@ class Feed {
   // Both outlive the feed. With `sums`, the job has one input, and the rows that they stand for are not delivered.
   explicit Feed(const Job& job, SpanSums* sums = nullptr);
 
+  // Before the first partition, if the stage is of the shape `row`.
+  void lend_texts() { std::ranges::for_each(scanners_, &Scanner::lend_texts); }
+
   struct Shard {
     std::size_t position;  // In the targets.
     const PartitionVersion* version;

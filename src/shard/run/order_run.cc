@@ -92,7 +92,9 @@ class OrderRun::Slice final : RowSource {
         sums_(span_sums_for(run.env_.limits, setup_)),
         feed_(setup_.job, sums_.get()),
         began_(run.env_.loop.now()),
-        now_(began_) {}
+        now_(began_) {
+    if (setup_.program->manifest().stages[setup_.job.stage].shape == abi::Shape::row) feed_.lend_texts();
+  }
 
   Result<Partial> scan() {
     Partial partial;

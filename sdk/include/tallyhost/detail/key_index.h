@@ -165,8 +165,18 @@ class IntIndex {
 
   template <class Key>
   void record_keys(std::size_t count, Key key, const std::uint32_t* rows) {
+    const std::size_t known = keys_.size();
     keys_.resize(size_);
     std::int64_t* const keys = keys_.data();
+    // Once new keys are rare, a branch is cheaper than a store that misses the cache.
+    if ((size_ - known) * 16 < count) {
+      for (std::size_t i = 0; i < count; ++i) {
+        if (rows[i] >= known) [[unlikely]] {
+          keys[rows[i]] = key(i);
+        }
+      }
+      return;
+    }
 #pragma clang loop unroll_count(4)
     for (std::size_t i = 0; i < count; ++i) keys[rows[i]] = key(i);
   }

@@ -41,16 +41,27 @@ constexpr std::uint32_t key_mark() {
   return std::is_void_v<Key> ? 1 : 2 + static_cast<std::uint32_t>(column_type<Key>());
 }
 
+// It takes no address, so the caller's cells can stay in registers.
+[[gnu::noinline]] inline bool cell_equals_key(std::uint32_t key_input, std::uint32_t input, std::uint32_t column) {
+  TurnCell own{.input = key_input};
+  TurnCell other{.input = input, .column = column};
+  const bool equal = Text(own) == Text(other);
+  TurnHeap::current()->release(other.copy);
+  return equal;
+}
+
 // Whether this is the partition key of the current row or key, which is of type Key.
 template <class Key, class Given>
 [[gnu::always_inline]] inline bool is_key_of_turn(std::uint32_t key_input, const Given& key) {
   if (const std::uint32_t mark = TurnHeap::current()->key_mark; mark != 0 && mark != key_mark<Key>()) return false;
   if constexpr (std::is_same_v<Key, std::string>) {
     if constexpr (std::is_same_v<Given, Text>) {
-      if (TextAccess::cell(key).column == 0) return true;
+      const TurnCell& cell = TextAccess::cell(key);
+      return cell.column == 0 || cell_equals_key(key_input, cell.input, cell.column);
+    } else {
+      TurnCell own{.input = key_input};
+      return Text(own) == borrow(key);
     }
-    TurnCell own{.input = key_input};
-    return Text(own) == borrow(key);
   } else {
     if (key_input == abi::kKeyInput) return to_int(widen<Key>(key)) == host::cell_i64(key_input, 0);
     TurnCell own;
