@@ -147,7 +147,7 @@ std::string test::run_partitions(const detail::StageCall& call, const std::vecto
       partial.add(instance.output, budget).value();
     }
     const th::Disclosure whole = std::move(partial).disclose(th::kUndisclosed, budget).value();
-    hosts.push_back(th::disclose_together({&whole, 1}, call.orderings, 100, budget).value());
+    hosts.push_back(th::disclose_together({&whole, 1}, {call.orderings}, 100, budget).value());
   }
   return th::settle(hosts, budget).value().partial;
 }

@@ -66,6 +66,20 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
       *keys);
 }
 
+// A reference's table lies in every partition, whichever keys the plan lists.
+void visit_all(Targets& targets, std::uint32_t partition_count) {
+  if (!targets.keys) return;
+  std::vector<std::uint32_t> ends(partition_count);
+  for (std::size_t at = 0; at < targets.partitions.size(); ++at)
+    ends[targets.partitions[at].value] = targets.key_ends[at];
+  targets.partitions.clear();
+  for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+    targets.partitions.emplace_back(partition);
+    if (partition > 0) ends[partition] = std::max(ends[partition], ends[partition - 1]);
+  }
+  targets.key_ends = std::move(ends);
+}
+
 // The table may have been dropped and made again since the deploy checked it. A plan's filters are bare numbers, so
 // their columns must still be as the service declared them. bind_scan() checks the columns that are read.
 Result<> check_filters(const abi::Manifest& manifest, const std::string& table, const Schema& schema,
@@ -198,6 +212,9 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
     job.inputs.push_back(TH_TRY(bind_input(scope, input, plan.filters[job.inputs.size()])));
   }
   for (const abi::Window& window : plan.windows) job.windows.push_back(TH_TRY(bind_window(scope, plan, window)));
+  for (const auto [tally, reader] : plan.references) {
+    job.references.push_back({tally, reader, TH_TRY(bind_input(scope, manifest.stages[reader].inputs[0], {}))});
+  }
   job.latest_by = latest_by(scope, plan);
   job.orderings = std::move(plan.orderings);
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
@@ -207,6 +224,7 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
                 bound.job.size(), limits.plan_bytes);
   }
   bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
+  if (!plan.references.empty()) visit_all(bound.targets, scope.catalog->partitions);
   bound.state = std::move(plan.state);
   return bound;
 }

@@ -8,6 +8,7 @@
 #include "partial/forecast.h"
 #include "partial/intake.h"
 #include "partial/partial.h"
+#include "partial/relabelling.h"
 #include "partial/roll_call.h"
 #include "partial/top_k.h"
 
@@ -51,14 +52,15 @@ struct Combiner::State {
   Bytes forecast;
   std::map<std::uint32_t, Ranked> spanning;  // By position of the tally.
   std::map<std::uint32_t, Ordered> ordered;
+  std::map<std::uint32_t, Relabelling> labelled;
   Step asked;
-  std::vector<Contest*> probing;  // For each question of the round, if it is one of probes.
+  std::vector<std::function<Result<>(std::string_view)>> probing;  // Who takes each answer, in a round of probes.
   std::vector<Shuffled> shuffled;
 };
 
 Result<> Combiner::State::take_probes(std::span<const Bytes> answers) {
   if (answers.size() != probing.size()) return bad_answer();
-  for (std::size_t i = 0; i < answers.size(); ++i) TH_TRY(probing[i]->take(answers[i]));
+  for (std::size_t i = 0; i < answers.size(); ++i) TH_TRY(probing[i](answers[i]));
   probing.clear();
   return {};
 }
@@ -115,7 +117,14 @@ Result<Combiner::Round> Combiner::State::ask_probes() {
     if (each.next != Contest::Next::probe) continue;
     for (const std::uint32_t source : intake.withheld().at(position).sources) {
       round.questions.push_back({source, each.contest.question()});
-      probing.push_back(&each.contest);
+      probing.emplace_back(std::bind_front(&Contest::take, &each.contest));
+    }
+  }
+  for (auto& [position, relabelling] : labelled) {
+    if (!TH_TRY(relabelling.plan())) continue;
+    for (std::uint32_t source = 0; source < intake.sources(); ++source) {
+      round.questions.push_back({source, relabelling.question(source)});
+      probing.emplace_back(std::bind_front(&Relabelling::take, &relabelling, source));
     }
   }
   return round;
@@ -133,7 +142,9 @@ Result<> Combiner::State::choose_shuffled() {
   }
   for (const auto& [position, holders] : intake.withheld()) {
     const auto each = ordered.find(position);
-    if (each == ordered.end()) {
+    if (const auto by_labels = labelled.find(position); by_labels != labelled.end()) {
+      known[position] = std::move(by_labels->second).totals();
+    } else if (each == ordered.end()) {
       shuffled.push_back({.held = holders.together, .adds_to_told = true});
     } else if (each->second.next == Contest::Next::proved) {
       TH_PROBE("contest.proved");
@@ -205,6 +216,10 @@ Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies
     MergedTally& told = state_->intake.merged().tallies()[position];
     if (told.header().ranking != abi::Ranking::none) {
       return fail(Code::failed, "partials_differ", "the partials of one call differ in how many keys they keep");
+    }
+    if (!holders.together.pieces.empty()) {
+      TH_ENSURE(holders.sources.size() == replies.size(), "each host has named its piece of the labels");
+      state_->labelled.try_emplace(position, holders.together, state_->intake.budget());
     }
     if (!holders.together.ordering) continue;
     state_->ordered.emplace(position, Contest(holders.together, holders.sources.size(), told));

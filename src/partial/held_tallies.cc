@@ -62,11 +62,20 @@ std::uint64_t HeldTallies::size_bytes() const {
 
 Result<Bytes> HeldTallies::answer(std::span<const abi::TallyView> tallies, const disclosure::Probe& probe) const {
   const auto held = held_.find(probe.tally);
-  if (held == held_.end() || !held->second.groups) return bad_question();
+  if (held == held_.end()) return bad_question();
+  const auto& [groups, labels, split] = held->second;
   Bytes told;
-  TallyWriter out(2, {&told});
-  const auto write = [&](const auto& wanted) {
-    return write_found(out, tallies[probe.tally], *held->second.groups, wanted);
+  TallyWriter out(std::holds_alternative<disclosure::Relabel>(probe.wanted) ? 3 : 2, {&told});
+  const auto write = [&]<class Wanted>(const Wanted& wanted) -> Result<> {
+    if constexpr (std::is_same_v<Wanted, disclosure::Relabel>) {
+      return labels ? labels->write_answer(out, tallies[probe.tally], wanted) : bad_question();
+    } else if constexpr (std::is_same_v<Wanted, disclosure::Lend>) {
+      if (!labels) return bad_question();
+      labels->write_answer(out, wanted);
+      return {};
+    } else {
+      return groups ? write_found(out, tallies[probe.tally], *groups, wanted) : bad_question();
+    }
   };
   TH_TRY(std::visit(write, probe.wanted));
   write_roll(out, {&probe.tally, 1});

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "partial/held_labels.h"
 #include "partial/ordering.h"
 #include "partial/protocol.h"
 
@@ -14,6 +15,7 @@ namespace th {
 class HeldTallies {
  public:
   void hold(std::uint32_t position, std::optional<Groups> groups = {}) { held_[position].groups = std::move(groups); }
+  void hold(const Labelling& labelling) { held_[labelling.tally].labels = std::make_unique<HeldLabels>(labelling); }
   bool empty() const { return held_.empty(); }
   std::uint64_t size_bytes() const;
 
@@ -28,6 +30,7 @@ class HeldTallies {
   };
   struct Held {
     std::optional<Groups> groups;  // If it has an ordering.
+    std::unique_ptr<HeldLabels> labels;
     mutable std::shared_ptr<const Split> split;
   };
 

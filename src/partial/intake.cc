@@ -91,7 +91,10 @@ Result<> Intake::take_withheld(std::size_t source, const disclosure::Withheld& m
   auto& [together, sources] = withheld_.try_emplace(more.tally, more).first->second;
   sources.push_back(static_cast<std::uint32_t>(source));
   if (sources.size() == 1) return {};
-  TH_ENSURE(together.ordering == more.ordering, "all hosts rank a tally alike");
+  TH_ENSURE(together.ordering == more.ordering && together.pieces.empty() == more.pieces.empty(),
+            "all hosts treat a tally alike");
+  std::ranges::copy(more.pieces, std::back_inserter(together.pieces));
+  together.piece_bytes += more.piece_bytes;
   if (__builtin_add_overflow(together.hosts, more.hosts, &together.hosts)) return bad_answer();
   together.keys += more.keys;
   together.groups = std::max(together.groups, together.groups + more.groups);

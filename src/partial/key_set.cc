@@ -49,10 +49,23 @@ void KeySet::insert(std::span<const std::int64_t> keys, std::span<std::uint32_t>
 
 KeySet::Matches KeySet::find_among(const abi::TallyView& tally, std::span<const std::uint32_t> rows) const {
   Matches matches;
+  if (!integer_) {
+    matches = {{rows.begin(), rows.end()}, TallyRows(rows.size())};
+    strings_.find([&](std::size_t i) { return tally.bytes_key(rows[i]); }, matches.numbers);
+    std::size_t found = 0;
+    for (std::size_t i = 0; i < rows.size(); ++i) {
+      matches.rows[found] = rows[i];
+      matches.numbers[found] = matches.numbers[i];
+      found += matches.numbers[i] != TextIndex::kAbsent ? 1 : 0;
+    }
+    matches.rows.resize(found);
+    matches.numbers.resize(found);
+    return matches;
+  }
   matches.rows.reserve(std::min<std::size_t>(rows.size(), size()));
   matches.numbers.reserve(matches.rows.capacity());
   for (const std::uint32_t row : rows) {
-    const auto number = integer_ ? integers_.find(tally.keys.narrow(row)) : strings_.find(tally.bytes_key(row));
+    const auto number = integers_.find(tally.keys.narrow(row));
     if (!number) continue;
     matches.rows.push_back(row);
     matches.numbers.push_back(*number);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "partial/forecast.h"
 #include "partial/intake.h"
 
@@ -250,7 +251,11 @@ Result<Bytes> Merger::start(std::span<const std::string_view> replies, std::uint
   for (const auto& [position, gaps] : intake.gaps()) {
     if (const disclosure::Rest rest = gaps.rest(); rest.keys != 0) reply.rests.emplace_back(rest).tally = position;
   }
-  for (const auto& [position, holders] : intake.withheld()) reply.withheld.push_back(holders.together);
+  for (const auto& [position, holders] : intake.withheld()) {
+    TH_ENSURE(holders.together.pieces.empty() || holders.sources.size() == replies.size(),
+              "each host has named its piece of the labels");
+    reply.withheld.push_back(holders.together);
+  }
   state_->holds_back = !reply.rests.empty() || !reply.withheld.empty();
   reply.partial = told;
   return encode(reply);

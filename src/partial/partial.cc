@@ -147,14 +147,14 @@ Result<std::shared_ptr<const Tallies>> Partial::freeze() {
 }
 
 Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast,
-                                     Abridgement abridgement, std::span<const abi::Ordering> orderings) && {
+                                     Abridgement abridgement, Declared declared) && {
   if (sources == kUndisclosed) {
     return Disclosure{{}, std::make_shared<KeptTallies>(TH_TRY(freeze()), std::move(abridgement), nullptr)};
   }
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
   const std::span<const abi::TallyView> tallies = only_->views();
-  const Withholding withholding(tallies, orderings, sources, budget);
+  const Withholding withholding(tallies, declared, sources, budget);
   TH_TRY(check_reply_size(withholding.whole_bytes(), budget));
   const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
   if (withholding.tells_all() && std::ranges::none_of(tallies, ranked)) {

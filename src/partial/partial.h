@@ -18,6 +18,7 @@
 namespace th {
 
 class HeldTallies;
+struct Labelling;
 class MergedTallies;
 class Tallies;
 
@@ -66,6 +67,12 @@ struct Disclosure {
   std::shared_ptr<const KeptTallies> kept;  // Null if no later round can need it.
 };
 
+// What a plan asks of tallies that have no abi::Rank.
+struct Declared {
+  std::span<const abi::Ordering> orderings;
+  const std::vector<Labelling>* labellings = nullptr;
+};
+
 // As the sources of Partial::disclose(), it leaves the reply empty and keeps all tallies, for windows.h to disclose.
 inline constexpr std::uint32_t kUndisclosed = UINT32_MAX;
 
@@ -86,7 +93,7 @@ class Partial {
 
   // What to tell the coordinator or a relay. About `sources` hosts share the plan. See Combiner::Finished::forecast.
   Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {},
-                              Abridgement abridgement = {}, std::span<const abi::Ordering> orderings = {}) &&;
+                              Abridgement abridgement = {}, Declared declared = {}) &&;
 
  private:
   friend class SlicePartial;

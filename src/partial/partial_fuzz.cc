@@ -35,7 +35,21 @@ void settle_in_order(std::span<const Bytes> outputs, std::string_view orderings)
     Partial partial;
     if (partial.add(output, kBudget)) windows.push_back(std::move(partial).disclose(kUndisclosed, kBudget).value());
   }
-  if (!windows.empty()) std::ignore = disclose_together(windows, {&kLowest, 1}, 3, kBudget);
+  if (!windows.empty()) std::ignore = disclose_together(windows, {{&kLowest, 1}}, 3, kBudget);
+}
+
+// Each output also stands for its host's piece of the labels.
+void settle_by_labels(std::span<const Bytes> outputs) {
+  Tree tree(kBudget, outputs.size());
+  std::vector<std::size_t> hosts;
+  for (const Bytes& output : outputs) {
+    const auto host = [&]() -> Result<std::size_t> {
+      tree.labellings = {{0, TH_TRY(LabelPiece::of(TH_TRY(Tallies::read(output)))), std::make_shared<LabelCache>()}};
+      return tree.add_host(output);
+    }();
+    if (host) hosts.push_back(*host);
+  }
+  std::ignore = tree.settle(hosts);
 }
 
 void put_question(std::span<const Bytes> outputs, std::string_view question) {
@@ -68,6 +82,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::array outputs{parts[0], parts[1], parts[0]};
   th::testing::settle_every_way(outputs, parts[2]);
   th::testing::settle_in_order(outputs, parts[2]);
+  th::testing::settle_by_labels(outputs);
   th::testing::put_question(outputs, parts[2]);
   th::testing::give_reply(outputs, parts[2]);
   return 0;

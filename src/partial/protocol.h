@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
 #include "tallyhost/abi/partial.h"
@@ -44,6 +45,9 @@ struct Withheld {
   std::optional<abi::Ordering> ordering;
   std::uint64_t groups = 1;  // Summed over the hosts.
   bool suffices = false;     // What the reply has is all that the hosts add to any winner.
+  // If it is to be added up by labels: the hosts' own pieces of that table (labels.h). The reply then has no rows.
+  std::vector<Digest> pieces;
+  std::uint64_t piece_bytes = 0;
 };
 
 // A host's first reply holds every tally. An answer to a question holds those asked about, in that order.
@@ -98,11 +102,23 @@ struct Sieves {
   Sieve others;
 };
 
-// Asks about a tally that has an ordering: for the whole rows of some keys, listed as in Ask::named, or for the keys
-// that pass their group's sieve, each with its excess. The answer has that one tally and a roll. A source declines,
+// Asks for a tally by the labels in the pieces with these digests, which ascend, and gives some of those pieces. The
+// answer has that tally, and one whose keys are the digests that a host lacks. Such a host adds nothing to the first.
+struct Relabel {
+  std::vector<Digest> digests;
+  std::vector<std::string_view> pieces;
+};
+
+// Asks for a tally whose keys are the hosts' own pieces with these digests, which ascend.
+struct Lend {
+  std::vector<Digest> digests;
+};
+
+// Asks about one withheld tally. If that has an ordering: for the whole rows of some keys, listed as in Ask::named, or
+// for the keys that pass their group's sieve, each with its excess. The answer ends with a roll. A source declines,
 // with no bytes at all, if it would be larger than `most_bytes`.
 struct Probe {
-  using Wanted = std::variant<std::string_view, Sieves>;
+  using Wanted = std::variant<std::string_view, Sieves, Relabel, Lend>;
 
   std::uint32_t tally = 0;
   std::uint64_t most_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "partial/labels.h"
 #include "partial/merger.h"
 #include "partial/test_tallies.h"
 
@@ -41,7 +42,8 @@ class Tree {
     Partial partial;
     TH_TRY(partial.add(std::move(output), budget_));
     Disclosure told = TH_TRY(timed(costs.hosts, [&] {
-      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement), orderings);
+      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement),
+                                         {orderings, &labellings});
     }));
     nodes_.push_back({std::move(told.reply), std::move(told.kept)});
     return nodes_.size() - 1;
@@ -97,7 +99,9 @@ class Tree {
   }
 
   Costs costs;
-  std::vector<abi::Ordering> orderings;  // For the hosts that are yet to be added.
+  // For the hosts that are yet to be added.
+  std::vector<abi::Ordering> orderings;
+  std::vector<Labelling> labellings;
 
  private:
   struct Node {

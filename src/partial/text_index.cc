@@ -52,23 +52,40 @@ std::uint32_t TextIndex::insert(std::string_view key) {
   return insert(key, hash_of(key));
 }
 
-void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
+template <class Visit>
+void TextIndex::each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first,
+                              std::size_t count, Visit visit) const {
   std::array<std::string_view, kBatchKeys> keys;
   std::array<std::uint32_t, kBatchKeys> hashes;
+  for (std::size_t i = 0; i < count; ++i) {
+    keys[i] = key(first + i);
+    __builtin_prefetch(keys[i].data());
+    __builtin_prefetch(keys[i].data() + keys[i].size());
+  }
+  for (std::size_t i = 0; i < count; ++i) {
+    hashes[i] = hash_of(keys[i]);
+    __builtin_prefetch(&slots_[home(hashes[i])]);
+  }
+  for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&bytes_[slots_[home(hashes[i])].begin]);
+  for (std::size_t i = 0; i < count; ++i) visit(first + i, keys[i], hashes[i]);
+}
+
+void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
     const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
     make_room(count);
-    for (std::size_t i = 0; i < count; ++i) {
-      keys[i] = key(first + i);
-      __builtin_prefetch(keys[i].data());
-      __builtin_prefetch(keys[i].data() + keys[i].size());
-    }
-    for (std::size_t i = 0; i < count; ++i) {
-      hashes[i] = hash_of(keys[i]);
-      __builtin_prefetch(&slots_[home(hashes[i])]);
-    }
-    for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&bytes_[slots_[home(hashes[i])].begin]);
-    for (std::size_t i = 0; i < count; ++i) numbers[first + i] = insert(keys[i], hashes[i]);
+    each_of_batch(key, first, count,
+                  [&](std::size_t i, std::string_view text, std::uint32_t hash) { numbers[i] = insert(text, hash); });
+  }
+}
+
+void TextIndex::find(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) const {
+  if (slots_.empty()) return void(std::ranges::fill(numbers, kAbsent));
+  for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
+    each_of_batch(key, first, std::min(kBatchKeys, numbers.size() - first),
+                  [&](std::size_t i, std::string_view text, std::uint32_t hash) {
+                    numbers[i] = slots_[probe(text, hash)].ordinal - 1;
+                  });
   }
 }
 

@@ -27,6 +27,9 @@ class TextIndex {
   // Sets numbers[i] to the number of key(i). In a large table, the misses of the CPU's cache then overlap.
   void insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers);
   std::optional<std::uint32_t> find(std::string_view key) const;
+  // As insert(), but a key that is not here gets kAbsent.
+  static constexpr std::uint32_t kAbsent = UINT32_MAX;
+  void find(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) const;
 
  private:
   // It has all that a search needs but the key's bytes, and a table grows without reading those.
@@ -40,6 +43,9 @@ class TextIndex {
   std::size_t home(std::uint32_t hash) const { return hash & (slots_.size() - 1); }
   std::size_t probe(std::string_view key, std::uint32_t hash) const;
   std::uint32_t insert(std::string_view key, std::uint32_t hash);
+  template <class Visit>
+  void each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first, std::size_t count,
+                     Visit visit) const;
   void make_room(std::size_t more_keys);
 
   std::vector<Slot> slots_;  // A power of two of them, at most half in use.

@@ -80,15 +80,15 @@ Result<Bytes> side_by_side(std::span<const Disclosure> windows, const abi::Budge
 
 }  // namespace
 
-Result<Disclosure> disclose_together(std::span<const Disclosure> windows, std::span<const abi::Ordering> orderings,
-                                     std::uint32_t sources, const abi::Budget& budget, std::string_view forecast) {
+Result<Disclosure> disclose_together(std::span<const Disclosure> windows, Declared declared, std::uint32_t sources,
+                                     const abi::Budget& budget, std::string_view forecast) {
   if (windows.size() == 1) {
     const KeptTallies& kept = *windows[0].kept;
-    return Partial(kept.listed()).disclose(sources, budget, forecast, kept.abridgement(), orderings);
+    return Partial(kept.listed()).disclose(sources, budget, forecast, kept.abridgement(), declared);
   }
   Partial joined;
   TH_TRY(joined.add(TH_TRY(side_by_side(windows, budget)), budget));
-  return std::move(joined).disclose(sources, budget, forecast, {}, orderings);
+  return std::move(joined).disclose(sources, budget, forecast, {}, declared);
 }
 
 }  // namespace th

@@ -29,16 +29,20 @@ abi::Ordering for_a_share(abi::Ordering ordering, const abi::TallyView& tally, s
 
 }  // namespace
 
-Withholding::Withholding(std::span<const abi::TallyView> tallies, std::span<const abi::Ordering> orderings,
-                         std::uint32_t sources, const abi::Budget& budget)
+Withholding::Withholding(std::span<const abi::TallyView> tallies, Declared declared, std::uint32_t sources,
+                         const abi::Budget& budget)
     : tallies_(tallies),
-      orderings_(orderings),
+      orderings_(declared.orderings),
+      labellings_(declared.labellings != nullptr ? *declared.labellings : std::span<const Labelling>()),
       sources_(std::max(sources, 1U)),
       budget_(budget),
       share_bytes_(sources_ == 1 ? UINT64_MAX
                                  : std::max(budget.call_bytes / kWholeDivisor / sources_, kLeastShareBytes)) {
   for (std::uint32_t position = 0; position < tallies.size(); ++position) {
-    if (tallies[position].header.ranking != abi::Ranking::none || ordering_of(position) != nullptr) continue;
+    if (tallies[position].header.ranking != abi::Ranking::none || ordering_of(position) != nullptr ||
+        labelling_of(position) != nullptr) {
+      continue;
+    }
     whole_bytes_ += encoded_bytes(tallies[position]);
     ++whole_tallies_;
   }
@@ -47,6 +51,11 @@ Withholding::Withholding(std::span<const abi::TallyView> tallies, std::span<cons
 const abi::Ordering* Withholding::ordering_of(std::uint32_t position) const {
   const auto found = std::ranges::find(orderings_, position, &abi::Ordering::tally);
   return found == orderings_.end() ? nullptr : &*found;
+}
+
+const Labelling* Withholding::labelling_of(std::uint32_t position) const {
+  const auto found = std::ranges::find(labellings_, position, &Labelling::tally);
+  return found == labellings_.end() ? nullptr : &*found;
 }
 
 std::uint64_t Withholding::affordable_keys(const abi::TallyView& tally) const {
@@ -60,6 +69,13 @@ Result<TallyRows> Withholding::tell(std::uint32_t position, disclosure::Reply& r
   const abi::TallyView& tally = tallies_[position];
   const abi::Ordering* const ordering = ordering_of(position);
   disclosure::Withheld withheld{.tally = position, .keys = tally.size(), .bytes_per_key = bytes_per_key(tally)};
+  if (const Labelling* const labelling = labelling_of(position)) {
+    withheld.pieces = {labelling->own->digest};
+    withheld.piece_bytes = labelling->own->tallies->bytes().size();
+    held.hold(*labelling);
+    reply.withheld.push_back(std::move(withheld));
+    return {};
+  }
   if (tally.size() == 0) return {};
   if (ordering == nullptr) {
     if (whole_bytes_ <= share_bytes_ || encoded_bytes(tally) <= share_bytes_ / whole_tallies_) return all_rows(tally);

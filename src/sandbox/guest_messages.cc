@@ -181,6 +181,16 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
       (plan.ranks.size() != manifest.stages[plan.stage].tallies.size() || !std::ranges::all_of(plan.ranks, is_rank))) {
     return bad_decision("a plan whose ranks do not fit its stage's tallies");
   }
+  const auto can_refer = [&](abi::Reference each) {
+    return each.tally < manifest.stages[plan.stage].tallies.size() && each.stage < manifest.stages.size() &&
+           (plan.ranks.empty() || plan.ranks[each.tally] == abi::Rank()) &&
+           manifest.stages[each.stage].inputs.size() == 1;
+  };
+  if (!std::ranges::all_of(plan.references, can_refer) ||
+      std::ranges::adjacent_find(plan.references, std::greater_equal(), &abi::Reference::tally) !=
+          plan.references.end()) {
+    return bad_decision("a plan whose references do not fit its stages");
+  }
   // Hosts check the rest of each against its tally.
   const auto is_long = [](const abi::Ordering& each) {
     return std::max(each.conditions.size(), each.group.size()) > kMaxFilters;

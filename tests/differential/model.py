@@ -216,6 +216,13 @@ def order_of(member: Member, key: Any) -> Any:
     return (len(key), key) if member.holder is Holder.CALENDAR else nulls_first(key)
 
 
+def by_marks(member: Member, windows: list[list[Row]], marks: Mapping[Cell, Cell]) -> list[list[Row]]:
+    """For a TallyVia, each row gets its key's mark as a last cell."""
+    if member.holder is not Holder.VIA:
+        return windows
+    return [[(*row, marks.get(row[KEY])) for row in rows] for rows in windows]
+
+
 def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell], question: Question) -> Any:
     """`marks` are the rows of the second table, by their keys."""
     stage, selected = stages[question.stage], table
@@ -238,7 +245,10 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
     if stage.distinct:
         read = operator.itemgetter(*stage.columns)
         windows = [list({read(row): row for row in window}.values()) for window in windows]
-    by_member = [member_answers(member, windows, question) for member in stage.members]
+    by_member = [
+        member_answers(member, by_marks(member, windows, marks), question)
+        for member in (replace(each, keys=(-1,)) if each.holder is Holder.VIA else each for each in stage.members)
+    ]
     if stage.windows:
         return list(map(list, zip(*by_member, strict=True)))
     members = [only for [only] in by_member]

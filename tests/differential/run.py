@@ -26,7 +26,7 @@ from .questions import SECOND, StandingQuestion
 from .schema import AXIS, EXACT_NUMBERS, KEY, Row, Type, draw_schema, weighted
 from .shapes import YEAR_2024_US, any_size
 from .source import service_source
-from .stages import LOOKUP, Order, Stage, draw_stages
+from .stages import LOOKUP, Holder, Order, Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
 from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
@@ -248,6 +248,7 @@ class Run:
         self.outcome.counts["answers_of_two_tables"] += stage.joins_owners or stage.counts_marks
         self.outcome.counts[f"answers_of_{stage.function.value}"] += 1
         self.outcome.counts["answers_of_declared_rankings"] += stage.members[0].order != Order()
+        self.outcome.counts["answers_by_labels"] += stage.members[0].holder is Holder.VIA
         self.outcome.counts["answers_of_windows"] += stage.windows > 0
         self.outcome.counts["answers_of_lookups"] += stage.join == LOOKUP
         self.outcome.counts["answers_of_no_rows"] += right[-1] == self._model([], question)

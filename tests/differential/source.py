@@ -89,6 +89,8 @@ def declaration(schema: Schema, member: Member, name: str) -> str:
         )
     if member.holder is Holder.ALONE:
         return f"{record}{value} {name};"
+    if member.holder is Holder.VIA:
+        return f"{record}TallyVia<owners::key, owners::mark, {value}> {name};"
     if member.holder is Holder.CALENDAR:
         return f"{record}CalendarTally<{value}> {name};"
     key = f"t::c{KEY}" if member.holder is Holder.LOCAL_TOP else key_type(schema, member)

@@ -28,6 +28,7 @@ class Holder(Enum):
     LIST = "List"
     LATEST = "LatestRows"
     CALENDAR = "CalendarTally"
+    VIA = "TallyVia"  # By the mark that the second table gives the partition key.
 
 
 class Function(Enum):
@@ -308,6 +309,14 @@ def draw_recipe(random: Random, schema: Schema) -> Stage:
     return Stage(Function.ROW, (Member(Holder.LATEST, (when, *others), ()),), skips=SERIAL in others)
 
 
+def draw_via(random: Random, schema: Schema) -> Stage:
+    members = [Member(Holder.VIA, (KEY,), draw_member(random, schema, Holder.ALONE, False).measures)]
+    if random.random() < 0.3:
+        members += draw_lone_sum(random, schema, Holder.TOP).members
+    function = weighted(random, {Function.ROW: 4, Function.KEY: 1})
+    return Stage(function, tuple(members), windows=weighted(random, {0: 3, 2: 1}))
+
+
 def draw_join_with_owners(random: Random, schema: Schema) -> Stage:
     members = draw_members(random, schema)
     if random.random() < 0.35:
@@ -326,4 +335,4 @@ def draw_stages(random: Random, schema: Schema, count: int) -> list[Stage]:
     stages.append(draw_join_with_owners(random, schema))
     while len(stages) < count:
         stages.append(draw_stage(random, schema, stages))
-    return [*stages, draw_declared(random, schema), draw_declared(random, schema), draw_recipe(random, schema)]
+    return stages + [draw(random, schema) for draw in (draw_declared, draw_declared, draw_recipe, draw_via)]

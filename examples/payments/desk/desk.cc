@@ -97,31 +97,17 @@ TH_ROUTE("POST /series", SpendByDay);
 struct SpendByCategory : OverPeriod {
   using Args = Period;
   struct Partial {
-    Tally<std::string, Sum<Money>> spend;
-    List<std::pair<std::string, std::string>> categories;
-    TH_FIELDS(spend, categories)
+    TallyVia<merchants::id, merchants::category, Sum<Money>> spend;
+    TH_FIELDS(spend)
   };
 
-  using Payment = Row<payments::merchant, payments::amount>;
-  using Merchant = Row<merchants::id, merchants::category>;
-  using Inputs = std::tuple<Payment, Merchant>;
-
-  static void row(Payment row, Partial& out) {
+  static void row(Row<payments::merchant, payments::amount> row, Partial& out) {
     auto [merchant, amount] = row;
     out.spend[merchant] += amount;
   }
 
-  static void row(Merchant row, Partial& out) {
-    auto [merchant, category] = row;
-    out.categories.push_back({merchant.str(), category.str()});
-  }
-
   static Response reduce(const Args& /*args*/, const Partial& all) {
-    Tally<std::string, Sum<Money>> spend;
-    for (const auto& [merchant, category] : all.categories.value()) {
-      if (const auto* sum = all.spend.find(merchant)) spend[category] += sum->narrow();
-    }
-    return json(table(spend, "category", "sum"));
+    return json(table(all.spend.value(), "category", "sum"));
   }
 };
 TH_ROUTE("POST /category", SpendByCategory);

@@ -20,6 +20,7 @@ struct StageCall {
   std::string state;  // If the stage takes windows, the plan appends a byte with their number.
   std::vector<abi::Rank> ranks;
   std::vector<abi::Ordering> orderings;
+  std::vector<abi::Reference> references;
   bool takes_windows = false;
   std::uint32_t least_windows = 1;
 };
@@ -113,7 +114,7 @@ class [[nodiscard]] Plan {
                    std::move(call_->ranks),
                    std::move(call_->orderings),
                    {},
-                   {}};
+                   std::move(call_->references)};
     for (const Filter& window : windows_) plan.windows.push_back(by_input(window));
     return plan;
   }

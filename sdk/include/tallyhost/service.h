@@ -31,6 +31,7 @@
 #include "tallyhost/rows.h"
 #include "tallyhost/sketches.h"
 #include "tallyhost/tally.h"
+#include "tallyhost/tally_via.h"
 #include "tallyhost/top.h"
 #ifdef __wasm__
 #pragma clang attribute pop

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "cli/printing.h"
+#include "partial/labels.h"
 #include "partial/settle.h"
 #include "partial/windows.h"
 #include "shard/run/plain_run.h"
@@ -62,6 +63,7 @@ Result<abi::Decision> Rehearsal::follow(abi::Plan plan) {
 Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::span<const Feed::Shard> shards) const {
   const std::vector<PartitionId>& partitions = plan.targets.partitions;
   std::vector<Disclosure> hosts;
+  const auto copies = std::make_shared<LabelCache>();
   for (std::size_t i = 0; i < partitions.size(); ++i) {
     std::vector<Disclosure> windows;
     for (std::size_t window = 0; window < std::max<std::size_t>(job.windows.size(), 1); ++window) {
@@ -78,8 +80,15 @@ Result<Bytes> Rehearsal::run_apart(const BoundPlan& plan, const Job& job, std::s
                  job.windows.empty() ? "" : fmt::format(", window {}", window), output->rows, output->partial.size(),
                  TH_TRY(show(plan.stage, output->partial)));
     }
+    std::vector<Labelling> labellings;
+    for (const Job::Reference& reference : job.references) {
+      PlainOutput read = TH_TRY(
+          run_plainly(*scope_.program, job.reading(reference), {partitions}, shards[i], limits_.longest_deadline));
+      labellings.push_back(
+          {reference.tally, TH_TRY(LabelPiece::of(TH_TRY(Tallies::read(std::move(read.partial))))), copies});
+    }
     const auto sources = static_cast<std::uint32_t>(partitions.size());
-    hosts.push_back(TH_TRY(disclose_together(windows, job.orderings, sources, scope_.budget)));
+    hosts.push_back(TH_TRY(disclose_together(windows, {job.orderings, &labellings}, sources, scope_.budget)));
   }
   return TH_TRY(settle(hosts, scope_.budget)).partial;
 }

@@ -40,11 +40,24 @@ Extent extent_of(const OrderRun::Setup& setup) {
   return extent;
 }
 
+Bytes partial_without_keys(std::span<const abi::TallyLayout> layouts) {
+  Bytes bytes;
+  TallyWriter out(layouts.size(), {&bytes});
+  for (const abi::TallyLayout& layout : layouts) {
+    abi::TallyView tally{{layout.name, layout.key_kind}};
+    for (const abi::ColumnHeader& column : layout.columns) tally.columns.push_back({column});
+    write_rows(out, tally, {});
+  }
+  return bytes;
+}
+
 class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
  public:
-  CompositeRun(Env& env, Scheduler& scheduler, RunOrder run, OrderRun::Setup setup, Fn<void(Outcome)> done)
+  CompositeRun(Env& env, Scheduler& scheduler, OwnPieces& pieces, RunOrder run, OrderRun::Setup setup,
+               Fn<void(Outcome)> done)
       : env_(env),
         scheduler_(scheduler),
+        pieces_(pieces),
         run_(std::move(run)),
         part_(std::move(setup)),
         done_(std::move(done)),
@@ -53,6 +66,7 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
         windows_(std::exchange(part_.job.windows, {})) {}
 
   void start() {
+    read_labels(std::exchange(part_.job.references, {}));
     part_.exact_versions |= windows_.size() > 1;
     if (windows_.empty()) windows_.emplace_back(part_.job.inputs.size());
     if (!part_.job.latest_by) return run_windows();
@@ -64,6 +78,31 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
   }
 
  private:
+  // The piece of one reference, which the host had to read anew.
+  struct Reading {
+    std::size_t labelling;
+    OrderRun::Setup setup;
+    Result<Disclosure> read;
+  };
+
+  void read_labels(const std::vector<Job::Reference>& references) {
+    for (const Job::Reference& reference : references) {
+      OrderRun::Setup setup = part_;
+      setup.job = part_.job.reading(reference);
+      setup.order.targets = {part_.order.targets.partitions};
+      setup.plain = true;
+      labellings_.push_back({reference.tally, pieces_.find(setup), pieces_.copies()});
+      if (labellings_.back().own) continue;
+      readings_.push_back({labellings_.size() - 1, setup});
+      ++running_;
+      run_(std::move(setup), [self = shared_from_this(), at = readings_.size() - 1](Outcome outcome) {
+        self->worked_ += outcome.worked;
+        self->readings_[at].read = std::move(outcome.disclosure);
+        if (--self->running_ == 0) self->on_outcomes();
+      });
+    }
+  }
+
   void look_back(double units) {
     windows_[0][0].clear();
     reach_.reset();
@@ -77,7 +116,7 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
 
   void run_windows() {
     outcomes_.assign(windows_.size(), {});
-    running_ = windows_.size();
+    running_ += windows_.size();
     for (std::size_t window = 0; window < windows_.size(); ++window) {
       OrderRun::Setup setup = part_;
       setup.job.narrow_to(windows_[window]);
@@ -104,8 +143,15 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
     scheduler_.submit(part_.job.flow, {}, Scheduler::Place::front, [self = shared_from_this()]() mutable {
       Outcome outcome = self->join();
       Loop& loop = self->env_.loop;
-      loop.post([self = std::move(self), outcome = std::move(outcome)]() mutable { self->done_(std::move(outcome)); });
+      loop.post([self = std::move(self), outcome = std::move(outcome)]() mutable { self->finish(std::move(outcome)); });
     });
+  }
+
+  void finish(Outcome outcome) {
+    for (const Reading& reading : readings_) {
+      if (const auto& piece = labellings_[reading.labelling].own) pieces_.add(reading.setup, piece);
+    }
+    done_(std::move(outcome));
   }
 
   // Of the latest rows that are wanted.
@@ -117,6 +163,19 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
       share = std::min(share, static_cast<double>(found) / ordering.keep);
     }
     return share;
+  }
+
+  Result<Disclosure> disclose(std::vector<Disclosure> partials) {
+    const abi::Budget& budget = part_.job.budget;
+    for (Reading& reading : readings_) {
+      labellings_[reading.labelling].own = TH_TRY(LabelPiece::of(TH_TRY(std::move(reading.read)).kept->listed()));
+    }
+    // A host without rows has to name its pieces too, which it does under their tallies.
+    if (!labellings_.empty() && partials[0].kept->listed()->views().empty()) {
+      const Bytes blank = partial_without_keys(part_.program->manifest().stages[part_.job.stage].tallies);
+      partials[0] = TH_TRY(Partial(TH_TRY(Tallies::read(blank))).disclose(kUndisclosed, budget));
+    }
+    return disclose_together(partials, {orderings_, &labellings_}, sources_, budget, part_.job.forecast);
   }
 
   Outcome join() {
@@ -132,13 +191,14 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
         all.details[shard].run_us += outcome.details[shard].run_us;
       }
     }
-    all.disclosure = disclose_together(partials, orderings_, sources_, part_.job.budget, part_.job.forecast);
+    all.disclosure = disclose(std::move(partials));
     all.worked = worked_ + (env_.loop.now() - start);
     return all;
   }
 
   Env& env_;
   Scheduler& scheduler_;
+  OwnPieces& pieces_;
   const RunOrder run_;
   OrderRun::Setup part_;  // What the simple orders share.
   Fn<void(Outcome)> done_;
@@ -147,6 +207,8 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
   std::vector<Job::Window> windows_;
 
   std::vector<Outcome> outcomes_;  // By window.
+  std::vector<Labelling> labellings_;
+  std::vector<Reading> readings_;
   std::size_t running_ = 0;
   Duration worked_{};
 
@@ -157,8 +219,9 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
 
 }  // namespace
 
-void run_composite(Env& env, Scheduler& scheduler, RunOrder run, OrderRun::Setup setup, Fn<void(Outcome)> done) {
-  std::make_shared<CompositeRun>(env, scheduler, std::move(run), std::move(setup), std::move(done))->start();
+void run_composite(Env& env, Scheduler& scheduler, OwnPieces& pieces, RunOrder run, OrderRun::Setup setup,
+                   Fn<void(Outcome)> done) {
+  std::make_shared<CompositeRun>(env, scheduler, pieces, std::move(run), std::move(setup), std::move(done))->start();
 }
 
 }  // namespace th

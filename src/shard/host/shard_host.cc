@@ -231,7 +231,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     runner_.run(std::move(simple), std::move(done));
   };
   if (!is_composite(setup.job)) return run_simple(std::move(setup), std::move(on_outcome));
-  run_composite(env_, scheduler_, run_simple, std::move(setup), std::move(on_outcome));
+  run_composite(env_, scheduler_, pieces_, run_simple, std::move(setup), std::move(on_outcome));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

@@ -9,6 +9,7 @@
 #include "shard/host/dry_runs.h"
 #include "shard/host/kept_store.h"
 #include "shard/host/order_runner.h"
+#include "shard/host/own_pieces.h"
 #include "shard/host/reply_box.h"
 #include "shard/run/reuse_comparison.h"
 #include "shard/tree/standby.h"
@@ -71,6 +72,7 @@ class ShardHost {
   LoadMeter& meter_;
   Scheduler scheduler_;
   KeptStore kept_;
+  OwnPieces pieces_;
   OrderRunner runner_;
   ReuseComparison comparison_;
   slices::Standby standby_;

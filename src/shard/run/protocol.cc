@@ -4,6 +4,15 @@
 
 namespace th {
 
+Job Job::reading(const Reference& reference) const {
+  return {.native = native,
+          .flow = flow,
+          .stage = reference.stage,
+          .inputs = {reference.input},
+          .budget = budget,
+          .partitions = partitions};
+}
+
 void Job::narrow_to(const Window& window) {
   for (std::size_t input = 0; input < std::min(inputs.size(), window.size()); ++input) {
     std::ranges::copy(window[input], std::back_inserter(inputs[input].filters));

@@ -34,6 +34,11 @@ inline PrincipalId principal_of(FlowId flow) { return PrincipalId(static_cast<st
 // What all hosts of a plan do.
 struct Job {
   using Window = std::vector<std::vector<BoundFilter>>;  // For each input, filters beside its own.
+  struct Reference {
+    std::uint32_t tally = 0;
+    std::uint32_t stage = 0;
+    ScanSpec input;
+  };
 
   Digest native{};
   FlowId flow;
@@ -45,12 +50,15 @@ struct Job {
   std::vector<abi::Rank> ranks;
   std::uint32_t partitions = 1;  // Of the cluster.
   Bytes forecast;                // For Partial::disclose() and Merger::start(). It has no effect on the partial.
-  // These three are for shard/host/composite_run.h alone. See abi::Plan.
+  // These four are for shard/host/composite_run.h alone. See abi::Plan.
   std::vector<abi::Ordering> orderings;
   std::vector<Window> windows;
   std::optional<ColumnId> latest_by;  // The order column, if only the rows that are highest in it can matter.
+  std::vector<Reference> references;
 
   void narrow_to(const Window& window);
+  // The job that reads the labels of one of its references.
+  Job reading(const Reference& reference) const;
 };
 
 // Partitions to scan, and for each the keys to scan in it.

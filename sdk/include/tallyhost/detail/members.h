@@ -35,7 +35,12 @@ void write_partial(Partial& partial) {
   });
 }
 
-template <class Partial>
+// A TallyVia. One partition's partial does not have its labels yet, so it is not shown.
+template <class Member>
+concept Relabelled = requires { typename Member::LabelStage; };
+enum class Reading : std::uint8_t { to_reduce, to_show };
+
+template <Reading Purpose = Reading::to_reduce, class Partial>
 void read_partial(std::string_view bytes, Partial& partial, std::size_t window = 0) {
   const auto tallies = abi::PartialReader::read(bytes);
   if (!tallies) fail("the merged partial is malformed");
@@ -44,7 +49,7 @@ void read_partial(std::string_view bytes, Partial& partial, std::size_t window =
   each_field(partial, [&]<class Member>(std::string_view name, Member& member) {
     if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
     if constexpr (Keyed<Member>) {
-      member.read(*tally, window);
+      if constexpr (Purpose == Reading::to_reduce || !Relabelled<Member>) member.read(*tally, window);
     } else if (tally->size() == 1) {
       read_columns(*tally, &member, window);
     }

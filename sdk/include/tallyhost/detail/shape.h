@@ -24,6 +24,7 @@ namespace tallyhost::detail {
 
 template <class T>
 constexpr std::string_view type_name() {
+  if constexpr (requires { T::kStageName; }) return T::kStageName;
   constexpr std::string_view kSignature = __PRETTY_FUNCTION__;  // "... [T = name]"
   constexpr std::string_view kName = kSignature.substr(kSignature.find("T = ") + 4);
   constexpr std::string_view kAnonymous = "(anonymous namespace)::";

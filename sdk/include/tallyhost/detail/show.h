@@ -36,6 +36,8 @@ Json shown(const T& value) {
     return first_few(value, [](const auto& element) { return shown(element); });
   } else if constexpr (requires { value.quantile(0.5); }) {
     return object({{"count", value.count()}, {"median", value.quantile(0.5)}});
+  } else if constexpr (requires { typename T::LabelStage; }) {
+    return "(by labels)";
   } else if constexpr (Measure<T>) {
     return value;
   } else {

@@ -81,12 +81,24 @@ struct StageAdapter {
     return {};
   }
 
+  template <class Member>
+  static void refer([[maybe_unused]] std::uint32_t position, [[maybe_unused]] StageCall& call) {
+    if constexpr (Relabelled<Member>) {
+      static_assert(kShape != abi::Shape::partition, "a TallyVia is for row() or key()");
+      call.references.push_back({position, StageAdapter<typename Member::LabelStage>::kRegistered.index});
+    }
+  }
+
   static StageCall call(const Args& args) {
     StageCall call;
     call.stage = kRegistered.index;
     [&]<class... Inputs>(Types<Inputs...>) { call.tables = {Inputs::kTable...}; }(InputsOf<Stage>{});
     put_sortable<ShippedArgs<Stage>>(call.args, shipped_args<Stage>(args), false);
     put_sortable<Args>(call.state, args);
+    [&]<class... Members>(Types<Members...>) {
+      [[maybe_unused]] std::uint32_t position = 0;
+      (refer<Members>(position++, call), ...);
+    }(MembersOf<Partial>{});
     call.takes_windows = HasWindows<Stage>;
     if constexpr (HasRank<Stage>) {
       Rankings rankings = rankings_of<Stage>(args);
@@ -117,7 +129,7 @@ struct StageAdapter {
 #ifdef TH_SHOW_PARTIALS
     if (state == abi::kShowPartial) {
       const auto partial = std::make_unique<Partial>();
-      read_partial(merged, *partial);
+      read_partial<Reading::to_show>(merged, *partial);
       return json(shown(*partial));
     }
 #endif

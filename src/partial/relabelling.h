@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "partial/merged.h"
+#include "partial/protocol.h"
+
+namespace th {
+
+// The coordinator's side of an abi::Reference. The first replies have named the pieces of the table (labels.h).
+//
+// It asks the hosts to add up by those, which usually ends it. If some lack a piece, as after a change to the table, it
+// borrows that piece from its owner, and asks all of them again with it.
+class Relabelling {
+ public:
+  // `withheld` is of all sources together.
+  Relabelling(disclosure::Withheld withheld, const abi::Budget& budget)
+      : withheld_(std::move(withheld)), budget_(budget) {}
+
+  // Call first, and after the answers to each round. True if it has a question for every source.
+  Result<bool> plan();
+  Bytes question(std::uint32_t source) const;
+  Result<> take(std::uint32_t source, std::string_view answer);
+  // Once it has no more questions.
+  MergedTally totals() && { return *std::move(totals_); }
+
+ private:
+  enum class Phase : std::uint8_t { start, asking, borrowing, asking_again, done };
+
+  disclosure::Withheld withheld_;
+  abi::Budget budget_;
+  Phase phase_ = Phase::start;
+  Int128 answered_hosts_ = 0;
+  std::optional<MergedTally> totals_;
+  std::map<std::uint32_t, std::vector<Digest>> lacking_;  // By source.
+  std::map<Digest, std::optional<Bytes>> borrowed_;
+};
+
+}  // namespace th
