@@ -1,6 +1,6 @@
 """Makes the fixtures of today's disk formats: `python tests/format_fixtures.py NAME` writes tests/fixtures/NAME.tar.xz.
 
-One holds a killed node's data folder, an earlier backup of it, and what the cluster answered at both moments. A
+One holds a killed node's data folder, an earlier backup and archive, and what the cluster answered at both moments. A
 fixture of a released format is never made again: add one for each release that changes a format. The name
 `logs/wide-write` gives a data folder whose log has one very wide write instead, and `logs/old-keys`, which needs
 the programs of b4b186c, one with the keyed writes of OLD_KEYS, and a backup during which more came.
@@ -155,11 +155,17 @@ class Story:
 
 
 def make(cluster: Cluster, out: Path) -> None:
-    story = Story(cluster.up(nodes=1, partitions=4, cores=1))
+    cluster.up(nodes=1, partitions=4, cores=1).stop(1)
+    for key in (cluster.dir / "archive.key", out / "archive.key"):
+        key.touch(0o600)
+        key.write_text("the key of a fixture, which hides nothing")
+    story = Story(cluster.up())
     story.chapter("first")
+    cluster.cli("archive", "start", out / "archive")
     cluster.cli("backup", cluster.dir / "early")  # It leaves checkpoints, on which the next deletes fall.
     story.chapter("second")
     (out / "backup.json").write_text(story.answers())
+    cluster.cli("archive", "stop")
     cluster.cli("backup", out / "backup")
     cluster.stop(1)
     cluster.up()  # Results move from their dumps into the store's own files.

@@ -14,6 +14,11 @@ bool is_described(std::string_view bytes, const CheckpointFile& file) {
   return bytes.size() == file.size_bytes && checksum(bytes) == file.sum;
 }
 
+// Each dump of results has new files, but most are like one of the last dump.
+void name_by_content(Checkpoint& dump) {
+  for (CheckpointFile& file : dump.files) file.name = fmt::format("{:016x}-{}.results", file.sum, file.size_bytes);
+}
+
 }  // namespace
 
 BaseCopy::BaseCopy(Context context, std::shared_ptr<Connection> connection, Epoch era, std::vector<LogIndex> least,
@@ -54,6 +59,7 @@ void BaseCopy::open(Lane& lane) {
                      lane.handle = reply->handle;
                      lane.checkpoint = std::move(reply->checkpoint);
                      lane.file = 0;
+                     if (kind_of(lane.group) == GroupKind::results) name_by_content(lane.checkpoint);
                      next_file(lane);
                    }));
 }

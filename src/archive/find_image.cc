@@ -49,6 +49,12 @@ Result<std::vector<std::string>> list_segments(ObjectStore& store, const Head& h
   return names;
 }
 
+Result<Segment> with_advice(Result<Segment> segment, const Span& span, Point reached) {
+  if (is_lost(segment) && reached.time_us > span.from.time_us)
+    segment.error().detail += "; it is whole up to --to " + format_timestamp(reached.time_us - 1);
+  return segment;
+}
+
 // Two points in a row, and the places of the segments between them among those of their span.
 struct Interval {
   Point before;
@@ -76,8 +82,9 @@ Result<Interval> find_interval(ObjectStore& store, const Span& span, const std::
     if (time_us < last.before.time_us || time_us >= point.time_us) return;
     if (!found || !last.leaps() || last.length_us() < found->length_us()) found = last;
   };
+  SegmentReader reader(store, std::span(segments).subspan(std::min(last.end, segments.size())));
   for (std::size_t at = last.end; at < segments.size(); ++at) {
-    const Result<Segment> segment = read<Segment>(store, segments[at]);
+    const Result<Segment> segment = with_advice(reader.next(), span, last.after);
     if (found && is_lost(segment)) return *found;
     if (!segment) return std::unexpected(segment.error());
     if (segment->point) reach(*segment->point, at + 1);
@@ -101,8 +108,9 @@ Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& s
   };
   Epoch through;
   Epoch before_all = interval.before.epoch;
+  SegmentReader reader(store, segments);
   for (std::size_t at = 0; at < segments.size(); ++at) {
-    const Segment segment = TH_TRY(read<Segment>(store, segments[at]));
+    const Segment segment = TH_TRY(reader.next());
     for (const LogPage& page : segment.pages) {
       for (const LoggedCommand& command : page.commands) {
         if (at < interval.first || is_in_time(command)) through = std::max(through, command.epoch);
@@ -123,14 +131,17 @@ Result<Catalog> read_catalog(ObjectStore& store, const Image& image) {
 }
 
 // Brings the catalog to the image's epoch. Returns how many commands there are to replay in all groups.
-Result<std::uint64_t> replay_catalog(ObjectStore& store, Image& image) {
+Result<std::uint64_t> replay_catalog(ObjectStore& store, const Span& span, Image& image) {
   CatalogHistory history;
   history.reset(TH_TRY(read_catalog(store, image)));
   std::vector<LogFollower> followers;
   for (const Checkpoint& group : image.groups) followers.emplace_back(group.index, image.through);
   std::uint64_t count = 0;
-  for (const std::string& name : image.segments) {
-    Segment segment = TH_TRY(read<Segment>(store, name));
+  SegmentReader reader(store, image.segments);
+  Point reached = span.from;
+  for (std::size_t at = 0; at < image.segments.size(); ++at) {
+    Segment segment = TH_TRY(with_advice(reader.next(), span, reached));
+    reached = segment.point.value_or(reached);
     for (LogPage& page : segment.pages) {
       const GroupId group = page.group;
       if (group.value >= followers.size()) return fail(Code::corrupt, "bad_base", "its base has no group {}", group);
@@ -167,7 +178,7 @@ Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us
     image.segments.resize(interval.end);
     image.through = TH_TRY(choose_epoch(store, image.segments, interval, image.time_us));
   }
-  const std::uint64_t commands = TH_TRY(replay_catalog(store, image));
+  const std::uint64_t commands = TH_TRY(replay_catalog(store, span, image));
   image.id = fmt::format("{:016x}", checksum(fmt::format("{} {}", span.base, commands), label.id));
   return image;
 }

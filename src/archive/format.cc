@@ -49,6 +49,12 @@ Result<std::string_view> unseal(const std::string& name, std::string_view sealed
   return parts->content;
 }
 
+Result<Segment> SegmentReader::next() {
+  const std::string& name = *name_++;
+  const Bytes sealed = TH_TRY(next_());
+  return decode<Segment>(TH_TRY(unseal(name, sealed)));
+}
+
 Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::string>& names) {
   std::string folder;
   std::vector<std::string> present;

@@ -100,6 +100,20 @@ Result<Object> read(ObjectStore& store, const std::string& name) {
   return decode<Object>(TH_TRY(unseal(name, sealed)));
 }
 
+// Reads segments in order. A day has 86,400, so the store may read ahead.
+class SegmentReader {
+ public:
+  SegmentReader(ObjectStore& store, std::span<const std::string> names)
+      : name_(names.begin()), next_(store.get_in_order({names.begin(), names.end()})) {}
+
+  // Once for each name.
+  Result<Segment> next();
+
+ private:
+  std::span<const std::string>::iterator name_;
+  Fn<Result<Bytes>()> next_;
+};
+
 template <class Object>
 bool is_lost(const Result<Object>& object) {
   return !object && (object.error().code == Code::not_found || object.error().code == Code::corrupt);

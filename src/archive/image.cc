@@ -97,8 +97,9 @@ Result<Term> cut_steps(ObjectStore& store, const Image& image, const GroupSink& 
   std::map<GroupId, GroupCutter> cutters;
   for (GroupId group = result_group(lane); group.value < image.groups.size(); group.value += lanes)
     TH_TRY(cutters.try_emplace(group, image, group, sink).first->second.begin(store));
-  for (const std::string& name : image.segments) {
-    Segment segment = TH_TRY(read<Segment>(store, name));
+  SegmentReader reader(store, image.segments);
+  for (std::size_t at = 0; at < image.segments.size(); ++at) {
+    Segment segment = TH_TRY(reader.next());
     for (LogPage& page : segment.pages) {
       if (const auto cutter = cutters.find(page.group); cutter != cutters.end())
         TH_TRY(cutter->second.replay(std::move(page)));

@@ -95,6 +95,9 @@ void Writer::begin_round() {
       context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); }));
       return;
     }
+    // A round that only catches up claims nothing, and the next is waiting.
+    const bool has_more = std::ranges::any_of(reading.pages, [](const auto& page) { return page && !page->complete; });
+    if (has_more && !coming_ && purges_before_removal_.empty()) return take(epoch, std::move(reading));
     audit(epoch, [this, epoch, reading = std::move(reading)]() mutable {
       drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
     });

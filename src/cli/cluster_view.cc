@@ -45,8 +45,8 @@ ClusterView parse(const Json& json) {
     const auto field = [&](const char* name, auto otherwise) {
       return archive.at(name).is_null() ? otherwise : archive.at(name).get<decltype(otherwise)>();
     };
-    view.archive = {archive.at("destination"), archive.at("following"), Duration(field("lag_us", std::int64_t{0})),
-                    field("until", std::string()), archive.at("trouble")};
+    view.archive = {archive.at("destination"),     archive.at("following"), Duration(field("lag_us", std::int64_t{0})),
+                    field("until", std::string()), archive.at("trouble"),   field("encrypted", false)};
   }
   for (const Json& problem : json.at("problems")) {
     view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});

@@ -32,6 +32,7 @@ struct ClusterView {
     Duration lag{};
     std::string until;  // Empty while it has no base.
     std::string trouble;
+    bool encrypted = false;
   };
 
   std::uint64_t version = 0;  // Of the catalog of the node that answered.

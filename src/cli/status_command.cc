@@ -44,7 +44,7 @@ void print(const ClusterView& view) {
                node.reachable ? readable_size(node.free_bytes) : "-", printable(node.url));
   }
   if (const auto& archive = view.archive) {
-    fmt::print("\nThe archive in {} {}.\n", printable(archive->destination),
+    fmt::print("\nThe {}archive in {} {}.\n", archive->encrypted ? "encrypted " : "", printable(archive->destination),
                archive->until.empty()
                    ? "is not known to have a whole base yet"
                    : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));

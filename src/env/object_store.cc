@@ -4,6 +4,10 @@ namespace th {
 
 std::string folder_of(const std::string& name) { return name.substr(0, name.contains('/') ? name.rfind('/') : 0); }
 
+Fn<Result<Bytes>()> ObjectStore::get_in_order(std::vector<std::string> names) {
+  return [this, names = std::move(names), at = 0UZ]() mutable { return get(names.at(at++)); };
+}
+
 Result<> FolderStore::put(const std::string& name, std::string_view bytes) {
   if (Result<> written = write_file(files_, name, bytes); written || written.error().code != Code::not_found)
     return written;

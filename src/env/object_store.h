@@ -11,13 +11,13 @@ class ObjectStore {
   virtual ~ObjectStore() = default;
 
   virtual bool is_encrypted() const { return false; }
-  // How many reads are worth having under way.
-  virtual unsigned reads_at_once() const { return 1; }
 
   // Makes the place itself, if it is missing. No other call does, so a mount that has gone is an error.
   virtual Result<> create() { return {}; }
   // Code::not_found if there is none.
   virtual Result<Bytes> get(const std::string& name) = 0;
+  // Gives a function that gets the next of these, once for each, and that the store must outlive. It may read ahead.
+  virtual Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names);
   // Atomic and durable. One writer a name at a time.
   virtual Result<> put(const std::string& name, std::string_view bytes) = 0;
   // The parts that follow `folder` in names, sorted, each once: "7" for "logs".

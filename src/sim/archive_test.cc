@@ -21,6 +21,7 @@ using nlohmann::json;
 constexpr std::uint32_t kPartitions = 4;
 constexpr std::int64_t kAccounts = 6;
 constexpr Duration kFaultyTime = 40s;
+constexpr Duration kAuditTime = 35s;  // A round for each group.
 constexpr int kRestoresOfASpan = 3;
 constexpr NodeId kOnlyNode{1};
 
@@ -194,7 +195,8 @@ Result<> restore(Stage& target, ObjectStore& store, const archive::Image& image)
 
 class History {
  public:
-  explicit History(std::uint64_t seed) : source_(seed, {.nodes = 5, .partitions = kPartitions}) {}
+  History(std::uint64_t seed, bool loses_objects)
+      : loses_objects_(loses_objects), source_(seed, {.nodes = 5, .partitions = kPartitions}) {}
 
   void run() {
     if (std::getenv("TH_LOG") != nullptr) world_.print_log();  // NOLINT(concurrency-mt-unsafe): there is one thread.
@@ -228,6 +230,8 @@ class History {
       world_.after(full_at, [this] { source_.bed.archive().set_free_bytes(100); });
       world_.after(full_at + 4s, [this] { source_.bed.archive().set_free_bytes(std::nullopt); });
     }
+    for (int left = loses_objects_ ? 3 : 0; left > 0; --left)
+      world_.after(random_.between(0s, kFaultyTime), [this] { lose_an_object(); });
     world_.run_for(kFaultyTime);
     nemesis_.stop();
     for (Client& client : clients_) client.end();
@@ -236,7 +240,19 @@ class History {
     ASSERT_TRUE(source_.bed.run_until_healthy(60s));
   }
 
+  void lose_an_object() {
+    FolderStore store(source_.bed.archive().files());
+    std::string name = random_.one_of({archive::kHeads, archive::kBases, archive::kLogs, archive::kBlocks});
+    for (int depth = name == archive::kLogs || name == archive::kBlocks ? 3 : 1; depth > 0; --depth) {
+      const std::vector<std::string> names = store.list(name).value();
+      if (names.empty()) return;
+      name += "/" + random_.pick(names);
+    }
+    ASSERT_TRUE(store.remove(name));
+  }
+
   void catch_up() {
+    if (loses_objects_) world_.run_for(kAuditTime);
     for (Duration waited = 1s; waited <= 60s; waited += 1s) {
       world_.run_for(1s);
       const Reply status = source_.bed.fetch(random_.pick(source_.bed.nodes()), get("/v1/cluster"));
@@ -252,6 +268,7 @@ class History {
     const archive::Head head = archive::read_head(store).value();
     std::vector<std::optional<std::int64_t>> times_us{std::nullopt};
     for (const archive::Span& span : head.spans) {
+      if (loses_objects_ && &span != &head.spans.back()) continue;
       for (int left = kRestoresOfASpan; left > 0 && span.from.time_us < span.until.time_us; --left)
         times_us.emplace_back(span.from.time_us + random_.below(span.until.time_us - span.from.time_us));
     }
@@ -276,6 +293,7 @@ class History {
     }
   }
 
+  const bool loses_objects_;
   Stage source_;
   fake::World& world_ = source_.bed.world();
   fake::Random& random_ = source_.bed.random();
@@ -284,7 +302,11 @@ class History {
 };
 
 TEST(Archive, RestoresOnlyStatesThatTheClusterHad) {
-  for_each_seed(30, [](std::uint64_t seed) { History(seed).run(); });
+  for_each_seed(30, [](std::uint64_t seed) { History(seed, /*loses_objects=*/false).run(); });
+}
+
+TEST(Archive, BecomesWholeAgainAfterItLosesObjects) {
+  for_each_seed(20, [](std::uint64_t seed) { History(seed, /*loses_objects=*/true).run(); });
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ import pytest
 from archives import rows_of
 from conftest import StartCluster
 from harness import eventually
-from test_archive import archived, files_in, note, restored
+from test_archive import archived, files_in, note, refusal, restored
 
 
 @pytest.mark.parametrize("lost", ["its_latest_state", "logs", "blocks", "bases"])
@@ -52,3 +52,14 @@ def test_a_segment_that_was_lost_while_no_node_ran_brings_a_new_base(
     source.insert("notes", [note(2)])
     source.cli("archive", "start", folder)
     assert [row["n"] for row in rows_of(restored(start_cluster, folder))] == [0, 1, 2]
+
+
+def test_a_refusal_names_the_time_before_the_lost_segment(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    for n in (1, 2, 3):
+        source.insert("notes", [note(n, text=f"ZQXJ-{n}")])
+        source.cli("archive", "start", folder)
+    source.down()
+    next(path for path in files_in(folder / "logs") if b"ZQXJ-2" in path.read_bytes()).unlink()
+    moment = refusal(folder).split("it is whole up to --to ")[1].strip()
+    assert [row["n"] for row in rows_of(restored(start_cluster, folder, "--to", moment))] == [0, 1]

@@ -1,5 +1,6 @@
 """Archives and backups in a real MinIO."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from conftest import StartCluster
 from harness import eventually, tallyhost
 from object_server import ObjectServer
 from test_archive import archived, note, refusal, restored
+from test_backup_faults import NOTES
 
 
 def objects_in(s3: ObjectServer, place: str) -> dict[str, bytes]:
@@ -94,3 +96,13 @@ def test_a_wrong_place_is_refused(start_cluster: StartCluster) -> None:
             shown = cluster.cli(*command, place, check=False).stderr
             assert message in shown and "hidden" not in shown
     assert cluster.status()["archive"] is None
+
+
+def test_a_large_object_arrives_whole_in_parts(start_cluster: StartCluster, s3: ObjectServer) -> None:
+    source, place = start_cluster(nodes=1, partitions=1), s3.place()
+    source.create_table("notes", NOTES)
+    source.insert("notes", rows := [note(n, text=f"{n:04000}") for n in range(5000)])
+    source.cli("export", "notes", place, "--format", "ndjson")
+    content = max(objects_in(s3, place).values(), key=len)
+    assert len(content) > 16 * 2**20
+    assert sorted(map(json.loads, content.splitlines()), key=lambda row: row["n"]) == rows

@@ -42,9 +42,15 @@ def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
 
 
 def test_a_backup_gives_the_same_answers(start_cluster, fixture):
+    assert_restores(start_cluster, fixture, fixture / "backup")
+    if (fixture / "archive").exists():  # From 0.7.0 on.
+        assert_restores(start_cluster, fixture, fixture / "archive", "--key-file", fixture / "archive.key")
+
+
+def assert_restores(start_cluster, fixture, *source):
     recorded = json.loads((fixture / "backup.json").read_text())
     cluster = start_cluster(partitions=4)
-    cluster.cli("restore", fixture / "backup", "--keep-tokens")
+    cluster.cli("restore", *source, "--keep-tokens")
     # The restore keeps the new cluster's token, which the recording cannot know.
     admin = next(
         each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin"

@@ -139,6 +139,28 @@ function showRanks({ nodes, partitions }) {
   }
 }
 
+function showArchive({ archive }) {
+  const rows = (archive ? [archive] : []).map(({ destination, lag_us, from, until, encrypted, following, trouble }) => [
+    destination,
+    trouble || (following ? "current" : "taking a base"),
+    duration(lag_us === null ? null : lag_us / 1e6),
+    from ?? "–",
+    until ?? "–",
+    { true: "yes", false: "no" }[encrypted] ?? "–",
+  ]);
+  const headings = ["Destination", "State", "Lag", "Restores from", "Until", "Encrypted"];
+  find("#archive").replaceChildren(table(headings, rows, "None. `tallyhost archive start` keeps one."));
+}
+
+function showFollowed({ sources = [] }) {
+  const rows = sources.map((one) => {
+    const state = one.copying ? "copying" : "followed";
+    return [one.table, one.name, state, duration(one.lag_us / 1e6), number(one.rejected)];
+  });
+  const headings = ["Table", "Source", "State", "Lag", "Rejected"];
+  find("#followed").replaceChildren(table(headings, rows, "No table follows a database or a topic."));
+}
+
 function showCluster(cluster) {
   const { node, partitions, replicas, problems } = cluster;
   const rows = number(sum(partitions, (partition) => partition.rows));
@@ -153,6 +175,8 @@ function showCluster(cluster) {
   find("#problems").replaceChildren(...(notes.length ? notes : [make("p", { className: "note good" }, "All is well.")]));
   addLoads(cluster);
   showNodes(cluster);
+  showArchive(cluster);
+  showFollowed(cluster);
   showMap(cluster);
   showRanks(cluster);
 }
@@ -290,6 +314,30 @@ function showActivity(activity, services, cluster) {
   showRoutes(services, routes, bounds);
 }
 
+// ---- One table's sources, which are read only when asked for
+
+function sourceState({ followed, copy_of, deleting, position, rows }) {
+  if (followed) return followed.copying ? "copying" : "followed";
+  if (copy_of) return `copy of ${copy_of}`;
+  return deleting ? "deleting" : position === rows ? "loaded" : "unfinished";
+}
+
+async function showSources(name) {
+  const place = make("div", {}, faint(`Asking for ${name} …`));
+  find("#sources").replaceChildren(place);
+  try {
+    const { sources, next } = await get(`/v1/tables/${encodeURIComponent(name)}/sources`);
+    sources.sort((a, b) => a.name.localeCompare(b.name));
+    const rows = sources.map((one) => [one.name, sourceState(one), number(one.position), number(one.rows)]);
+    place.replaceChildren(
+      table(["Source", "State", "Position", "Rows"], rows, `Table ${name} has no sources.`),
+      ...(next ? [faint("There may be more. `tallyhost source list` shows all.")] : []),
+    );
+  } catch (error) {
+    place.replaceChildren(make("p", {}, `${name}: ${error.message}`));
+  }
+}
+
 // ---- One call
 
 async function showReceipt(id) {
@@ -389,6 +437,7 @@ function onSubmit(form, action) {
 }
 
 onSubmit("#find-call", showReceipt);
+onSubmit("#find-sources", showSources);
 onSubmit("#sign-in", (token) => {
   find("#sign-in").reset();
   if (!/^[!-~]+$/.test(token)) return showPage("That is not a token. Paste it without quotes or spaces.");

@@ -56,7 +56,6 @@ class KeyedStore final : public ObjectStore {
   KeyedStore(std::shared_ptr<ObjectStore> store, const StoreKey& key) : store_(std::move(store)), key_(key) {}
 
   bool is_encrypted() const override { return key_.secret.has_value(); }
-  unsigned reads_at_once() const override { return store_->reads_at_once(); }
   Result<> create() override { return store_->create(); }
   Result<std::vector<std::string>> list(const std::string& folder) override { return store_->list(folder); }
   Result<> remove(const std::string& name) override { return store_->remove(name); }
@@ -72,8 +71,17 @@ class KeyedStore final : public ObjectStore {
     return store_->put(name, object);
   }
 
-  Result<Bytes> get(const std::string& name) override {
-    Bytes object = TH_TRY(store_->get(name));
+  Result<Bytes> get(const std::string& name) override { return decrypt(name, TH_TRY(store_->get(name))); }
+
+  Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names) override {
+    return [this, names, next = store_->get_in_order(names), at = 0UZ]() mutable -> Result<Bytes> {
+      const std::string& name = names.at(at++);
+      return decrypt(name, TH_TRY(next()));
+    };
+  }
+
+ private:
+  Result<Bytes> decrypt(const std::string& name, Bytes object) const {
     const bool is_first = !name.contains('/');
     const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{} is damaged", name); };
     const auto unfit = [&](std::string_view why) {
@@ -96,7 +104,6 @@ class KeyedStore final : public ObjectStore {
     return object;
   }
 
- private:
   const std::shared_ptr<ObjectStore> store_;
   const StoreKey key_;
 };

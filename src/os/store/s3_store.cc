@@ -5,6 +5,8 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <deque>
+#include <future>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -15,7 +17,7 @@
 namespace th {
 namespace {
 
-constexpr std::uint64_t kPartBytes = 64_MiB;  // What a failed request repeats. S3 takes 10,000 parts.
+constexpr std::uint64_t kPartBytes = 16_MiB;  // What a failed request repeats. S3 takes 10,000 parts.
 constexpr std::size_t kKeysOfADelete = 1000;  // S3's limit.
 constexpr unsigned kReadsAtOnce = 16;         // With 20 ms a request, 800 small objects a second.
 
@@ -70,9 +72,17 @@ class S3Store final : public ExternalStore {
   S3Store(std::shared_ptr<S3Client> client, std::string prefix)
       : client_(std::move(client)), prefix_(std::move(prefix)) {}
 
-  unsigned reads_at_once() const override { return kReadsAtOnce; }
-
   Result<Bytes> get(const std::string& name) override { return TH_TRY(client_->send({.key = prefix_ + name})).body; }
+
+  Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names) override {
+    return [this, names = std::move(names), asked = 0UZ, coming = std::deque<std::future<Result<Bytes>>>()]() mutable {
+      for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked)
+        coming.push_back(std::async(std::launch::async, &S3Store::get, this, names[asked]));
+      Result<Bytes> next = coming.at(0).get();
+      coming.pop_front();
+      return next;
+    };
+  }
 
   Result<std::shared_ptr<File>> open(const std::string& name) override {
     S3Client::Response head = TH_TRY(client_->send({"HEAD", prefix_ + name}));
