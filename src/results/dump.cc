@@ -48,10 +48,15 @@ class DumpWriter {
   std::vector<CheckpointFile> files_;
 };
 
+// About once a mebibyte, and at the same results in every dump, so that the bases of an archive share most files.
+bool ends_a_file(std::string_view key, std::string_view value) { return checksum(key) % 1_MiB < value.size(); }
+
 Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
   Result<> written;
   TH_TRY(env.key_values.scan(keys.begin(), keys.end(), [&](std::string_view key, std::string_view value) {
     written = writer.add(key, value);
+    if (written && (keys.is_result(key) || keys.is_piece(key)) && ends_a_file(key, value))
+      written = writer.finish_file();
     return written.has_value();
   }));
   TH_TRY(written);
