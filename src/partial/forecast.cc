@@ -60,8 +60,9 @@ Depth first_depth(std::uint32_t keep, std::uint64_t bytes_per_key, std::uint32_t
                   const abi::Budget& budget) {
   // All sources together tell this many keys at least, so that a few of them agree on the leaders without help.
   constexpr std::uint64_t kCheapKeys = 2400;
-  const std::uint64_t cheap = kCheapKeys * hosts / std::max({sources, hosts, 1U});
   const std::uint64_t usual = 4 * std::uint64_t{keep} + 40;
+  const std::uint32_t all = std::max(sources, hosts);
+  const std::uint64_t cheap = all > 1 ? kCheapKeys * hosts / all : usual;  // A lone host has nobody to agree with.
   const std::uint64_t affordable = affordable_keys(bytes_per_key, sources, budget) * hosts;
   const std::uint64_t most = std::min(std::max(usual, cheap), affordable);
   return {std::min(cheap, most), most, std::min(2 * usual, affordable / 2)};
