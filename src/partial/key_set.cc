@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "tallyhost/detail/key_index.h"
+
 namespace th {
 namespace {
 
@@ -38,13 +40,15 @@ TallyRows KeySet::insert(const abi::TallyView& tally) {
 
 void KeySet::insert(const abi::TallyView& tally, std::span<std::uint32_t> rows) {
   if (!integer_) return strings_.insert([&](std::size_t row) { return tally.bytes_key(row); }, rows);
-  tally.keys.visit([&](auto key) {
-    integers_.insert_all(rows.size(), [key](std::size_t i) { return static_cast<std::int64_t>(key(i)); }, rows.data());
+  absl::FixedArray<std::int64_t, 512> keys(rows.size());
+  tally.keys.visit([count = rows.size(), out = keys.data()](auto key) {
+    for (std::size_t i = 0; i < count; ++i) out[i] = static_cast<std::int64_t>(key(i));
   });
+  integers_.insert(keys, rows.data());
 }
 
 void KeySet::insert(std::span<const std::int64_t> keys, std::span<std::uint32_t> numbers) {
-  integers_.insert_all(keys.size(), [keys](std::size_t i) { return keys[i]; }, numbers.data());
+  integers_.insert(keys, numbers.data());
 }
 
 KeySet::Matches KeySet::find_among(const abi::TallyView& tally, std::span<const std::uint32_t> rows) const {
@@ -164,7 +168,7 @@ void KeySet::retain(std::span<const std::uint32_t> numbers) {
   std::vector<std::int64_t> kept(numbers.size());
   std::ranges::transform(numbers, kept.begin(), [this](std::uint32_t number) { return integers_.key(number); });
   integers_.clear();
-  for (const std::int64_t key : kept) integers_.insert(key);
+  integers_.insert(kept, TallyRows(kept.size()).data());
 }
 
 Bytes KeySet::encode(std::span<const std::uint32_t> numbers) const {

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <absl/hash/hash.h>
-
+#include "partial/integer_index.h"
 #include "partial/tallies.h"
 #include "partial/text_index.h"
-#include "tallyhost/detail/key_index.h"
 
 namespace th {
 
@@ -60,15 +58,8 @@ class KeySet {
   Bytes encode(std::span<const std::uint32_t> numbers) const;
 
  private:
-  // Differs from process to process, so a guest cannot choose keys that collide.
-  struct SeededHash {
-    std::uint64_t operator()(std::int64_t key) const {
-      return absl::Hash<std::int64_t>{}(key)*tallyhost::detail::QuickHash::kOdd;
-    }
-  };
-
   bool integer_;
-  tallyhost::detail::IntIndex<SeededHash> integers_;
+  IntegerIndex integers_;
   TextIndex strings_;
 };
 
