@@ -4,7 +4,7 @@
 #include <string_view>
 
 // For hash tables whose keys users choose. Whoever can compute a table's hash can choose keys that all collide, which
-// makes it quadratic. So these hashes depend on a secret of the process, and nothing that is stored or seen may.
+// makes it quadratic. So these hashes depend on a secret of the node, and nothing that leaves its folder may.
 namespace th {
 
 // A real node calls this once, before it has threads. Elsewhere the secret is fixed, so that simulations replay.

@@ -4,19 +4,20 @@
 
 #include "base/metrics.h"
 #include "partition/test_rig.h"
+#include "rows/index/locator.h"
 
 namespace th::rig {
 namespace {
 
 constexpr TableId kTable(3);
 
-// Remembers the files of locators, which have no names.
+// Remembers the files of locators that are made.
 struct WatchedDisk final : FileSystem {
   explicit WatchedDisk(FileSystem& real) : disk(real) {}
 
   Result<std::shared_ptr<File>> open(const std::string& path, Mode mode) override {
     auto file = disk.open(path, mode);
-    if (file && path.ends_with(".locator")) locators.emplace_back(*file);
+    if (file && mode == Mode::create && path.ends_with(rows::Locator::kSuffix)) locators.emplace_back(*file);
     return file;
   }
   Result<> make_folder(const std::string& path) override { return disk.make_folder(path); }
@@ -97,6 +98,19 @@ class Trial {
   void compact(rows::Effort effort) {
     while (replica->partition().compact(effort) > 0) {
     }
+  }
+
+  // Starts again from the last checkpoint, whose rows are those of the model.
+  void restart() {
+    const Checkpoint stored = replica->stored();
+    replica.emplace(env_, *store_, "p");
+    ASSERT_TRUE(replica->restore(stored));
+  }
+  // Deletes rows behind the model's back.
+  void erase_unsaved(std::int64_t first, std::int64_t count) {
+    Rows rows;
+    for (std::int64_t number = first; number < first + count; ++number) rows.push_back(row(number, 0));
+    ASSERT_TRUE(replica->apply(DeleteRows{.table = kTable, .primary_keys = batch_of(schema_, rows)}));
   }
 
   void damage_locators() {
@@ -205,6 +219,23 @@ TEST(FindingKeys, ARandomKeyOpensFewBlocksOfALargeTable) {
 
   trial.world.run_for(3 * trial.world.limits().scrub_interval);
   EXPECT_EQ(trial.gauge("locator_bytes"), 0);
+}
+
+TEST(FindingKeys, LocatorsOutlastARestartThatBringsDeadRowsBack) {
+  Trial trial(1, Ids::text, 16'384, 1_MiB);
+  trial.world.limits().memory_table_rows = 16'384;
+  while (trial.rows() < 20 * 16'384L) trial.add(16'384);
+  ASSERT_TRUE(trial.replica->checkpoint());
+  ASSERT_EQ(trial.gauge("locator_bytes"), 0);
+  trial.erase_unsaved(1000, 3);
+  trial.compact(rows::Effort::thrifty);
+  const double size_bytes = trial.gauge("locator_bytes");
+  ASSERT_GT(size_bytes, 3 * trial.rows());
+
+  trial.restart();
+  EXPECT_EQ(trial.gauge("locator_bytes"), size_bytes);
+  EXPECT_LE(Trial::opens([&] { trial.add(1); }), 5);
+  trial.write({1000, 1001, 1002}, OnConflict::skip);
 }
 
 TEST(FindingKeys, SmallBlocksDoNotPileUpWhileCompactionGetsNoTime) {

@@ -11,6 +11,7 @@
 #include "partition/scrubber.h"
 #include "partition/upkeep.h"
 #include "rows/block/cached_block.h"
+#include "rows/index/key_shelf.h"
 #include "rows/index/table_keys.h"
 
 namespace th {
@@ -62,6 +63,22 @@ std::uint64_t bytes_to_save_again(const rows::MergePlan& plan) {
     if (!source.block->image()) size_bytes += source.block->summary().size_bytes * source.live_rows() / source.rows;
   }
   return size_bytes;
+}
+
+// Gives each locator in the folder to the table that it is of, and removes the others.
+void adopt_locators(const rows::BlockHome& home, Contents& contents) {
+  FileSystem& disk = home.env.disk;
+  for (const std::string& name : disk.list(home.folder).value_or(std::vector<std::string>())) {
+    if (!name.ends_with(rows::Locator::kSuffix)) continue;
+    const auto file = disk.open(home.folder + "/" + name, FileSystem::Mode::read);
+    const auto head = file ? rows::Locator::read_head(**file) : std::unexpected(file.error());
+    bool adopted = false;
+    contents.for_each_table([&](rows::Table& table) {
+      if (head && !adopted && table.locators() != nullptr)
+        adopted = table.locators()->adopt(*table.version().layout, name, *file, *head);
+    });
+    if (!adopted) home.keys->remove_file(home.folder + "/" + name);
+  }
 }
 
 }  // namespace
@@ -128,6 +145,7 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
     for (const auto& files : table.rows.version().keys->all()) tables.push_back(files.get());
   }
   rows::adopt_key_files(*home_, tables);
+  adopt_locators(*home_, *contents_);
   if (!checkpoint.files.empty() && !untidy_.exchange(true)) upkeep_->wake();
   return {};
 }
@@ -259,12 +277,15 @@ std::uint32_t Partition::make_locator(rows::Effort effort) {
   });
   if (!plan) return 0;
   lock.unlock();
-  const auto made = rows::Locator::make(home_, upkeep_->unique_name() + ".locator", plan->sources, plan->segments);
+  const auto made = rows::Locator::make(home_, upkeep_->unique_name().append(rows::Locator::kSuffix), *plan->shape,
+                                        plan->sources, plan->segments);
   lock.lock();
+  bool installed = false;
   contents_->for_each_table([&](rows::Table& table) {
-    if (table.locators() != nullptr) table.locators()->install(*plan, made);
+    installed = installed || (table.locators() != nullptr && table.locators()->install(*plan, made));
   });
   lock.unlock();
+  if (made && !installed) (*made)->remove_file();
   return plan->rows / kLocatedRowsForAMergedRow + 1;
 }
 

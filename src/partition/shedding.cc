@@ -47,6 +47,11 @@ Fn<Result<bool>()> Partition::shed() {
     }
     std::optional<rows::MergePlan> plan;
     for (; !plan && !left->empty(); left->pop_back()) plan = plan_rewrite(*contents_, left->back().lock());
+    if (!plan) {
+      contents_->for_each_table([](rows::Table& table) {
+        if (table.locators() != nullptr) table.locators()->remove_outdated(*table.version().layout);
+      });
+    }
     lock.unlock();
     if (plan) {
       std::ignore = TH_TRY(run_merge(*std::move(plan)));

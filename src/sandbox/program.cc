@@ -178,7 +178,7 @@ struct Program::Parts {
 
   // What decides the emits of a `row` stage, given its inputs and tallies.
   Result<Bytes> describe_rows(Invocation& invocation, std::uint32_t stage, std::string_view args) const {
-    const Bytes everything = "all" + encode(native_hash) + encode(stage) + encode(args);
+    Bytes everything = "all" + encode(native_hash) + encode(stage) + encode(args);
     ThTurns turns{};
     TH_TRY(invocation.prepare_turns(manifest.stages[stage], stage, args, turns));
     Bytes reach = "traced" + encode(turns.scratch);

@@ -243,13 +243,14 @@ int exit_status_of(const Error& cause) { return cause.reason == kWrongFolder ? 2
 Result<> run_node(NodeConfig config) {
   std::ignore = std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs must not end a node.
   allow_huge_pages(false);
-  set_hash_secret(make_secret());
   TH_TRY(check_config(config));
   config.data_dir = std::filesystem::absolute(config.data_dir);
   if (config.cores == 0) config.cores = available_cores();
   if (config.memory_bytes == 0) config.memory_bytes = available_memory_bytes();
   MemoryWatch::set_bound(config.memory_bytes);
   auto stage = TH_TRY(set_stage(config));
+  // The same after a restart, for the sake of locators.
+  set_hash_secret(to_hex(sign(stage->resources.credentials.secret, fmt::format("tallyhost hashes {}", config.id))));
 
   start_logging(config.id, config.log_level);
   fit_connections(config.limits);

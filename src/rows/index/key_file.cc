@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/hash.h"
 #include "rows/block/block_cache.h"
+#include "rows/index/file_head.h"
 #include "rows/index/key_shelf.h"
 
 namespace th::rows {
@@ -14,22 +15,9 @@ constexpr std::size_t kWriteBytes = 1_MiB;
 // To add up that many takes 0.2 ms, or as long as looking up 500 sums.
 constexpr std::size_t kPagesOfABusyToken = 32;
 
-// Ends the file.
-struct Tail {
-  std::uint64_t head_bytes = 0;
-  std::uint64_t head_sum = 0;
-};
-
 std::string path_of(const BlockHome& home, const std::string& name) { return home.folder + "/" + name; }
 
 std::unexpected<Error> damaged() { return fail(Code::corrupt, "checksum", "it is damaged"); }
-
-Result<Bytes> read_checked(const File& file, std::uint64_t begin, std::uint64_t end, std::uint64_t sum) {
-  Bytes bytes(end - begin, '\0');
-  TH_TRY(file.read(begin, bytes));
-  if (checksum(bytes) != sum) return damaged();
-  return bytes;
-}
 
 }  // namespace
 
@@ -49,24 +37,15 @@ Result<> KeyFile::write(const BlockHome& home, const std::string& name, Head& he
     TH_TRY(file->write(std::exchange(written, written + pending.size()), pending));
     pending.clear();
   }
-  const Bytes encoded = encode(head);
-  const auto tail = std::bit_cast<std::array<char, sizeof(Tail)>>(Tail{encoded.size(), checksum(encoded)});
-  TH_TRY(file->write(written, pending.append(encoded).append(tail.data(), tail.size())));
+  TH_TRY(file->write(written, pending.append(ending_for(encode(head)))));
   // Not for durability: unwritten pages would pile up in front of the log's next sync.
   return file->sync();
 }
 
 Result<KeyFile::Head> KeyFile::read_head(const BlockHome& home, const std::string& name) {
   const auto file = TH_TRY(home.env.disk.open(path_of(home, name), FileSystem::Mode::read));
-  std::array<char, sizeof(Tail)> last{};
-  const std::uint64_t size_bytes = TH_TRY(file->size());
-  if (size_bytes < last.size()) return damaged();
-  const std::uint64_t head_end = size_bytes - last.size();
-  TH_TRY(file->read(head_end, last));
-  const auto tail = std::bit_cast<Tail>(last);
-  if (tail.head_bytes > head_end) return damaged();
-  const std::uint64_t pages_end = head_end - tail.head_bytes;
-  Head head = TH_TRY(decode<Head>(TH_TRY(read_checked(*file, pages_end, head_end, tail.head_sum))));
+  const auto [bytes, pages_end] = TH_TRY(read_file_head(*file));
+  Head head = TH_TRY(decode<Head>(bytes));
   if (head.format != kFormat || head.pages.empty() || head.pages.back().end != pages_end ||
       !std::ranges::is_sorted(head.pages, {}, &PageEntry::end)) {
     return damaged();
@@ -134,7 +113,7 @@ Result<std::shared_ptr<File>> KeyFile::open() const {
   std::unique_lock lock(mutex_);
   if (file_) return file_;
   lock.unlock();
-  const auto file = TH_TRY(home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read));
+  auto file = TH_TRY(home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read));
   lock.lock();
   if (file_) return file_;
   file_ = file;

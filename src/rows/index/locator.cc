@@ -1,13 +1,17 @@
 #include "rows/index/locator.h"
 
+#include <map>
 #include <numeric>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/hash.h"
 #include "base/metrics.h"
 #include "base/secret_hash.h"
 #include "rows/block/block_cache.h"
 #include "rows/index/derived_room.h"
+#include "rows/index/file_head.h"
+#include "rows/index/key_shelf.h"
 
 namespace th::rows {
 namespace {
@@ -33,6 +37,12 @@ std::uint32_t sum_of(std::span<const std::uint32_t> words, std::uint32_t bucket)
   return static_cast<std::uint32_t>(checksum(bytes_of(words), bucket));
 }
 
+Digest secret_check() { return sha256(encode(secret_seed()) + encode(secret_token("locator"))); }
+
+void remove(const BlockHome& home, const std::string& name) {
+  if (home.keys) home.keys->remove_file(home.folder + "/" + name);
+}
+
 // In memory, an entry is the top half of a hash above the number of a stretch.
 Result<> add_entries(const Segment& segment, std::uint32_t first_stretch, std::vector<std::uint64_t>& entries) {
   const Shape& shape = segment.block->shape();
@@ -41,10 +51,8 @@ Result<> add_entries(const Segment& segment, std::uint32_t first_stretch, std::v
     const ColumnValues column = TH_TRY(segment.block->read_column(position, shape.type(position)));
     column.mix_into(hashes);
   }
-  for (std::uint32_t row = 0; row < segment.rows; ++row) {
-    if (!is_dead(segment.dead, row))
-      entries.push_back(hashes[row] >> kHashBits << kHashBits | (first_stretch + row / Locator::kStretchRows));
-  }
+  for (std::uint32_t row = 0; row < segment.rows; ++row)
+    entries.push_back(hashes[row] >> kHashBits << kHashBits | (first_stretch + row / Locator::kStretchRows));
   return {};
 }
 
@@ -71,18 +79,20 @@ class Locator::Writer {
     for (std::size_t at = 0; at < source.kept.size(); ++at) {
       const Part& part = source.locator->parts_[at];
       renumbered.resize(renumbered.size() + part.stretches, kGone);
-      if (source.kept[at])
-        std::iota(renumbered.end() - part.stretches, renumbered.end(), add_part(part.block, part.stretches));
+      if (source.kept[at]) std::iota(renumbered.end() - part.stretches, renumbered.end(), add_part(part));
     }
     sources_.push_back(std::move(source.locator));
   }
 
   Result<> add(const Segment& segment) {
-    return add_entries(segment, add_part(segment.block, stretches_of(segment.rows)), fresh_);
+    return add_entries(segment, add_part({segment.block, 0, stretches_of(segment.rows), segment.block->summary().sum}),
+                       fresh_);
   }
 
-  Result<std::shared_ptr<Locator>> finish(const std::shared_ptr<const BlockHome>& home, std::shared_ptr<File> file) && {
+  Result<std::shared_ptr<Locator>> finish(const std::shared_ptr<const BlockHome>& home, const std::string& name,
+                                          const Shape& shape) && {
     TH_CHECK(stretches_ > 0);
+    auto file = TH_TRY(home->env.disk.open(home->folder + "/" + name, FileSystem::Mode::create));
     sort_by_hash(fresh_);
     const auto bits = static_cast<unsigned>(std::bit_width(stretches_ - 1));
     const std::uint32_t stripe_buckets = 1U << std::min(bits, kStripeBits);
@@ -92,13 +102,17 @@ class Locator::Writer {
       const std::uint64_t offset = std::uint64_t{starts_.back()} * sizeof(std::uint32_t);
       TH_TRY(file->write(offset, bytes_of(pack(stripe_buckets, bits))));
     }
-    return std::make_shared<Locator>(home, std::move(file), std::move(parts_), std::move(starts_));
+    Head head{.secret_check = secret_check(), .table = shape.table, .primary_key = shape.primary_key};
+    for (const Part& part : parts_) head.blocks.emplace_back(part.sum, part.stretches);
+    std::adjacent_difference(starts_.begin() + 1, starts_.end(), std::back_inserter(head.bucket_words));
+    TH_TRY(file->write(std::uint64_t{starts_.back()} * sizeof(std::uint32_t), ending_for(encode(head))));
+    return std::make_shared<Locator>(home, name, std::move(file), std::move(parts_), std::move(starts_));
   }
 
  private:
-  std::uint32_t add_part(std::weak_ptr<const Block> block, std::uint32_t stretches) {
-    parts_.push_back({std::move(block), stretches_, stretches});
-    return std::exchange(stretches_, stretches_ + stretches);
+  std::uint32_t add_part(const Part& part) {
+    parts_.emplace_back(part).first_stretch = stretches_;
+    return std::exchange(stretches_, stretches_ + part.stretches);
   }
 
   Result<> gather(Range hashes) {
@@ -140,7 +154,8 @@ class Locator::Writer {
 };
 
 Result<std::shared_ptr<Locator>> Locator::make(const std::shared_ptr<const BlockHome>& home, const std::string& name,
-                                               std::span<const Source> sources, std::span<const Segment> segments) {
+                                               const Shape& shape, std::span<const Source> sources,
+                                               std::span<const Segment> segments) {
   std::uint64_t size_bytes = 0;
   for (const Source& source : sources) size_bytes += static_cast<std::uint64_t>(source.locator->file_bytes());
   for (const Segment& segment : segments) size_bytes += segment.rows * sizeof(std::uint32_t);
@@ -148,17 +163,48 @@ Result<std::shared_ptr<Locator>> Locator::make(const std::shared_ptr<const Block
   Writer writer;
   for (const Source& source : sources) writer.add(source);
   for (const Segment& segment : segments) TH_TRY(writer.add(segment));
-  FileSystem& disk = home->env.disk;
-  const std::string path = home->folder + "/" + name;
-  TH_TRY(disk.make_folder(home->folder));
-  auto file = TH_TRY(disk.open(path, FileSystem::Mode::create));
-  TH_TRY(disk.remove(path));
-  return std::move(writer).finish(home, std::move(file));
+  TH_TRY(home->env.disk.make_folder(home->folder));
+  auto made = std::move(writer).finish(home, name, shape);
+  if (!made) remove(*home, name);
+  return made;
 }
 
-Locator::Locator(std::shared_ptr<const BlockHome> home, std::shared_ptr<File> file, std::vector<Part> parts,
-                 std::vector<std::uint32_t> starts)
+Result<Locator::Head> Locator::read_head(const File& file) {
+  const auto [bytes, offset] = TH_TRY(read_file_head(file));
+  Head head = TH_TRY(decode<Head>(bytes));
+  std::uint64_t stretches = 0;
+  for (const auto& [sum, its_stretches] : head.blocks) stretches += its_stretches;
+  const Words& buckets = head.bucket_words;
+  const std::uint64_t words = std::accumulate(buckets.begin(), buckets.end(), std::uint64_t{0});
+  if (head.format != Head().format || head.secret_check != secret_check() ||
+      std::bit_ceil(stretches) != buckets.size() || std::ranges::count(buckets, 0) > 0 || words > UINT32_MAX ||
+      words * sizeof(std::uint32_t) != offset) {
+    return fail(Code::corrupt, "bad_locator", "it is not of this node");
+  }
+  return head;
+}
+
+std::shared_ptr<Locator> Locator::reopen(const std::shared_ptr<const BlockHome>& home, const std::string& name,
+                                         const std::shared_ptr<File>& file, const Head& head, const Layout& layout) {
+  if (head.table != layout.shape->table || head.primary_key != layout.shape->primary_key) return nullptr;
+  std::multimap<std::pair<std::uint64_t, std::uint32_t>, std::shared_ptr<const Block>> free;
+  for (const Segment& one : layout.segments)
+    free.insert({{one.block->summary().sum, stretches_of(one.rows)}, one.block});
+  std::vector<Part> parts;
+  for (std::uint32_t first = 0; const auto& [sum, stretches] : head.blocks) {
+    const auto same = free.extract({sum, stretches});
+    parts.push_back({same ? same.mapped() : nullptr, std::exchange(first, first + stretches), stretches, sum});
+  }
+  if (free.size() == layout.segments.size()) return nullptr;
+  Words starts{0};
+  std::partial_sum(head.bucket_words.begin(), head.bucket_words.end(), std::back_inserter(starts));
+  return std::make_shared<Locator>(home, name, file, std::move(parts), std::move(starts));
+}
+
+Locator::Locator(std::shared_ptr<const BlockHome> home, std::string name, std::shared_ptr<File> file,
+                 std::vector<Part> parts, std::vector<std::uint32_t> starts)
     : home_(std::move(home)),
+      name_(std::move(name)),
       file_(std::move(file)),
       parts_(std::move(parts)),
       starts_(std::move(starts)),
@@ -169,6 +215,8 @@ Locator::Locator(std::shared_ptr<const BlockHome> home, std::shared_ptr<File> fi
 }
 
 Locator::~Locator() { disk_gauge(*home_).Decrement(file_bytes()); }
+
+void Locator::remove_file() const { remove(*home_, name_); }
 
 std::uint32_t Locator::bucket_of(std::uint64_t hash) const {
   return static_cast<std::uint32_t>(hash >> kHashBits >> (kHashBits - bits_));

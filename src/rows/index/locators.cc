@@ -1,6 +1,7 @@
 #include "rows/index/locators.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -20,6 +21,44 @@ constexpr Duration kPauseAfterFailure = 10s;
 
 }  // namespace
 
+template <class Test>
+void Locators::remove_if(Test test) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    if (!test(entry)) return false;
+    entry.locator->remove_file();
+    return true;
+  });
+}
+
+bool Locators::adopt(const Layout& layout, const std::string& name, const std::shared_ptr<File>& file,
+                     const Locator::Head& head) {
+  auto locator = Locator::reopen(home_, name, file, head, layout);
+  if (!locator) return false;
+  // A crash may leave a locator beside those that it was made from.
+  refresh(layout);
+  absl::flat_hash_set<const Block*> loose;
+  for (const Loose& one : loose_) loose.insert(layout.segments[one.segment].block.get());
+  const auto is_located = [&](const Locator::Part& part) {
+    return !part.block.expired() && !loose.contains(part.block.lock().get());
+  };
+  if (std::ranges::any_of(locator->parts(), is_located)) return false;
+  entries_.push_back({std::move(locator)});
+  stale_ = used_ = true;
+  return true;
+}
+
+void Locators::remove_all() {
+  remove_if([](const Entry& /*entry*/) { return true; });
+  *this = Locators(home_);
+}
+
+void Locators::remove_outdated(const Layout& layout) {
+  refresh(layout);
+  remove_if([](const Entry& entry) { return std::ranges::count(entry.segments, kGone) > 0; });
+  stale_ = true;
+  making_.reset();
+}
+
 void Locators::refresh(const Layout& layout) {
   if (!std::exchange(stale_, false)) return;
   absl::flat_hash_map<const Block*, std::uint32_t> numbers;
@@ -37,7 +76,7 @@ void Locators::refresh(const Layout& layout) {
       entry.live_stretches += part.stretches;
     }
   }
-  std::erase_if(entries_, [](const Entry& entry) { return entry.live_stretches == 0; });
+  remove_if([](const Entry& entry) { return entry.live_stretches == 0; });
   std::ranges::stable_sort(entries_, {}, &Entry::live_stretches);
 
   loose_.clear();
@@ -63,6 +102,7 @@ std::vector<Locators::Lead> Locators::locate(const Layout& layout, std::span<con
     if (const Result<> found = entry->locator->find(hashes, hits); !found) {
       TH_PROBE("rows_locator_unreadable");
       log::warn("a locator in {} will be made again: {}", home_->folder, found.error().detail);
+      entry->locator->remove_file();
       entries_.erase(entry);
       stale_ = true;
       return locate(layout, hashes);
@@ -90,7 +130,7 @@ std::optional<LocatorPlan> Locators::choose(const Layout& layout, Effort effort)
   if (now < retry_at_) wanted_.clear();
   refresh(layout);
 
-  LocatorPlan plan;
+  LocatorPlan plan{layout.shape};
   const auto most_new_rows = std::min<std::uint64_t>(home_->env.limits.new_rows_bytes / kBudgetBytesARow, kMostRows);
   std::set<std::weak_ptr<const Block>, std::owner_less<>> still_wanted;
   for (auto loose = loose_.begin(); loose != loose_.end() && !wanted_.empty(); ++loose) {
@@ -119,20 +159,21 @@ std::optional<LocatorPlan> Locators::choose(const Layout& layout, Effort effort)
 }
 
 // After a failure the sources go as well, since one of them may be the cause.
-void Locators::install(const LocatorPlan& plan, const Result<std::shared_ptr<Locator>>& made) {
-  if (making_.lock() != plan.ticket) return;
+bool Locators::install(const LocatorPlan& plan, const Result<std::shared_ptr<Locator>>& made) {
+  if (making_.lock() != plan.ticket) return false;
   stale_ = true;
-  std::erase_if(entries_, [&](const Entry& entry) {
+  remove_if([&](const Entry& entry) {
     return std::ranges::count(plan.sources, entry.locator, &Locator::Source::locator) > 0;
   });
   if (made) {
     TH_PROBE("rows_locator_made");
     entries_.push_back({*made});
-    return;
+    return true;
   }
   if (made.error().code != Code::disk_full)
     log::warn("writes to {} go without a locator for now: {}", home_->folder, made.error().detail);
   retry_at_ = home_->env.loop.now() + kPauseAfterFailure;
+  return true;
 }
 
 }  // namespace th::rows

@@ -9,6 +9,7 @@ namespace th::rows {
 
 // What to make one new locator of.
 struct LocatorPlan {
+  std::shared_ptr<const Shape> shape;
   std::vector<Locator::Source> sources;
   std::vector<Segment> segments;
   std::uint32_t rows = 0;  // About.
@@ -35,7 +36,12 @@ class Locators {
 
   explicit Locators(std::shared_ptr<const BlockHome> home) : home_(std::move(home)) {}
 
-  void remove_all() { *this = Locators(home_); }
+  // Takes over a file that an earlier run left, if it lists a block of this table.
+  bool adopt(const Layout& layout, const std::string& name, const std::shared_ptr<File>& file,
+             const Locator::Head& head);
+  void remove_all();
+  // Removes those that list a block which the table no longer has.
+  void remove_outdated(const Layout& layout);
   // The table has other blocks now.
   void blocks_changed() { stale_ = true; }
 
@@ -51,8 +57,8 @@ class Locators {
   bool take_wish() { return std::exchange(wished_, false); }
   // The next locator to make, unless one is being made. It also drops those that are of no more use.
   std::optional<LocatorPlan> choose(const Layout& layout, Effort effort);
-  // Ignores another table's plan.
-  void install(const LocatorPlan& plan, const Result<std::shared_ptr<Locator>>& made);
+  // Returns false for another table's plan, or one that was given up.
+  bool install(const LocatorPlan& plan, const Result<std::shared_ptr<Locator>>& made);
 
  private:
   static constexpr std::uint32_t kGone = ~0U;
@@ -62,6 +68,8 @@ class Locators {
     std::uint32_t live_stretches = 0;
   };
 
+  template <class Test>
+  void remove_if(Test test);
   void refresh(const Layout& layout);
 
   std::shared_ptr<const BlockHome> home_;

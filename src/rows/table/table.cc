@@ -367,6 +367,7 @@ bool Table::install(const Merge& merge) {
 void Table::retire() {
   if (unused_) return;
   for (const Segment& segment : state_->version.layout->segments) segment.block->retire(false);
+  state_->locators.remove_all();
   if (const auto& keys = state_->version.keys) std::ranges::for_each(keys->all(), &KeyFiles::retire);
 }
 
