@@ -34,6 +34,7 @@ Three ways to see another row turned up while we wrote this, and each has a test
 
 Two things still differ between turns, and neither can change a value that valid code computes. An access beyond what a turn has reserved traps or not, depending on what earlier
 turns reserved; if not, it sees zeros. And WebAssembly leaves the payload of a NaN from arithmetic open, so two copies of one function could give different bits there.
+The second did change answers, and [has been mended](row-digest.md#a-wrong-answer-on-the-way).
 
 ## Making the barred copies
 
