@@ -1,4 +1,4 @@
-"""Exports the ledger in each format, beside DuckDB's writing of the same rows, and then beside calls."""
+"""Exports the ledger in each format, as DuckDB then does with the same rows, or over and over beside calls."""
 
 import argparse
 import json
@@ -12,7 +12,9 @@ from functools import partial
 from pathlib import Path
 
 import duckdb
-from local_cluster import Cluster, add_cluster_options, build_driver, ledger_cluster, resolve_cluster_options
+from local_cluster import Cluster, add_cluster_options, build_driver, execute, resolve_cluster_options
+from pinned_cluster import LAYOUTS, add_pinning_options, split_cores
+from runner import open_cluster
 
 CASES = {
     "parquet": [],
@@ -59,13 +61,15 @@ def time_formats(cluster: Cluster, out: Path, jobs: int) -> list[str]:
 
 def time_calls(cluster: Cluster, out: Path, args: argparse.Namespace) -> list[str]:
     lines = []
-    cluster.warm_up(args.rate)
+    traffic = ["--rate", args.rate, *(["--mix", "history", "--menu-seed", 1] if args.size in LAYOUTS else [])]
+    cluster.drive("run", *traffic, "--seconds", args.warmup, "--unchecked")
+    export = [cluster.tallyhost, "export", "activity", out, f"--jobs={args.jobs}", "--dir", cluster.folder]
     for exporting in (False, True) * args.runs:
         rows = 0
-        with cluster.under_load("--rate", args.rate, "--seconds", args.seconds) as load:
+        with cluster.under_load(*traffic, "--seconds", args.seconds) as load:
             while exporting and load.elapsed_s() < args.seconds:
                 shutil.rmtree(out, ignore_errors=True)
-                cluster.cli("export", "activity", out, f"--jobs={args.jobs}")
+                execute(*export, cores=args.driver_cores)
                 rows += json.loads((out / "_export.json").read_text())["rows"]
             rate = rows / max(load.elapsed_s(), args.seconds) / 1e6
         calls = load.report["overall"]
@@ -78,20 +82,25 @@ def time_calls(cluster: Cluster, out: Path, args: argparse.Namespace) -> list[st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_options(parser)
+    parser.add_argument("what", choices=["formats", "calls"])
+    add_cluster_options(parser, list(LAYOUTS))
+    add_pinning_options(parser)
+    parser.add_argument("--warmup", type=int, default=60, help="seconds of calls first")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--rate", type=int, default=2000, help="calls a second")
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--runs", type=int, default=3, help="of calls, each without and with exports")
     args = parser.parse_args()
     resolve_cluster_options(args)
+    if args.size in LAYOUTS:
+        split_cores(args)
     with (
         tempfile.TemporaryDirectory(dir=args.scratch) as scratch,
-        ledger_cluster(args, build_driver(), args.dir or Path(scratch) / "cluster", args.ledger) as cluster,
+        open_cluster(args, build_driver(), Path(scratch)) as cluster,
     ):
         cluster.await_idle()
         out = Path(scratch) / "out"
-        lines = [*time_formats(cluster, out, args.jobs), *(time_calls(cluster, out, args) if args.runs else [])]
+        lines = time_formats(cluster, out, args.jobs) if args.what == "formats" else time_calls(cluster, out, args)
     print("", *lines, sep="\n")
 
 

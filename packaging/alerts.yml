@@ -70,6 +70,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Something has gone missing from the archive. Run `tallyhost status`."
+      - alert: TallyhostSourceBehind
+        expr: max by (job, table, source) (tallyhost_source_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.table }} is {{ $value | humanizeDuration }} behind {{ $labels.source }}. Look at its follower."
       - alert: TallyhostDiskFilling
         expr: tallyhost_disk_free_bytes < 2 * 2^30 or predict_linear(tallyhost_disk_free_bytes[1h], 6 * 3600) < 0
         for: 15m

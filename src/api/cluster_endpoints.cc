@@ -1,4 +1,5 @@
 #include "api/endpoints.h"
+#include "api/feed_status.h"
 #include "api/first_token.h"
 #include "api/json.h"
 #include "archive/archiver.h"
@@ -96,6 +97,8 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
                of_services.end());
   for (Problem& one : archive::diagnose(catalog, archive_of(report)))
     found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
+  for (Problem& one : diagnose_feeds(report))
+    found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
   for (const Problem& one : found) {
     problems.push_back({{"severity", one.severity}, {"what", one.what}, {"advice", one.advice}});
   }
@@ -105,6 +108,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"replicas", catalog.replicas},
           {"time_us", catalog.time_us},
           {"archive", describe_archive(catalog, archive_of(report))},
+          {"sources", describe_feeds(report)},
           {"problems", std::move(problems)},
           {"nodes", std::move(nodes)},
           {"catalog", describe(0, report.groups.at(kCatalogGroup.value))},

@@ -19,6 +19,7 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/tables/{name}/sources", Need::any_token, list_sources, Query::taken},
       {"POST", "/v1/tables/{name}/sources", Need::write, post_sources},
       {"POST", "/v1/tables/{name}/sweeps", Need::write, sweep_source},
+      {"POST", "/v1/tables/{name}/changes", Need::write, post_changes, Query::refused, &Limits::body_bytes},
       {"GET", "/v1/tables", Need::any_token, list_tables},
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},
       {"PUT", "/v1/tables/{name}", Need::admin, put_table},

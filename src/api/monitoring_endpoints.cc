@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 
 #include "api/endpoints.h"
+#include "api/feed_status.h"
 #include "api/json.h"
 #include "base/contains.h"
 #include "cluster/routing/ask_all.h"
@@ -96,12 +97,14 @@ Result<> get_ready(ApiParts& parts, Exchange& exchange) {
 Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
   update_gauges(parts);
   const Metrics* const row_counts = exchange.caller.may(Need::read, "*") ? &parts.call_metrics.row_counts() : nullptr;
-  const auto render = [&env = parts.env, row_counts] {
+  const auto render = [&env = parts.env, row_counts,
+                       feeds = report_feeds(parts.env, parts.replicas, *parts.cluster.catalog())] {
     if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
       env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
     }
     return plain_text(
-        row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text()),
+        (row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text())) +
+            feed_metrics(feeds),
         "text/plain; version=0.0.4");
   };
   offload(parts.env, Pool::request, render, std::move(exchange.respond));

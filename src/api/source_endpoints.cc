@@ -5,6 +5,7 @@
 #include "api/json.h"
 #include "base/codec.h"
 #include "base/contains.h"
+#include "ingest/formats/timestamps.h"
 
 namespace th {
 namespace {
@@ -39,6 +40,15 @@ HttpResponse render_encoded(const Answer& answer) {
   return json_response({{"encoded", absl::Base64Escape(encode(answer))}});
 }
 
+void describe_feed(const FeedState& feed, Json& source) {
+  source["position"] = source["rows"] = feed.changes;
+  source["followed"] = {{"current_to", format_timestamp(feed.current_us)},
+                        {"offsets", Json::array()},
+                        {"copying", feed.copying},
+                        {"rejected", feed.rejected}};
+  for (const FeedPosition position : feed.positions) source["followed"]["offsets"].push_back(position.major);
+}
+
 HttpResponse render_list(const SourceRecords& records) {
   Json body{{"sources", Json::array()}};
   for (const SourceRecord& record : records) {
@@ -50,6 +60,7 @@ HttpResponse render_list(const SourceRecords& records) {
                                {"deleting", record.deleting},
                                {"options", record.options}});
     if (record.copy_of) body["sources"].back()["copy_of"] = *record.copy_of;
+    if (record.feed) describe_feed(*record.feed, body["sources"].back());
   }
   if (records.size() == ListSources::kPage) body["next"] = std::to_string(hash_of_source_name(records.back().name) + 1);
   return json_response(body);
@@ -101,6 +112,14 @@ Result<> post_sources(ApiParts& parts, Exchange& exchange) {
     return render_encoded(records);
   };
   parts.ingest.sources().use(table, std::move(request), write, deadline, exchange.answer<SourceRecords>(render));
+  return {};
+}
+
+Result<> post_changes(ApiParts& parts, Exchange& exchange) {
+  const TableId table = TH_TRY(table_of(exchange));
+  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
+  parts.ingest.feeds().apply(table, std::move(exchange.request.body), deadline,
+                             exchange.answer<ChangesOutcome>(render_encoded<ChangesOutcome>));
   return {};
 }
 

@@ -48,6 +48,10 @@ ClusterView parse(const Json& json) {
     view.archive = {archive.at("destination"),     archive.at("following"), Duration(field("lag_us", std::int64_t{0})),
                     field("until", std::string()), archive.at("trouble"),   field("encrypted", false)};
   }
+  for (const Json& source : json.value("sources", Json::array())) {
+    view.sources.push_back(
+        {source.at("table"), source.at("name"), source.at("lag_us"), source.at("copying"), source.at("rejected")});
+  }
   for (const Json& problem : json.at("problems")) {
     view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});
   }

@@ -47,6 +47,7 @@ struct ClusterView {
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   std::optional<Archive> archive;
+  std::vector<FeedReport> sources;
   std::vector<Problem> problems;
   std::string json;
 };

@@ -1,8 +1,41 @@
 #include "cli/commands.h"
 
+#include "cli/arguments.h"
 #include "cli/client.h"
 
 namespace th {
+namespace {
+
+int run(int argc, char** argv, const AddCommands& add_commands) {
+  CLI::App app("Runs functions beside partitioned, replicated rows, and publishes one answer a call.", "tallyhost");
+  app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
+    return fmt::format("tallyhost: {} (see --help)\n", error.what());
+  });
+  app.require_subcommand(0, 1);
+  add_commands(app);
+  try {
+    parse_arguments(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return 2;
+}
+
+}  // namespace
+
+int run_program(int argc, char** argv, const AddCommands& add_commands) {
+  try {
+    const int status = run(argc, argv, add_commands);
+    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write the output");
+    return status;
+  } catch (const std::exception& error) {
+    std::fflush(stdout);
+    std::fprintf(stderr, "tallyhost: %s\n", error.what());
+    return dynamic_cast<const WrongUsage*>(&error) != nullptr ? 2 : 1;
+  }
+}
 
 void on_run(CLI::App& command, std::function<Result<>()> run) {
   command.callback([run = std::move(run)] {

@@ -12,6 +12,10 @@ struct WrongUsage : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Runs the command that the arguments name, and returns the program's exit status.
+using AddCommands = std::function<void(CLI::App&)>;
+int run_program(int argc, char** argv, const AddCommands& add_commands);
+
 // Gives a subcommand its work. An error is printed as one line, and the program exits with status 1, or with 2 for a
 // Code::bad_request with the reason "usage".
 void on_run(CLI::App& command, std::function<Result<>()> run);
@@ -42,6 +46,7 @@ void add_build_command(CLI::App& app);
 void add_test_command(CLI::App& app);
 void add_deploy_command(CLI::App& app);
 void add_load_command(CLI::App& app);
+void add_follow_command(CLI::App& app, char** arguments);
 void add_export_command(CLI::App& app);
 void add_source_command(CLI::App& app);
 void add_table_command(CLI::App& app);

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <csignal>
 #include <future>
 
@@ -13,6 +15,9 @@ namespace th {
 namespace {
 
 using exports::FileFormat;
+
+// Scans run at 10. On a node's machine, the command would otherwise take its cores from calls.
+constexpr int kNiceness = 15;
 
 struct ExportOptions {
   ClientOptions client;
@@ -63,6 +68,7 @@ Result<> copy_all(exports::Work& work, const ExportOptions& options) {
 
 Result<> run_export(const ExportOptions& options) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);  // If the writer of Parquet ends early, it says why.
+  std::ignore = nice(kNiceness);
   const auto start = std::chrono::steady_clock::now();
   const FileFormat format = TH_TRY(format_of(options));
   Client client = TH_TRY(Client::open(options.client));

@@ -71,8 +71,7 @@ Result<> run_load(const LoadOptions& options) {
   if (paths.size() > 1 && read.source)
     return fail(Code::bad_request, "usage", "--source names one file, so load each by itself");
   for (const std::string& path : paths) {
-    if (path != "-" && !load::is_remote(path) && access(path.c_str(), R_OK) != 0)
-      return system_failure("read", path, errno);
+    if (path != "-" && !is_s3(path) && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
   }
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
@@ -107,16 +106,6 @@ Result<> run_load(const LoadOptions& options) {
   return {};
 }
 
-template <class Choice>
-void add_choice(CLI::App& command, const char* flag, Choice& target, std::map<std::string, Choice> choices,
-                const char* help) {
-  command
-      .add_option_function<std::string>(
-          flag, [&target, choices](const std::string& word) { target = choices.at(word); }, help)
-      ->check(CLI::IsMember(choices))
-      ->group("Rows without a key");
-}
-
 }  // namespace
 
 void add_read_options(CLI::App& command, std::map<std::string, std::string>& options) {
@@ -144,12 +133,7 @@ void add_load_command(CLI::App& app) {
   command.add_option("--jobs", options->jobs, "Requests at a time; one with skip, replace or update")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  add_choice(command, "--if-changed", options->choices.if_changed,
-             {{"rotated", load::IfChanged::rotated}, {"edited", load::IfChanged::edited}},
-             "For a file that no longer begins with its loaded rows: keep those, or replace them");
-  add_choice(command, "--if-alike", options->choices.if_alike,
-             {{"copy", load::IfAlike::copy}, {"other", load::IfAlike::other}},
-             "For a new file with the first row of a loaded one: send only what it has more, or all");
+  options->choices.add_flags(command);
   command
       .add_flag("--resend", options->choices.resend, "Send the loaded rows again too, which brings deleted ones back")
       ->group("Rows without a key");

@@ -1,25 +1,19 @@
 #include <cstdlib>
 
 #include "base/planted.h"
-#include "cli/arguments.h"
 #include "cli/commands.h"
 
 namespace {
 
-int run(int argc, char** argv) {
-  CLI::App app("Runs functions beside partitioned, replicated rows, and publishes one answer a call.", "tallyhost");
+// In the order that --help lists them.
+void add_commands(CLI::App& app, char** argv) {
   app.set_version_flag("--version", "tallyhost " TH_VERSION);
-  app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
-    return fmt::format("tallyhost: {} (see --help)\n", error.what());
-  });
-  app.require_subcommand(0, 1);
-
-  // Commands, in the order that --help lists them.
   th::add_new_command(app);
   th::add_build_command(app);
   th::add_test_command(app);
   th::add_deploy_command(app);
   th::add_load_command(app);
+  th::add_follow_command(app, argv);
   th::add_export_command(app);
   th::add_source_command(app);
   th::add_table_command(app);
@@ -38,15 +32,6 @@ int run(int argc, char** argv) {
   th::add_certs_command(app);
   th::add_node_command(app);
   th::add_folder_command(app);
-
-  try {
-    th::parse_arguments(app, argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
-  }
-  if (!app.get_subcommands().empty()) return 0;
-  fmt::print(stderr, "{}", app.help());
-  return 2;
 }
 
 }  // namespace
@@ -57,13 +42,5 @@ int main(int argc, char** argv) {
   // See journal/promise-check.md.
   if (std::getenv("TALLYHOST_PLANT_STALE_SLICE") != nullptr) th::planted_fault = th::PlantedFault::stale_slice;
 #endif
-  try {
-    const int status = run(argc, argv);
-    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write the output");
-    return status;
-  } catch (const std::exception& error) {
-    std::fflush(stdout);
-    std::fprintf(stderr, "tallyhost: %s\n", error.what());
-    return dynamic_cast<const th::WrongUsage*>(&error) != nullptr ? 2 : 1;
-  }
+  return th::run_program(argc, argv, [argv](CLI::App& app) { add_commands(app, argv); });
 }

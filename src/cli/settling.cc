@@ -35,7 +35,7 @@ Settling::Settling() {
   static std::once_flag once;
   std::call_once(once, [] {
     for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
-      if (std::signal(number, hold) == SIG_IGN) std::signal(number, SIG_IGN);
+      if (const auto before = std::signal(number, hold); before != SIG_DFL) std::signal(number, before);
     }
   });
   ++open_writes;

@@ -15,6 +15,13 @@ struct SourceOptions {
   bool json = false;
 };
 
+std::string state_of(const Json& source) {
+  if (source.contains("followed")) return source.at("followed").at("copying") == true ? "copying" : "followed";
+  if (source.contains("copy_of")) return "copy";
+  if (source.at("deleting") == true) return "deleting";
+  return source.at("position") == source.at("rows") ? "loaded" : "unfinished";
+}
+
 Result<> list(const SourceOptions& options) {
   std::map<std::string, Json> sources;
   for (std::string from = "0"; !from.empty();) {
@@ -27,13 +34,8 @@ Result<> list(const SourceOptions& options) {
   std::vector<std::vector<std::string>> rows{{"SOURCE", "POSITION", "ROWS", "STATE", "OPTIONS"}};
   for (const auto& [name, source] : sources) {
     if (options.json) fmt::print("{}\n", source.dump());
-    const bool whole = source.at("position") == source.at("rows");
     const auto read_with = source.at("options").get<load::Query>();
-    rows.push_back({name, source.at("position").dump(), source.at("rows").dump(),
-                    source.contains("copy_of")      ? "copy"
-                    : source.at("deleting") == true ? "deleting"
-                    : whole                         ? "loaded"
-                                                    : "unfinished",
+    rows.push_back({name, source.at("position").dump(), source.at("rows").dump(), state_of(source),
                     read_with.empty() ? "-" : load::spell_options(read_with)});
   }
   if (!options.json) print_table(rows);
@@ -51,6 +53,9 @@ Result<> forget(const SourceOptions& options) {
                source.numbers_rows() && !source.copy_of
                    ? ", and another load of that file would store them a second time"
                    : "");
+    if (source.feed && source.name.starts_with("postgres:"))
+      fmt::print("PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot('tallyhost_{:016x}')\n",
+                 source.ticket.id);
   }
   return {};
 }

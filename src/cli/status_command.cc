@@ -49,6 +49,12 @@ void print(const ClusterView& view) {
                    ? "is not known to have a whole base yet"
                    : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));
   }
+  if (!view.sources.empty()) fmt::print("\n");
+  for (const FeedReport& feed : view.sources) {
+    fmt::print("Table {} {} {}, with a lag of {:.1f} s{}.\n", printable(feed.table),
+               feed.copying ? "is copying" : "follows", printable(feed.source), Duration(feed.lag_us) / 1.0s,
+               feed.rejected > 0 ? fmt::format("; rejects: {}", feed.rejected) : "");
+  }
   if (view.problems.empty()) fmt::print("\nAll is well.\n");
   for (const Problem& problem : view.problems) {
     fmt::print("\n{}: {}.\n  {}\n", printable(problem.severity), printable(problem.what), printable(problem.advice));

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
+#include "ingest/sources/feeds.h"
 #include "node/caretaker.h"
 #include "node/door.h"
 #include "node/table_keeper.h"
@@ -109,6 +110,7 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
       std::bind_front(&slices::Standby::prepare_to_lead, &parts_->shard_host.standby()));
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report();
+    report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();
     report.doubts_results = parts_->caretaker.doubts_results();

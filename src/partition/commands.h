@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "partition/change_batch.h"
 #include "partition/old_claim.h"
 #include "partition/source_record.h"
 #include "replica/restore_step.h"
@@ -65,6 +66,20 @@ struct DeleteRows {
   std::optional<SourceSpan> span;  // Only its ticket counts, which fences the loads of that source.
 };
 
+// One partition's share of a follower's batch. Its outcome is an encoded Result<ChangesOutcome>. See apply_changes().
+struct ApplyChanges {
+  TableId table;
+  SourceTicket ticket;
+  std::uint64_t era = 0;  // As in FeedState.
+  ChangeBatch batch;
+  // It has only the rows that leave their key, and comes before any partition gets its whole share. So it moves no
+  // position, and they are erased once more in their turn.
+  bool leaves_only = false;
+  std::uint64_t catalog_version = 0;  // As in WriteRows.
+  std::int64_t keep_us = 0;           // As in DeleteRows.
+  std::int64_t resend_us = 0;         // As in WriteId.
+};
+
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:
 // the first note under that id.
 struct ClaimKey {
@@ -91,7 +106,7 @@ struct AskSource {
 struct UseSources {
   TableId table;
   SourceRequest request;
-  WriteId write;  // Only for ChangeSources, whose late copy could make a forgotten record again.
+  WriteId write;  // Only for ChangeSources and TakeFeed, whose late copy could make a forgotten record again.
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
@@ -145,6 +160,6 @@ struct HoldState {
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand =
     std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey,
-                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition>;
+                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition, ApplyChanges>;
 
 }  // namespace th

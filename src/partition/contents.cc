@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "partition/apply_changes.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
 #include "partition/taken_rows.h"
@@ -211,11 +212,21 @@ Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex inde
 Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex index) {
   const auto table = contents.tables.find(use.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, use.table);
-  const WriteId write = std::holds_alternative<ChangeSources>(use.request) ? use.write : WriteId();
+  const WriteId write =
+      std::holds_alternative<ChangeSources>(use.request) || std::holds_alternative<TakeFeed>(use.request) ? use.write
+                                                                                                          : WriteId();
   if (auto earlier = TH_TRY(contents.writes.recall(write))) return *std::move(earlier);
   Bytes encoded = encode(TH_TRY(contents.sources_of(table->second).apply(use.request)));
   contents.writes.remember(write, encoded, contents.restored.place_of(index));
   return encoded;
+}
+
+Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
+  const auto table = contents.tables.find(changes.table);
+  if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
+  if (const Result<> open = check_floor(table->second, changes); !open)
+    return encode(Outcome(std::unexpected(open.error())));
+  return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
 }
 
 void drop_table(Contents& contents, TableId table) {
@@ -297,6 +308,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
                         [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
                         [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
+                        [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },

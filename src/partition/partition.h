@@ -11,6 +11,7 @@
 #include <span>
 
 #include "env/env.h"
+#include "partition/source_record.h"
 #include "replica/state_machine.h"
 #include "rows/column/scan_spec.h"
 #include "rows/version/merge_policy.h"
@@ -45,6 +46,9 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   Result<const rows::TableVersion*> require(TableId table) const;
   // The version of each table's schema.
   std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
+  // By name, the feeds whose records it keeps for the table. It may be null.
+  using Feeds = std::shared_ptr<const FeedStates>;
+  Feeds feeds_of(TableId table) const { return feeds_.contains(table) ? feeds_.at(table) : nullptr; }
 
  private:
   friend class Partition;
@@ -59,6 +63,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused_tables_;
   absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> table_versions_;
   std::shared_ptr<const std::set<TableId>> dropped_;
+  std::map<TableId, Feeds> feeds_;
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.

@@ -80,7 +80,7 @@ class Cutter {
 
 rows::Table& table_of(const Contents& contents, Contents::UserTable& table, Owner owner) {
   if (owner == Owner::old_claims) return contents.old_claims_of(table).table();
-  if (owner == Owner::sources) return contents.sources_of(table).table();
+  if (owner == Owner::sources) return contents.sources_of(table).table_to_fill();
   return table.rows;
 }
 

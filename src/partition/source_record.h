@@ -20,6 +20,33 @@ struct SourceTicket {
   bool operator==(const SourceTicket&) const = default;
 };
 
+// A *feed* is a log that `tallyhost follow` reads. Its changes have an order within each of its *lanes*, such as the
+// partitions of a topic.
+struct FeedPosition {
+  std::uint64_t major = 0;  // A place in the log, from which it can be read again.
+  std::uint64_t minor = 0;  // The number of a change there, from 1.
+
+  auto operator<=>(const FeedPosition&) const = default;
+};
+inline constexpr std::size_t kMostLanes = 512;  // Their positions must fit one string, of 4,096 bytes.
+
+struct FeedState {
+  std::uint64_t saves = 0;              // Of this state. A late copy of an earlier one changes nothing.
+  std::uint64_t era = 0;                // It rises when the positions start again.
+  std::vector<FeedPosition> positions;  // By lane. Every partition has acknowledged the changes up to there.
+  // With one lane, the last change that may be stored. The next follower's first batch reaches at least so far, or it
+  // could put a row where it was before a move that another partition has applied.
+  FeedPosition sent;
+  std::int64_t current_us = 0;  // The table has all that its source had at this time.
+  std::uint64_t changes = 0;    // So far, like the next.
+  std::uint64_t rejected = 0;
+  bool copying = false;
+  Bytes note;  // For the follower alone.
+
+  bool operator==(const FeedState&) const = default;
+};
+using FeedStates = std::map<std::string, FeedState>;  // By name.
+
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
 struct SourceRecord {
   std::string name;
@@ -36,9 +63,11 @@ struct SourceRecord {
   // If set, this is no source. It only says which rows a file of this name had when it was last taken for a copy of
   // the source with this ticket's id, whose first name this is.
   std::optional<std::string> copy_of;
+  std::uint64_t inode = 0;        // Of a followed file whose rows have keys. It is known by that after a rotation.
+  std::optional<FeedState> feed;  // If set, it has only a name and a ticket beside this.
 
   // Otherwise its rows have keys, which alone decide what is stored.
-  bool numbers_rows() const { return ticket.id != 0; }
+  bool numbers_rows() const { return ticket.id != 0 && !feed; }
   bool operator==(const SourceRecord&) const = default;
 };
 
@@ -83,7 +112,24 @@ struct AdvanceSource {
   std::uint64_t position = 0;
 };
 
-using SourceRequest = std::variant<FindSources, ListSources, ChangeSources, AdvanceSource>;
+// Gives a feed's record the next generation, or makes it with the first, and gives it. It fails with kSourceChanged
+// unless the ticket is that one. So a late copy fences no later follower.
+struct TakeFeed {
+  static constexpr std::size_t kMostFeeds = 256;  // Of one table. They are kept in memory, and `status` lists them.
+
+  std::string name;
+  SourceTicket ticket;
+  std::int64_t now_us = 0;
+};
+
+// Saves the state, or fails with kSourceFenced.
+struct AdvanceFeed {
+  std::uint64_t name_hash = 0;
+  SourceTicket ticket;
+  FeedState state;
+};
+
+using SourceRequest = std::variant<FindSources, ListSources, ChangeSources, AdvanceSource, TakeFeed, AdvanceFeed>;
 using SourceRecords = std::vector<SourceRecord>;
 
 // Reasons of Code::conflict.
@@ -93,6 +139,10 @@ inline constexpr const char* kSourceFenced = "source_fenced";
 inline std::unexpected<Error> source_fenced() {
   return fail(Code::conflict, kSourceFenced,
               "another command has since deleted, forgotten or replaced its source, or begun to send it anew");
+}
+
+inline std::unexpected<Error> feed_fenced() {
+  return fail(Code::conflict, kSourceFenced, "another follower has taken this source over, or it has been forgotten");
 }
 
 // Says that a write holds all that one partition gets of a source's rows after `after`, through `through`.

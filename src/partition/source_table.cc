@@ -13,6 +13,9 @@ namespace {
 
 enum Position : std::uint8_t { kNameHash, kFirstRow, kName, kRest, kPositions };
 
+// The first row of every feed's record, by which those are found. The hashes of rows are below 2^61.
+constexpr std::uint64_t kFeedMark = UINT64_MAX;
+
 // The name has a column of its own, since a path alone can fill one.
 Bytes encode_rest(SourceRecord record) {
   record.name.clear();
@@ -33,6 +36,7 @@ Result<> check(const SourceChange& change) {
 
 bool same_but_for_position(std::optional<SourceRecord> one, const std::optional<SourceRecord>& other) {
   if (one && other) one->position = other->position;
+  if (one && other && one->feed && other->feed) one->feed = other->feed;
   return one == other;
 }
 
@@ -109,6 +113,7 @@ Result<SourceTable::Answer> SourceTable::run(const ChangeSources& request) {
         wanted && starts_like_no_other && alike[wanted->first_row].size() > alike[wanted->first_row].count(name_hash);
     if (has_rival || !same_but_for_position(present, expected))
       return Answer(fail(Code::conflict, kSourceChanged, "another command has just changed the table's sources"));
+    if ((present && present->feed) || (wanted && wanted->feed)) feeds_ = nullptr;
     if (!wanted) {
       forgotten.push_back(static_cast<std::int64_t>(name_hash));
       continue;
@@ -130,6 +135,58 @@ Result<SourceTable::Answer> SourceTable::run(const AdvanceSource& advance) {
     TH_TRY(put({*record}));
   }
   return Answer(SourceRecords{*std::move(record)});
+}
+
+Result<SourceTable::Answer> SourceTable::run(const TakeFeed& take) {
+  const std::optional<SourceRecord> present = TH_TRY(read(hash_of_source_name(take.name)));
+  if (!present && TH_TRY(read_feeds()).size() >= TakeFeed::kMostFeeds)
+    return Answer(fail(Code::bad_request, "bad_source", "a table may follow up to {} sources", TakeFeed::kMostFeeds));
+  SourceRecord record = present.value_or(SourceRecord{.name = take.name,
+                                                      .ticket = {take.ticket.id},
+                                                      .first_row = kFeedMark,
+                                                      .feed = FeedState{.current_us = take.now_us}});
+  ++record.ticket.generation;
+  if (!record.feed || record.ticket != take.ticket)
+    return Answer(fail(Code::conflict, kSourceChanged, "another command has just changed the table's sources"));
+  return put_feed(record);
+}
+
+Result<SourceTable::Answer> SourceTable::run(const AdvanceFeed& advance) {
+  std::optional<SourceRecord> record = TH_TRY(read(advance.name_hash));
+  if (!record || !record->feed || record->ticket != advance.ticket) return Answer(feed_fenced());
+  if (advance.state.saves <= record->feed->saves) return Answer();
+  // The cluster has gone back to an earlier state, under a follower that has not.
+  if (advance.state.saves != record->feed->saves + 1)
+    return Answer(
+        fail(Code::conflict, kSourceFenced, "the table has gone back to an earlier state; start the follower again"));
+  record->feed = advance.state;
+  return put_feed(*record);
+}
+
+Result<SourceTable::Answer> SourceTable::put_feed(const SourceRecord& record) {
+  if (const Result<> sound = check({.wanted = record}); !sound) return Answer(std::unexpected(sound.error()));
+  TH_TRY(put({record}));
+  if (feeds_ && record.feed) {
+    const auto changed = std::make_shared<FeedStates>(*feeds_);
+    (*changed)[record.name] = *record.feed;
+    feeds_ = changed;
+  }
+  return Answer(SourceRecords{record});
+}
+
+std::shared_ptr<const FeedStates> SourceTable::feeds() {
+  if (feeds_) return feeds_;
+  if (Result<FeedStates> found = read_feeds()) feeds_ = std::make_shared<FeedStates>(*std::move(found));
+  return feeds_;
+}
+
+Result<FeedStates> SourceTable::read_feeds() {
+  FeedStates found;
+  for (const Alike alike = TH_TRY(find_alike({&kFeedMark, 1})); const std::uint64_t name_hash : alike.at(kFeedMark)) {
+    const std::optional<SourceRecord> record = TH_TRY(read(name_hash));
+    if (record && record->feed) found[record->name] = *record->feed;
+  }
+  return found;
 }
 
 Result<std::optional<SourceRecord>> SourceTable::read(std::uint64_t name_hash) {

@@ -21,13 +21,25 @@ class SourceTable {
   using Answer = Result<SourceRecords>;
   Result<Answer> apply(const SourceRequest& request);
 
+  // Those of the records that are feeds. Null while they cannot be read.
+  std::shared_ptr<const FeedStates> feeds();
+
   rows::Table& table() { return table_; }
+  // For a caller who adds rows to it.
+  rows::Table& table_to_fill() {
+    feeds_ = nullptr;
+    return table_;
+  }
 
  private:
   Result<Answer> run(const FindSources& find);
   Result<Answer> run(const ListSources& list);
   Result<Answer> run(const ChangeSources& request);
   Result<Answer> run(const AdvanceSource& advance);
+  Result<Answer> run(const TakeFeed& take);
+  Result<Answer> run(const AdvanceFeed& advance);
+  Result<Answer> put_feed(const SourceRecord& record);
+  Result<FeedStates> read_feeds();
 
   Result<std::optional<SourceRecord>> read(std::uint64_t name_hash);
   Result<> for_each(absl::FunctionRef<void(std::uint64_t name_hash, std::uint64_t first_row)> visit) const;
@@ -38,6 +50,7 @@ class SourceTable {
   Result<> erase(std::vector<std::int64_t> name_hashes);
 
   rows::Table table_;
+  std::shared_ptr<const FeedStates> feeds_;  // Null if they have to be read.
 };
 
 }  // namespace th

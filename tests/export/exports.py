@@ -58,7 +58,9 @@ def exact(value: Any, kind: str) -> Any:
     if kind == "timestamp" and isinstance(value, str):
         since = datetime.datetime.fromisoformat(value) - datetime.datetime.fromtimestamp(0, datetime.UTC)
         return since // datetime.timedelta(microseconds=1)
-    return struct.pack("d", value) if kind == "float64" else Decimal(value) if kind.startswith("decimal") else value
+    return (
+        struct.pack("d", float(value)) if kind == "float64" else Decimal(value) if kind.startswith("decimal") else value
+    )
 
 
 def as_exact(schema: dict[str, Any], rows: list[dict[str, Any]]) -> list[tuple[Any, ...]]:

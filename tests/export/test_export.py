@@ -11,7 +11,9 @@ import pyarrow.dataset
 import pytest
 from exports import EVERY_TYPE, as_exact, draw_row, example, read, run_line, table_rows, without_times
 from harness import Cluster
+from object_server import ObjectServer
 from small_tables import create, create_with, values
+from tills import TILL_A, load, long_file, schema
 
 Filled = tuple[str, list[dict[str, Any]]]
 
@@ -181,6 +183,33 @@ def test_load_takes_the_files_of_a_folder_in_their_order(cluster: Cluster, tmp_p
     assert values(cluster, table) == ["new", "kept"]
     (tmp_path / "none").mkdir()
     assert "has no file of" in cluster.cli("load", table, tmp_path / "none", check=False).stderr
+
+
+def test_an_export_to_s3_loads_back(cluster: Cluster, filled: Filled, s3: ObjectServer) -> None:
+    (table, rows), place, copy = filled, s3.place(), create(cluster, EVERY_TYPE)
+    cluster.cli("export", table, place)
+    assert pyarrow.dataset.dataset(place.removeprefix("s3://"), filesystem=s3.files()).count_rows() == len(rows)
+    assert "is not empty" in cluster.cli("export", table, place, check=False).stderr
+    cluster.cli("load", copy, f"{place}/")
+    assert table_rows(cluster, copy) == as_exact(EVERY_TYPE, rows)
+
+
+def test_an_object_in_s3_is_a_source(cluster: Cluster, s3: ObjectServer, whole: Path, tmp_path: Path) -> None:
+    table, place = create(cluster, schema()), s3.place()
+    objects = {
+        "tills/a b+c.csv": TILL_A.strip().encode(),
+        "tills/2026/long.csv": long_file(tmp_path / "long.csv", 4500).read_bytes(),
+        "tills-of-others/a.csv": b"bad",
+        "lake/_delta_log/0.json": b"{}",
+        "lake/a.parquet": next(whole.glob("*.parquet")).read_bytes(),
+    }
+    for name, content in objects.items():
+        with s3.files().open_output_stream(f"{place.removeprefix('s3://')}/{name}") as stream:
+            stream.write(content)
+    assert load(cluster, table, f"{place}/tills/a b+c.csv") == (3, 0)
+    assert load(cluster, table, f"{place}/tills") == (4500, 3)
+    assert "none.csv" in cluster.cli("load", table, f"{place}/none.csv", check=False).stderr
+    assert "--live-files" in cluster.cli("load", table, f"{place}/lake", check=False).stderr
 
 
 def test_the_manuals_example(cluster: Cluster, tmp_path: Path) -> None:

@@ -72,7 +72,7 @@ assemble_bundle() {
   mkdir -p "$bundle"
   find "$bundle" -mindepth 1 -maxdepth 1 ! -name toolchain -exec rm -rf {} +
   bundle_toolchain
-  copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallybench}
+  copy_programs "$bundle" build/bin/{tallyhost,tallyhost-compile,tallyhost-follow,tallybench}
   copy_programs "$bundle/parquet" build/bin/tallyhost-parquet
   copy_conda_notices "$bundle/parquet"
   project_files sdk examples docs packaging clients CHANGELOG.md 'LICENSE*' | grep -Ev 'CMakeLists.txt|^sdk/test/|_(test|bench)\.cc' | xargs cp --parents -t "$bundle"

@@ -29,7 +29,8 @@ void Copier::Unwritten::add(std::vector<PackedRows> more) {
 bool Copier::Unwritten::fills_a_file() const { return size_bytes >= kFileBytes || rows >= kFileRows; }
 
 Result<> Copier::check_right() {
-  const Result<PageReply> reply = ask({.partition = PartitionId(0), .question = {.from = {UINT32_MAX}}});
+  const Result<PageReply> reply =
+      read_page(client_, work_.table, {.partition = PartitionId(0), .question = {.from = {UINT32_MAX}}});
   return reply || reply.error().code == Code::expired ? Result<>() : std::unexpected(reply.error());
 }
 
@@ -60,7 +61,7 @@ Result<Copier::Unwritten> Copier::copy(PartitionId partition) {
 Result<> Copier::try_copy(PartitionId partition, Attempt& attempt) {
   const auto columns = static_cast<std::uint32_t>(work_.table.schema().columns.size());
   for (PageRequest request{.partition = partition, .question = {columns, work_.condition}}; !work_.failed;) {
-    auto [pin, page] = TH_TRY(ask(request));
+    auto [pin, page] = TH_TRY(read_page(client_, work_.table, request));
     for (const PackedRows& part : page.parts) {
       attempt.rows += part.rows;
       work_.read_rows += part.rows;
@@ -77,10 +78,9 @@ Result<> Copier::try_copy(PartitionId partition, Attempt& attempt) {
   return {};
 }
 
-Result<PageReply> Copier::ask(const PageRequest& request) {
-  const HttpResponse response = TH_TRY(client_.send_retrying(
-      work_.table.post("pages", "application/octet-stream", seal_body(kPageSubject, encode(request))),
-      load::kPatience));
+Result<PageReply> read_page(Client& client, const load::RemoteTable& table, const PageRequest& request) {
+  const HttpResponse response = TH_TRY(client.send_retrying(
+      table.post("pages", "application/octet-stream", seal_body(kPageSubject, encode(request))), load::kPatience));
   return decode<PageReply>(TH_TRY(unseal_body(kPageSubject, response.body)));
 }
 

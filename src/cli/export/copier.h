@@ -8,6 +8,8 @@
 
 namespace th::exports {
 
+Result<PageReply> read_page(Client& client, const load::RemoteTable& table, const PageRequest& request);
+
 // What the threads of one export share.
 struct Work {
   const load::RemoteTable& table;
@@ -52,7 +54,6 @@ class Copier {
   // Gives the partition's last rows, which are in no file yet.
   Result<Unwritten> copy(PartitionId partition);
   Result<> try_copy(PartitionId partition, Attempt& attempt);
-  Result<PageReply> ask(const PageRequest& request);
 
   Work& work_;
   Client client_;

@@ -5,6 +5,8 @@
 
 #include "base/hash.h"
 #include "cli/export/layout.h"
+#include "ingest/formats/csv_records.h"
+#include "ingest/formats/encoding.h"
 #include "sandbox/time_zones.h"
 
 namespace th::load {
@@ -15,6 +17,8 @@ constexpr std::size_t kPiecesAtOnce = 4;
 constexpr std::size_t kPieceBytes = 8_MiB;
 // A node lets the rows of one write take at least 128 MiB when whole, which is 64 times as much.
 constexpr std::size_t kUpdatePieceBytes = 2_MiB;
+// They wait in memory until the file has been checked. With more, it is the wrong file or needs an option.
+constexpr std::size_t kMostBadRows = 100'001;
 
 // An empty text is refused, unless it is all that an export of no rows has.
 Result<Bytes> read_start(const std::string& path, Input& input, std::size_t size_bytes) {
@@ -51,10 +55,30 @@ Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& read
   Result<Snapshot> snapshot = Snapshot::take(path);
   if (!snapshot) return load::explain(path, false, snapshot.error());
   const auto shared = std::make_shared<Snapshot>(*std::move(snapshot));
-  CheckedFile file(schema, reading, shared);
-  if (const Result<> surveyed = file.survey(likely_rows); !surveyed) return file.explain(surveyed.error());
-  shared->let_go();
-  return file;
+  return CheckedFile(schema, reading, shared).surveyed(*shared, likely_rows);
+}
+
+Result<CheckedFile> CheckedFile::check_rest() const {
+  const auto snapshot = std::make_shared<Snapshot>(TH_TRY(Snapshot::take(path())));
+  if (!end_.mark || !TH_TRY(snapshot->skip_to(*end_.mark))) return changed();
+  CheckedFile rest = *this;
+  rest.snapshot_ = snapshot;
+  rest.pieces_.clear();
+  rest.passed_ = rest.likely_start_ = run_;
+  rest.passed_lines_ = end_.lines;
+  return std::move(rest).surveyed(*snapshot, run_.rows);
+}
+
+Result<CheckedFile> CheckedFile::surveyed(Snapshot& snapshot, std::uint64_t likely_rows) && {
+  Result<> outcome = survey(likely_rows);
+  if (outcome) {
+    snapshot.let_go();
+    return std::move(*this);
+  }
+  std::string& reason = outcome.error().reason;
+  if (reading_.follows && snapshot.may_go_on() && (reason == "unfinished" || reason == "damaged"))
+    reason = kBeingWritten;
+  return explain(outcome.error());
 }
 
 Result<> CheckedFile::settle_options(const Input& input) {
@@ -71,7 +95,7 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
   Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
   TH_TRY(settle_options(input));
   Bytes start = TH_TRY(read_start(path(), input, reading_.piece_bytes()));
-  format_ = reading_.format_of(path(), input, start);
+  if (!passed_) format_ = reading_.format_of(path(), input, start);
 
   std::deque<std::future<Surveyed>> surveys;
   Result<> bad_piece;
@@ -79,12 +103,13 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
     for (; surveys.size() > left && bad_piece; surveys.pop_front()) bad_piece = add(surveys.front().get(), likely_rows);
     return bad_piece;
   };
-  const Result<> was_cut = cut(input, std::move(start), [&](Piece piece) {
+  const auto take = [&](Piece piece) {
     surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)]() mutable {
       return survey_piece(std::move(piece), kMaxColumns, UINT64_MAX);
     }));
     return take_until(kPiecesAtOnce - 1);
-  });
+  };
+  const Result<> was_cut = cut(input, std::move(start), take, &end_);
   if (!was_cut && was_cut.error().reason == "damaged") return was_cut;  // It explains any bad row.
   TH_TRY(take_until(0));
   TH_TRY(was_cut);
@@ -96,19 +121,39 @@ CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns
   ReadOptions options = options_;
   options.skipped_lines = piece.skipped_lines;
   Surveyed surveyed{.checksum = checksum(piece.body)};
-  RowHasher hasher(*schema_, columns);
+  std::optional<RowHasher> hasher(std::in_place, *schema_, columns);
   RowSink hash = [&](const ReadRow& row) {
-    if (hasher.run().rows < most_rows) hasher.add(row);
+    if (hasher->run().rows < most_rows) hasher->add(row);
     if (surveyed.first_row.empty()) surveyed.first_row = hashes_by_columns(*schema_, row);
   };
   surveyed.survey = survey_rows(*schema_, format_, options, piece.body, hash);
-  surveyed.run = hasher.run();
+  if (!surveyed.survey && reading_.sifts) {
+    Result<std::vector<BadRow>> bad_rows = sift(piece);
+    hasher.emplace(*schema_, columns);
+    surveyed.survey =
+        bad_rows ? survey_rows(*schema_, format_, options, piece.body, hash) : std::unexpected(bad_rows.error());
+    if (bad_rows) surveyed.bad_rows = *std::move(bad_rows);
+  }
+  surveyed.run = hasher->run();
   surveyed.piece = std::move(piece);
   return surveyed;
 }
 
+Result<std::vector<BadRow>> CheckedFile::sift(Piece& piece) const {
+  ReadOptions options = options_;
+  options.skipped_lines = piece.skipped_lines;
+  return sift_rows(*schema_, format_, options, piece.body);
+}
+
 Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
   const Survey survey = TH_TRY(std::move(piece.survey));
+  for (BadRow& row : piece.bad_rows) {
+    row.rows_before += run_.rows;
+    bad_rows_.push_back(std::move(row));
+  }
+  if (bad_rows_.size() > kMostBadRows)
+    return fail(Code::bad_request, "bad_row", "{}; and over {} more rows are bad", bad_rows_.front().cause.detail,
+                kMostBadRows - 1);
   if (run_.rows == 0) first_row_ = std::move(piece.first_row);
   if (run_.rows < likely_rows && likely_rows < run_.rows + piece.run.rows) {
     likely_start_ = run_;
@@ -116,7 +161,7 @@ Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
   }
   run_.append(piece.run);
   if (run_.rows == likely_rows) likely_start_ = run_;
-  Query& query = pieces_.emplace_back(Checked{piece.checksum, query_, run_.rows}).query;
+  Query& query = pieces_.emplace_back(Checked{piece.checksum, query_, run_.rows, !piece.bad_rows.empty()}).query;
   // The file as a whole allows that reading, which the piece alone may not show.
   if (!survey.spelling.marks.first_doubt) query["decimal_mark"] = "point";
   if (options_.timezone) query["sum_of_times"] = std::to_string(survey.sum_of_times);
@@ -127,9 +172,11 @@ Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
 Result<> CheckedFile::send(std::uint64_t passed_rows, Fn<Result<>(Part)> send) const {
   if (passed_rows >= rows()) return {};
   auto next = pieces_.begin();
-  std::uint64_t through = 0;
+  std::uint64_t through = passed_.value_or(RowRun()).rows;
+  if (passed_rows < through) return explain(changed().error());
   Result<> sent = cut_again([&](Piece piece) -> Result<> {
     if (next == pieces_.end() || checksum(piece.body) != next->checksum) return changed();
+    if (next->sifted) std::ignore = TH_TRY(sift(piece));
     Part part{std::move(piece.body), next->query, std::exchange(through, next->through), next->through};
     ++next;
     part.query["skipped_lines"] = std::to_string(piece.skipped_lines);
@@ -145,7 +192,8 @@ Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t
   for (const RowRun& known : {run_, likely_start_}) {
     if (known.rows == rows && columns >= schema_->columns.size()) return known;
   }
-  RowRun run;
+  RowRun run = passed_.value_or(RowRun());
+  if (passed_ && (rows < run.rows || columns < schema_->columns.size())) return explain(changed().error());
   std::size_t at = 0;
   const Result<> read = cut_again([&](Piece piece) -> Result<> {
     const Surveyed surveyed = survey_piece(std::move(piece), columns, rows - run.rows);
@@ -196,16 +244,30 @@ void CheckedFile::describe(SourceRecord& source) const {
   source.half_numbered = whole_.half_numbered;
 }
 
-Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const {
+Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {
   const std::size_t size_bytes = reading_.piece_bytes();
-  Cutter cutter(*schema_, format_, options_);
+  Cutter cutter(*schema_, format_, options_, passed_lines_);
   Bytes bytes = std::move(start);
   for (; bytes.size() == size_bytes; bytes = TH_TRY(input.text->read(size_bytes))) {
     if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(take(*std::move(piece)));
   }
   Piece last = cutter.finish(bytes);
-  TH_TRY(settle_last_line(last));
+  TH_TRY(reading_.follows ? cut_unfinished(last, end) : settle_last_line(last));
   return take(std::move(last));
+}
+
+Result<> CheckedFile::cut_unfinished(Piece& last, End* end) const {
+  if (packed_ || parquet_) return {};
+  const std::size_t size_bytes = last.body.size();
+  if (snapshot_->may_go_on()) last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
+  if (end == nullptr) return {};
+  const std::string_view text = TH_TRY(text_of(last.body));
+  const std::size_t opening_bytes = TH_TRY(find_opening(*schema_, format_, options_, text)).size_bytes;
+  *end = {std::nullopt, last.skipped_lines + count_line_ends(text.substr(opening_bytes)),
+          last.body.size() < size_bytes};
+  if (format_ == Format::csv ? text.ends_with('\n') || text.ends_with('\r') : opening_bytes == 0)
+    end->mark = TH_TRY(snapshot_->mark(Bytes(text.substr(0, opening_bytes)), size_bytes - last.body.size()));
+  return {};
 }
 
 // A text that has passed the check can be refused only if it is no longer the same.

@@ -5,17 +5,22 @@
 #include "cli/load/file_options.h"
 #include "cli/load/snapshot.h"
 #include "ingest/formats/cutter.h"
+#include "ingest/formats/records.h"
 #include "ingest/sources/row_run.h"
 
 namespace th::load {
 
 enum class Purpose : std::uint8_t { insert, update, erase };
 
+inline constexpr const char* kBeingWritten = "being_written";
+
 // How all files of a command are read.
 struct Reading {
   FileOptions file;
   std::string format;  // Empty, "csv" or "json".
   Purpose purpose = Purpose::insert;
+  bool follows = false;  // What a file's writer has not finished is left for later. If that is all: kBeingWritten.
+  bool sifts = false;    // A bad row is left out, and does not count as a row.
 
   std::size_t piece_bytes() const;
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
@@ -29,6 +34,12 @@ class CheckedFile {
   // The schema outlives it. begins_with() costs nothing more for a source of `likely_rows`.
   static Result<CheckedFile> check(const Schema& schema, const Reading& reading, const std::string& path,
                                    std::uint64_t likely_rows = 0);
+  // The same for a followed file that has been sent and has grown since. It reads only what is new, and so can send no
+  // earlier row.
+  Result<CheckedFile> check_rest() const;
+  bool can_go_on() const { return end_.mark.has_value(); }
+  bool has_unfinished_end() const { return end_.is_unfinished; }
+  std::vector<BadRow> take_bad_rows() { return std::exchange(bad_rows_, {}); }
 
   struct Part {
     Bytes body;
@@ -67,6 +78,12 @@ class CheckedFile {
     std::uint64_t checksum = 0;
     Query query;
     std::uint64_t through = 0;
+    bool sifted = false;
+  };
+  struct End {
+    std::optional<Snapshot::Mark> mark;
+    std::uint64_t lines = 0;  // Before the mark, without those of the opening.
+    bool is_unfinished = false;
   };
   struct Surveyed {
     Piece piece;
@@ -74,16 +91,20 @@ class CheckedFile {
     std::uint64_t checksum = 0;
     std::vector<std::uint64_t> first_row;
     RowRun run;
+    std::vector<BadRow> bad_rows;
   };
 
   CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)
       : schema_(&schema), reading_(std::move(reading)), snapshot_(std::move(snapshot)) {}
   Result<> settle_options(const Input& input);
+  Result<CheckedFile> surveyed(Snapshot& snapshot, std::uint64_t likely_rows) &&;
   Result<> survey(std::uint64_t likely_rows);
   // Its run has at most `most_rows`, and holds for the rows before a bad one too.
   Surveyed survey_piece(Piece piece, std::size_t columns, std::uint64_t most_rows) const;
   Result<> add(Surveyed piece, std::uint64_t likely_rows);
-  Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take) const;
+  Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end = nullptr) const;
+  Result<> cut_unfinished(Piece& last, End* end) const;
+  Result<std::vector<BadRow>> sift(Piece& piece) const;
   Result<> cut_again(Fn<Result<>(Piece)> take) const;
   Result<> settle_last_line(Piece& last) const;
 
@@ -100,6 +121,11 @@ class CheckedFile {
   std::vector<std::uint64_t> first_row_;  // By the number of columns, from none to all.
   RowRun likely_start_;
   RowRun run_;
+  std::vector<BadRow> bad_rows_;
+  End end_;
+  // What lies before the snapshot, after check_rest().
+  std::optional<RowRun> passed_;
+  std::uint64_t passed_lines_ = 0;
 };
 
 }  // namespace th::load

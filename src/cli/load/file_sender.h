@@ -9,6 +9,7 @@ struct Sending {
   ClientOptions client;
   unsigned jobs = 8;                       // Requests at a time.
   std::optional<std::string> on_conflict;  // Nothing deletes the rows.
+  bool resumes_all = false;                // See Choices::follows.
 };
 
 struct Sent {

@@ -19,8 +19,12 @@ class FileStream final : public Stream {
   explicit FileStream(Descriptor file) : file_(std::move(file)) {
     if (struct stat status{}; fstat(file_.get(), &status) == 0 && S_ISREG(status.st_mode)) size_bytes_ = status.st_size;
   }
-  FileStream(Descriptor file, std::int64_t size_bytes)
-      : file_(std::move(file)), size_bytes_(size_bytes), only_start_(true) {}
+  FileStream(Descriptor file, std::int64_t size_bytes, Bytes opening = {}, std::int64_t from_byte = 0)
+      : file_(std::move(file)),
+        peeked_(std::move(opening)),
+        size_bytes_(size_bytes),
+        read_bytes_(from_byte),
+        only_start_(true) {}
 
   // The first bytes, which will be read again.
   Result<std::string_view> peek(std::size_t size) { return peeked_ = TH_TRY(read(size)); }
@@ -84,7 +88,7 @@ Result<Bytes> Stream::read(std::size_t size) {
 }
 
 Result<Descriptor> open_path(const std::string& path) {
-  if (is_remote(path)) return download(path);
+  if (is_s3(path)) return download(path);
   Descriptor file(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return system_failure("open", "it", errno);
   return file;
@@ -97,6 +101,10 @@ Result<Input> open_input(const std::string& path, const Schema* table, ParquetOp
 Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
                          ParquetOptions parquet) {
   return unwrap(std::make_unique<FileStream>(std::move(file), size_bytes), path, table, parquet);
+}
+
+Input open_rest(Descriptor file, Bytes opening, std::int64_t from_byte, std::int64_t size_bytes) {
+  return {std::make_unique<FileStream>(std::move(file), size_bytes, std::move(opening), from_byte)};
 }
 
 Format guess_format(const std::string& path, std::string_view start) {

@@ -41,6 +41,8 @@ Result<Input> open_input(const std::string& path, const Schema* table, ParquetOp
 // The same for the first bytes of a regular file, wherever its descriptor stands. `path` is only its name.
 Result<Input> open_start(Descriptor file, std::int64_t size_bytes, const std::string& path, const Schema* table,
                          ParquetOptions parquet);
+// A plain text: `opening`, and then the bytes of a regular file from `from_byte` up to `size_bytes`.
+Input open_rest(Descriptor file, Bytes opening, std::int64_t from_byte, std::int64_t size_bytes);
 Result<Descriptor> open_path(const std::string& path);
 
 // By the file's name, or else by how its text starts.

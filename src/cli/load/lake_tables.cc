@@ -101,7 +101,7 @@ Result<> check_remote(const std::string& path) {
 }  // namespace
 
 Result<> check_live(const std::string& path) {
-  if (is_remote(path)) return check_remote(path);
+  if (is_s3(path)) return check_remote(path);
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);
   for (fs::path inner = file; inner.has_relative_path(); inner = inner.parent_path()) {

@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 
+#include "cli/load/places.h"
 #include "ingest/formats/encoding.h"
 #include "os/net/secret.h"
 
@@ -19,6 +20,7 @@ std::optional<std::string> name_of(const Reading& reading, const std::string& pa
   if (const auto given = reading.file.read.find("source"); given != reading.file.read.end()) name = given->second;
   std::error_code ignored;
   if (name.empty() && path != "-" && fs::is_regular_file(path, ignored)) name = fs::canonical(path, ignored);
+  if (name.empty() && is_s3(path)) name = path;
   if (name.empty()) return std::nullopt;
   const bool prints = check_name(name, 0) && std::ranges::none_of(name, absl::ascii_iscntrl);
   return prints ? name : absl::CEscape(name);
@@ -41,7 +43,8 @@ std::unexpected<Error> needs_adoption(const RemoteTable& table) {
 }  // namespace
 
 Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
-                                           std::span<const std::string> paths, UnknownFiles unknown_files) {
+                                           std::span<const std::string> paths, UnknownFiles unknown_files,
+                                           const CheckFile& check) {
   std::vector<std::string> names;
   std::vector<bool> made_up;
   for (const std::string& path : paths) {
@@ -57,9 +60,12 @@ Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& ta
   std::vector<NamedFile> files;
   for (std::size_t at = 0; at < paths.size(); ++at) {
     const std::optional<SourceRecord>& earlier = records[names[at]];
-    CheckedFile file = TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
-    if (refuses && file.numbered()) return needs_adoption(table);
-    files.push_back({std::move(file), names[at], made_up[at], earlier});
+    std::optional<CheckedFile> file =
+        check ? TH_TRY(check(paths[at], earlier))
+              : TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
+    if (!file) continue;
+    if (refuses && file->numbered()) return needs_adoption(table);
+    files.push_back({*std::move(file), names[at], made_up[at], earlier});
   }
   return files;
 }

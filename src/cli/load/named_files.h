@@ -17,9 +17,14 @@ struct NamedFile {
 
 enum class UnknownFiles : std::uint8_t { refuse, allow };
 
+// Takes a path and its record. Nothing leaves the file out.
+using CheckFile =
+    std::function<Result<std::optional<CheckedFile>>(const std::string&, const std::optional<SourceRecord>&)>;
+
 // Names and checks the files of one command. A table of an earlier release may hold files that have no record.
 Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
-                                           std::span<const std::string> paths, UnknownFiles unknown_files);
+                                           std::span<const std::string> paths, UnknownFiles unknown_files,
+                                           const CheckFile& check = {});
 
 // The records that have these files' names or first rows, and the sources of the copies among them.
 Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/contains.h"
 #include "cli/descriptors.h"
@@ -17,11 +18,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
+struct Found {
+  bool checks_exports = true;
+  std::vector<std::string> files;                      // Those with the extension of a format that `load` reads.
+  std::vector<std::string> others;                     // Without the hidden ones.
+  std::map<std::string, std::set<std::string>> in_s3;  // The names in each folder there that has been listed.
+};
+
 std::string folder_of(const std::string& path) { return path.contains('/') ? path.substr(0, path.rfind('/')) : "."; }
 std::string name_in(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
 Result<Bytes> read_whole(const std::string& path) {
-  return is_remote(path) ? TH_TRY(open_object_store(folder_of(path)))->get(name_in(path)) : read_local_file(path);
+  return is_s3(path) ? TH_TRY(open_object_store(folder_of(path)))->get(name_in(path)) : read_local_file(path);
 }
 
 // As for Spark and Arrow. A folder such as _day=3 names a column.
@@ -61,20 +69,36 @@ Result<> check_export(const std::string& folder, const std::vector<std::string>&
 // Then the search would never end.
 bool links_back(const std::string& path) {
   std::error_code ignored;
-  if (is_remote(path) || !fs::is_symlink(path, ignored)) return false;
+  if (is_s3(path) || !fs::is_symlink(path, ignored)) return false;
   for (fs::path above = fs::path(path).parent_path(); above.has_relative_path(); above = above.parent_path()) {
     if (fs::equivalent(above, path, ignored)) return true;
   }
   return false;
 }
 
+// Like list_folder(). In S3, one listing gives all that lies below the outermost folder.
+Result<std::optional<std::vector<std::string>>> names_in(std::string path, bool is_outermost, Found& found) {
+  if (!is_s3(path)) return list_folder(path);
+  if (path.ends_with('/')) path.pop_back();
+  if (is_outermost) {
+    for (const ExternalStore::Object& object : TH_TRY(TH_TRY(open_object_store(path))->list_all(""))) {
+      for (std::string inner = path + "/" + object.name; inner != path; inner = folder_of(inner))
+        found.in_s3[folder_of(inner)].insert(name_in(inner));
+    }
+  }
+  const auto folder = found.in_s3.extract(path);
+  if (!folder) return std::nullopt;
+  return std::vector(folder.mapped().begin(), folder.mapped().end());
+}
+
 Result<> search(std::string folder, const std::vector<std::string>& names, Found& found) {
   if (!folder.ends_with('/')) folder += '/';
-  TH_TRY(check_export(folder, names));
+  if (found.checks_exports) TH_TRY(check_export(folder, names));
+  if (std::ranges::any_of(names, exports::is_marker)) return {};
   for (const std::string& name : names) {
     const std::string path = folder + name;
     if (is_hidden(name) || links_back(path)) continue;
-    if (const auto inner = TH_TRY(list_folder(path))) {
+    if (const auto inner = TH_TRY(names_in(path, /*is_outermost=*/false, found))) {
       TH_TRY(search(path, *inner, found));
     } else {
       (has_rows(name) ? found.files : found.others).push_back(path);
@@ -85,38 +109,44 @@ Result<> search(std::string folder, const std::vector<std::string>& names, Found
 
 }  // namespace
 
-bool is_remote(std::string_view path) { return path.starts_with("s3://"); }
-
 Result<Descriptor> download(const std::string& path) {
+  constexpr std::uint64_t kPartBytes = 16_MiB;  // Large enough that S3's delay before each does not count.
+  const std::shared_ptr<File> object = TH_TRY(TH_TRY(open_object_store(folder_of(path)))->open(name_in(path)));
+  const std::uint64_t size_bytes = TH_TRY(object->size());
   Descriptor file = TH_TRY(make_temporary_file());
-  TH_TRY(write_fully(file, TH_TRY(read_whole(path)), "TMPDIR"));
+  Bytes part;
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += part.size()) {
+    part.resize(std::min(kPartBytes, size_bytes - offset));
+    TH_TRY(object->read(offset, part));
+    TH_TRY(write_fully(file, part, "TMPDIR"));
+  }
   lseek(file.get(), 0, SEEK_SET);
   return file;
 }
 
 Result<std::optional<std::vector<std::string>>> list_folder(const std::string& path) {
   std::error_code ignored;
-  if (!is_remote(path) && !fs::is_directory(path, ignored)) return std::nullopt;
+  if (!is_s3(path) && !fs::is_directory(path, ignored)) return std::nullopt;
   std::vector<std::string> names =
-      TH_TRY(is_remote(path) ? TH_TRY(open_object_store(path))->list("") : PosixFiles(path).list(""));
-  if (names.empty() && is_remote(path)) return std::nullopt;
+      TH_TRY(is_s3(path) ? TH_TRY(open_object_store(path))->list("") : PosixFiles(path).list(""));
+  if (names.empty() && is_s3(path)) return std::nullopt;
   std::ranges::sort(names);
   return names;
 }
 
-Result<Found> search_folder(const std::string& folder) {
+Result<std::vector<std::string>> files_in(const std::string& folder) {
   const auto names = TH_TRY(list_folder(folder));
   if (!names) return fail(Code::not_found, "no_folder", "there is no folder {}", folder);
-  Found found;
+  Found found{.checks_exports = false};
   TH_TRY(search(folder, *names, found));
-  return found;
+  return std::move(found.files);
 }
 
 Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths) {
   Found found;
   for (const std::string& path : paths) {
     if (exports::is_marker(path)) return unfinished(folder_of(path));
-    const auto names = path == "-" ? std::nullopt : TH_TRY(list_folder(path));
+    const auto names = path == "-" ? std::nullopt : TH_TRY(names_in(path, /*is_outermost=*/true, found));
     const std::size_t before = found.files.size();
     if (names) TH_TRY(search(path, *names, found));
     if (names && found.files.size() == before)

@@ -36,6 +36,13 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   return table;
 }
 
+Result<> RemoteTable::read_again(Client& client) {
+  RemoteTable now = TH_TRY(open(client, name_));
+  if (now.id_ != id_) return fail(Code::not_found, "unknown_table", "table {} has been dropped", name_);
+  *this = std::move(now);
+  return {};
+}
+
 HttpRequest RemoteTable::post(std::string_view path, const char* content_type, Bytes body) const {
   HttpRequest request{"POST",
                       fmt::format("/v1/tables/{}/{}", url_escape(name_), path),
@@ -46,15 +53,20 @@ HttpRequest RemoteTable::post(std::string_view path, const char* content_type, B
 }
 
 template <class Answer>
-Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes request) const {
+Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes request, Duration patience) const {
   const HttpResponse response =
-      TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), kPatience));
+      TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), patience));
   const nlohmann::json text = nlohmann::json::parse(response.body)["encoded"];
   Bytes encoded;
   if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &encoded)) return not_from_a_node();
   Result<Answer> answer = decode<Answer>(encoded);
   if (!answer) return not_from_a_node();
   return answer;
+}
+
+// A follower never gives up, but says what it waits for once a write's deadline has passed.
+Result<ChangesOutcome> RemoteTable::apply(Client& client, const FeedRequest& request) const {
+  return ask<ChangesOutcome>(client, "changes", encode(request), /*patience=*/35s);
 }
 
 Result<SourceRecords> RemoteTable::use(Client& client, const SourceRequest& request) const {

@@ -3,16 +3,21 @@
 #include <span>
 
 #include "cli/client.h"
-#include "partition/source_record.h"
+#include "ingest/sources/feed_protocol.h"
 #include "rows/column/schema.h"
 
 namespace th::load {
+
+// How long a command tries one request. It outlasts the restart of a cluster.
+inline constexpr Duration kPatience = 3min;
 
 // A table as a command found it at its start. No later table of that name takes its requests. Safe from any thread
 // that has a client of its own.
 class RemoteTable {
  public:
   static Result<RemoteTable> open(Client& client, const std::string& name);
+  // Takes the columns that it has gained. No other thread may use it meanwhile.
+  Result<> read_again(Client& client);
 
   const std::string& name() const { return name_; }
   const Schema& schema() const { return schema_; }
@@ -21,6 +26,8 @@ class RemoteTable {
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
 
+  Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
+  Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
   Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
                                      std::span<const std::uint64_t> first_rows = {}) const;
   // Very many are made in parts, in their order.
@@ -39,8 +46,7 @@ class RemoteTable {
 
  private:
   template <class Answer>
-  Result<Answer> ask(Client& client, std::string_view path, Bytes request) const;
-  Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
+  Result<Answer> ask(Client& client, std::string_view path, Bytes request, Duration patience = kPatience) const;
   Result<std::uint64_t> sweep(Client& client, const SourceRecord& source, bool deletes) const;
 
   std::string name_;
@@ -48,8 +54,5 @@ class RemoteTable {
   std::optional<std::string> id_;
   bool altered_ = false;
 };
-
-// How long a command tries one request. It outlasts the restart of a cluster.
-inline constexpr Duration kPatience = 3min;
 
 }  // namespace th::load

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <ctime>
 
+#include "base/hash.h"
 #include "cli/descriptors.h"
 #include "cli/load/places.h"
 
@@ -17,6 +18,7 @@ namespace {
 
 constexpr std::int64_t kWritersBlockBytes = 4096;
 constexpr std::time_t kLatelyS = 600;
+constexpr std::time_t kJustNowS = 2;
 
 Result<Descriptor> spool(const Descriptor& pipe) {
   Descriptor kept = TH_TRY(make_temporary_file());
@@ -64,16 +66,37 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
     taken.kept_ = TH_TRY(spool(file));
     if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);
   }
+  taken.inode_ = status.st_ino;
   taken.size_bytes_ = status.st_size;
+  taken.may_go_on_ = taken.unfinished_ || std::time(nullptr) - status.st_mtime <= kJustNowS ||
+                     (status.st_size % kWritersBlockBytes == 0 && has_changed_lately(status));
   // An object appears only when it is whole.
-  taken.unfinished_ = !is_remote(path) && (taken.unfinished_ || status.st_size % kWritersBlockBytes == 0);
-  taken.changed_lately_ = !is_remote(path) && has_changed_lately(status);
+  taken.unfinished_ = !is_s3(path) && (taken.unfinished_ || status.st_size % kWritersBlockBytes == 0);
+  taken.changed_lately_ = !is_s3(path) && has_changed_lately(status);
   return taken;
+}
+
+Result<Snapshot::Mark> Snapshot::mark(Bytes opening, std::size_t left_bytes) const {
+  const std::int64_t byte = size_bytes_ - static_cast<std::int64_t>(left_bytes);
+  return Mark{std::move(opening), byte, TH_TRY(sum_before(byte))};
+}
+
+Result<bool> Snapshot::skip_to(const Mark& mark) {
+  if (mark.byte <= size_bytes_ && TH_TRY(sum_before(mark.byte)) == mark.sum) start_ = mark;
+  return start_.has_value();
+}
+
+Result<std::uint64_t> Snapshot::sum_before(std::int64_t byte) const {
+  Bytes bytes(static_cast<std::size_t>(std::min(byte, kWritersBlockBytes)), '\0');
+  if (pread(kept_.get(), bytes.data(), bytes.size(), byte - std::ssize(bytes)) < 0)
+    return system_failure("read", "it", errno);
+  return checksum(bytes);
 }
 
 Result<Input> Snapshot::open(const Schema* table, ParquetOptions parquet) const {
   Descriptor file = kept_ ? Descriptor(fcntl(kept_.get(), F_DUPFD_CLOEXEC, 0)) : TH_TRY(open_path(path_));
   if (!file) return system_failure("open", "it", errno);
+  if (start_) return open_rest(std::move(file), start_->opening, start_->byte, size_bytes_);
   return open_start(std::move(file), size_bytes_, path_, table, parquet);
 }
 

@@ -10,6 +10,17 @@ class Snapshot {
  public:
   static Result<Snapshot> take(const std::string& path);
 
+  // Where the reading of a plain file has ended.
+  struct Mark {
+    Bytes opening;  // What the rest needs before it, to be read by itself.
+    std::int64_t byte = 0;
+    std::uint64_t sum = 0;  // Of the bytes just before.
+  };
+  // These two before let_go(). The mark lies so many bytes before the end.
+  Result<Mark> mark(Bytes opening, std::size_t left_bytes) const;
+  // From now on it is only what follows the mark. False if the file is no longer the same just before that.
+  Result<bool> skip_to(const Mark& mark);
+
   Result<Input> open(const Schema* table, ParquetOptions parquet) const;
   // Closes the file if its path can be opened again, since a load may have more files than descriptors. From then on,
   // open() may give another file that has taken the name, which the caller must notice.
@@ -17,19 +28,27 @@ class Snapshot {
     if (has_path_) kept_ = Descriptor();
   }
   const std::string& path() const { return path_; }
+  std::uint64_t inode() const { return inode_; }
 
   // Whether its writer seems not to have finished: it has the file open, may have it open, or has stopped at the end of
   // a block.
   bool seems_unfinished() const { return unfinished_; }
   bool changed_lately() const { return changed_lately_; }
+  // The same for a caller who can wait: it also allows for a writer that opens the file for each write.
+  bool may_go_on() const { return may_go_on_; }
 
  private:
+  Result<std::uint64_t> sum_before(std::int64_t byte) const;
+
   std::string path_;
   Descriptor kept_;
   bool has_path_ = false;
+  std::uint64_t inode_ = 0;
   std::int64_t size_bytes_ = 0;
   bool unfinished_ = false;
   bool changed_lately_ = false;
+  bool may_go_on_ = false;
+  std::optional<Mark> start_;
 };
 
 }  // namespace th::load

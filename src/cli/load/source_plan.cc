@@ -19,6 +19,12 @@ std::unexpected<Error> orphaned(const NamedFile& named) {
                 shell_word(named.name));
 }
 
+std::unexpected<Error> overtaken(const NamedFile& named) {
+  auto refusal = refuse(named, "another command has changed its source while it was being read; load it again");
+  refusal.error().reason = kSourceChanged;
+  return refusal;
+}
+
 bool has_moved_on(const NamedFile& named, const SourceRecord& now) {
   return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
 }
@@ -35,7 +41,24 @@ SourceRecord as_copy(SourceRecord source, std::string name) {
           .copy_of = std::move(source.name)};
 }
 
+template <class Choice>
+void add_choice(CLI::App& command, const char* flag, Choice& target, std::map<std::string, Choice> choices,
+                const char* help) {
+  command
+      .add_option_function<std::string>(
+          flag, [&target, choices](const std::string& word) { target = choices.at(word); }, help)
+      ->check(CLI::IsMember(choices))
+      ->group("Rows without a key");
+}
+
 }  // namespace
+
+void Choices::add_flags(CLI::App& command) {
+  add_choice(command, "--if-changed", if_changed, {{"rotated", IfChanged::rotated}, {"edited", IfChanged::edited}},
+             "For a file that no longer begins with its loaded rows: keep those, or replace them");
+  add_choice(command, "--if-alike", if_alike, {{"copy", IfAlike::copy}, {"other", IfAlike::other}},
+             "For a new file with the first row of a loaded one: send only what it has more, or all");
+}
 
 SourceTicket new_ticket() { return {strong_hash(make_secret()) | 1U, 1}; }
 
@@ -63,6 +86,7 @@ void SourcePlan::want(const SourceRecord& record) {
 Result<> SourcePlan::add(const NamedFile& named) {
   of_files_.emplace_back();
   const auto known = wanted_.find(named.name);
+  if (known != wanted_.end() && known->second.feed) return refuse(named, "its --source names one that is followed");
   const bool is_known = known != wanted_.end() && known->second.numbers_rows();
   // A log has no rows just after its rotation, and nothing is in doubt then.
   if (named.file.rows() == 0)
@@ -85,7 +109,9 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
                   "time. If they are gone or may stay, run `tallyhost source forget` for {}",
                   before.rows, spell_options(before.options), shell_word(before.name));
   }
-  if (record != before) {
+  if (choices_.follows) {
+    TH_TRY(resume_keyed(named, before, record));
+  } else if (record != before) {
     ++record.ticket.generation;
     record.position = 0;
   }
@@ -94,16 +120,36 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   return {};
 }
 
+// The rows that were sent before could undo later changes of their keys. The partitions know those by the generation,
+// so that is random here, unlike the small ones of `load`, and a renamed file takes it along.
+Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const {
+  const CheckedFile& file = named.file;
+  record.inode = file.snapshot().inode();
+  if (before.rows == 0 || !TH_TRY(file.begins_with(before))) {
+    if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
+    record.position = record.ticket.generation = 0;
+    for (const auto& [name, other] : stored_) {
+      const bool is_renamed = other.inode == record.inode;
+      if ((!is_renamed && choices_.if_alike != IfAlike::copy) || other.position < record.position) continue;
+      if (other.first_row != file.first_row(other.columns) || !TH_TRY(file.begins_with(other))) continue;
+      record.position = other.position;
+      if (is_renamed) record.ticket.generation = other.ticket.generation;
+    }
+  }
+  if (record.ticket.generation <= UINT32_MAX) record.ticket.generation = new_ticket().id / 2 + UINT32_MAX + 1;
+  return {};
+}
+
 Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known) {
   const std::optional<SourceRecord> source = source_of(known);
   if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
   if (!source) return orphaned(named);
   if (known.copy_of && named.file.rows() > known.rows && !TH_TRY(named.file.begins_with(*source))) {
-    return refuse(
-        named,
-        "its first {} rows are those of the source {}, and it has grown, but not to that source's {} rows. "
-        "If it only lags behind, it needs no load. If its new rows are others, load them from a file of their own",
-        known.rows, shell_word(source->name), source->rows);
+    return refuse(named,
+                  "its first {} rows are those of the source {}, and it has grown, but not to that source's {} rows. "
+                  "If it only lags behind, it needs no load. If its new rows are others, load them from a file of "
+                  "their own. To correct a row, edit the file that has all of them, and give --if-changed=edited",
+                  known.rows, shell_word(source->name), source->rows);
   }
   go_on_with(named, *source);
   return {};
@@ -112,8 +158,7 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
 Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& known) {
   const CheckedFile& file = named.file;
   const auto stored = stored_.find(known.name);
-  if (stored == stored_.end() || has_moved_on(named, stored->second))
-    return refuse(named, "another command has changed its source while it was being read; load it again");
+  if (stored == stored_.end() || has_moved_on(named, stored->second)) return overtaken(named);
   std::optional<SourceRecord> source = source_of(known);
   if (choices_.if_changed == IfChanged::edited) {
     if (!source) return orphaned(named);

@@ -13,6 +13,10 @@ struct Choices {
   IfChanged if_changed = IfChanged::refuse;
   IfAlike if_alike = IfAlike::refuse;
   bool resend = false;
+  bool follows = false;  // Of a file whose rows have keys too, only the new ones are sent.
+
+  // Those for the first two.
+  void add_flags(CLI::App& command);
 };
 
 // Decides which source each file of a load is, and how the records change. It asks no node.
@@ -45,6 +49,7 @@ class SourcePlan {
 
  private:
   Result<> add_keyed(const NamedFile& named);
+  Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
   // `predecessor` is the id of the source that had its name.

@@ -58,6 +58,15 @@ struct ArchiveReport {
   std::string loss;  // What went missing from it within the last day. May be empty.
 };
 
+// A source that `tallyhost follow` reads, from the node that leads the partition of its record.
+struct FeedReport {
+  std::string table;
+  std::string source;
+  std::int64_t lag_us = 0;
+  bool copying = false;
+  std::uint64_t rejected = 0;
+};
+
 struct NodeReport {
   NodeId id;
   bool reachable = false;
@@ -77,6 +86,7 @@ struct NodeReport {
   std::vector<NodeId> of_other_wire_version;       // As it found when it last dialled them.
   bool looping = false;                            // See Restarts.
   std::optional<ArchiveReport> archive;
+  std::vector<FeedReport> feeds;
 };
 
 struct ClusterReport {

@@ -117,6 +117,17 @@ std::unexpected<Error> about(std::string_view text, Error error) {
 
 }  // namespace
 
+bool can_hold(const Column& column, const Value& value) {
+  const auto integer = [&column](std::int64_t number) {
+    if (column.type == ColumnType::timestamp) return number >= kYear0Us && number < kYear10000Us;
+    return column.type != ColumnType::decimal || in_range(column, number).has_value();
+  };
+  return std::visit(
+      Overloaded{[](std::monostate) { return true; }, integer, [](double number) { return std::isfinite(number); },
+                 [](std::string_view text) { return read_text(text).has_value(); }},
+      value);
+}
+
 Result<Value> CellReader::read(const Column& column, std::string_view text, std::uint64_t line) {
   Result<Value> value = convert(column, text, options_.decimal_mark, line, /*literal=*/false);
   if (!value) return about(text, std::move(value).error());

@@ -35,6 +35,9 @@ inline std::optional<std::int64_t> plain_integer(const Column& column, std::stri
   return error == std::errc() && end == text.end() && fits ? std::optional(value) : std::nullopt;
 }
 
+// Whether some text could have been read as this value, which is null or of the column's kind.
+bool can_hold(const Column& column, const Value& value);
+
 // Turns the text of one body's cells into values, and keeps what they show of its decimal mark.
 class CellReader {
  public:

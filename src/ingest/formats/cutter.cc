@@ -1,12 +1,11 @@
 #include "ingest/formats/cutter.h"
 
 #include "ingest/formats/bad_input.h"
-#include "ingest/formats/csv_header.h"
 #include "ingest/formats/csv_records.h"
 #include "ingest/formats/encoding.h"
-#include "ingest/formats/folder_columns.h"
 #include "ingest/formats/json_records.h"
 #include "ingest/formats/read_rows.h"
+#include "ingest/formats/records.h"
 
 namespace th {
 namespace {
@@ -18,16 +17,9 @@ constexpr std::size_t kMaxUncutBytes = 3 * kMaxRowBytes;
 
 Result<> Cutter::read_start() {
   pending_ = Bytes(TH_TRY(text_of(pending_)));
-  if (format_ == Format::csv) {
-    const FolderColumns folders = TH_TRY(FolderColumns::open(schema_, options_));
-    const CsvHeader header =
-        TH_TRY(find_header(folders.relax(as_in_files(options_.keys_suffice ? with_optional_values(schema_) : schema_)),
-                           options_, pending_));
-    delimiter_ = header.delimiter;
-    opening_bytes_ = header.end;
-  } else if (const std::size_t first = pending_.find_first_not_of(" \t\r\n"); pending_[first] == '[') {
-    opening_bytes_ = first + 1;
-  }
+  const Opening opening = TH_TRY(find_opening(schema_, format_, options_, pending_));
+  opening_bytes_ = opening.size_bytes;
+  delimiter_ = opening.delimiter;
   return {};
 }
 

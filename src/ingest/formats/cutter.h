@@ -16,9 +16,9 @@ struct Piece {
 // because it is malformed goes to the reader, which names the fault.
 class Cutter {
  public:
-  // The options outlive the cutter.
-  Cutter(Schema schema, Format format, const ReadOptions& options)
-      : schema_(std::move(schema)), format_(format), options_(options) {}
+  // The options outlive the cutter. `skipped_lines` were left out after the text's opening.
+  Cutter(Schema schema, Format format, const ReadOptions& options, std::uint64_t skipped_lines = 0)
+      : schema_(std::move(schema)), format_(format), options_(options), skipped_lines_(skipped_lines) {}
 
   // Takes the next bytes, which at first must reach past the header. Gives nothing while no row is complete.
   Result<std::optional<Piece>> add(std::string_view bytes);
@@ -44,7 +44,7 @@ class Cutter {
   char delimiter_ = 0;
   Bytes pending_;  // Always starts with what every piece does.
   std::size_t opening_bytes_ = 0;
-  std::uint64_t skipped_lines_ = 0;
+  std::uint64_t skipped_lines_;
 };
 
 }  // namespace th

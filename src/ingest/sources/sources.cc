@@ -37,8 +37,12 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
 
 }  // namespace
 
+PartitionId keeper_of_sources(TableId table, std::uint32_t partitions) {
+  return partition_for(std::int64_t{table.value}, partitions);
+}
+
 Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write) {
-  return {group_of(partition_for(std::int64_t{table.value}, partitions)),
+  return {group_of(keeper_of_sources(table, partitions)),
           encode(PartitionCommand(UseSources{table, std::move(request), write}))};
 }
 

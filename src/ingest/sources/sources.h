@@ -10,7 +10,8 @@ inline constexpr std::size_t kMostSourceRequestBytes = 128_KiB;
 // Of the names, and of the first rows, in one FindSources. That bounds its answer.
 inline constexpr std::size_t kMostSoughtSources = 256;
 
-// For the partition that keeps the records of the table's sources.
+// The partition that keeps the records of the table's sources.
+PartitionId keeper_of_sources(TableId table, std::uint32_t partitions);
 Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 

@@ -21,6 +21,13 @@ PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
                            : partition_for(std::get<std::string_view>(key), partitions);
 }
 
+bool same_key(const Schema& schema, std::span<const Value> row, std::span<const Value> other) {
+  return std::ranges::all_of(schema.primary_key, [&](ColumnId column) {
+    const std::size_t at = position_of(schema, column);
+    return row[at] == other[at];
+  });
+}
+
 Result<PartitionKey> parse_partition_key(const Schema& schema, std::string_view text, std::uint32_t partitions) {
   const Column& column = *schema.find(schema.partition_by);
   // A file may spell a number as 101,102,103, but here that is more likely three keys.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "rows/column/schema.h"
 
 namespace th {
@@ -8,6 +10,8 @@ std::size_t position_of(const Schema& schema, ColumnId column);
 // An empty list of values of the partition column.
 abi::Values no_keys(const Schema& schema);
 PartitionId partition_of_key(const Value& key, std::uint32_t partitions);
+
+bool same_key(const Schema& schema, std::span<const Value> row, std::span<const Value> other);
 
 // One value of a table's partition column.
 struct PartitionKey {

@@ -49,7 +49,10 @@ ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
 class Spans {
  public:
   Spans(const std::optional<SourcePlace>& place, std::uint64_t position) {
-    if (place) whole_ = {place->ticket, position, place->after, place->after};
+    if (!place) return;
+    whole_ = {place->ticket, position, place->after, place->after};
+    // A followed file whose rows have keys has no id, but a random generation.
+    if (place->ticket.id == 0) whole_->ticket.id = place->ticket.generation;
   }
 
   // Shares are numbered in the order of their first rows.

@@ -1,0 +1,55 @@
+# Following a log exactly once
+
+A user had to write a consumer, and could not make it exact. The position lies in one partition and the rows in all, so after a crash some changes are sent again. With plain replaces the table ends right, but rows go back to earlier values meanwhile.
+Worse, a request of the dead consumer that lay on a paused node can overwrite a later value for good.
+
+| Option | Verdict |
+|---|---|
+| Replaces and deletes over HTTP, under keys made from positions | A new follower cuts its batches elsewhere, so the keys do not match. Each change from a delete to an insert also costs a round trip |
+| Require `version_by`, and fill it with the position | A column in every table, a remembered version for every delete, and no way to truncate |
+| The ranges that files use, over a count of changes | Kafka's partitions interleave differently on each reading, and compaction changes the count |
+| **One entry a partition with changes of all kinds, and the last position of each lane there** | Built |
+
+The record is checked and advanced by the request that brings the next batch, so a batch takes two commits. The follower parses the values itself, since it must set one bad record aside; the node checks them again.
+A partition keeps only the last change of each key, and so makes one deletion and one write a batch.
+
+## Moves
+
+A row that gets another partition key touches two logs. If both shares were sent at once, a slow partition would keep the old row beside the new one for as long as it is slow. So the erasures of moves go first, in a third round that moves no position.
+A call reads partitions at slightly different moments, so it can miss a moving row, or in principle meet it twice. Only transactions across partitions would end that.
+
+PostgreSQL leaves an unchanged long text out of an update. Refusing every table with a text column unless it has `REPLICA IDENTITY FULL` would refuse most, and asking the database gives a later value. So the partition fills it in from the stored row. For a move, the follower reads the old row first.
+
+## The first copy
+
+Its snapshot dies with its connection. Emptying the table before a second attempt would erase the rows of other writers, so the slot stays, and its log is applied over the later copy.
+
+A server's usual shutdown waits until its follower has flushed all. Holding the log back for the archive would therefore have kept it from stopping. Most reports now name no flushed position, and the server then goes by the received one.
+A table that is swapped for another of its name only falls silent in the log, with a lag of zero, so the follower looks every five seconds.
+
+## A folder
+
+Files go through `load`, and not through feeds, so that a load and a follower know the same sources and double nothing. Two things were added: a checked file can go on from where it ended, since its hash can be extended, and bad rows are found by halving a piece.
+Rotation was the hard part for tables with a key, and these came from reading the code, not from a failed run:
+
+- A listing can miss the renamed log while its successor is already there. A file that is new under its name now waits for the next scan.
+- A renamed log would have been sent again over later values. Its record has the inode, and passes its position on.
+- A paused follower that wakes can make the record longer than the other's view of the file, which looked like an edit.
+
+## Figures
+
+`bench/follow --seconds 15 --rounds 2 --backlog 400000`, one run. Three nodes with 12 partitions, the source, the follower and the Python writer shared four cores of a machine at a load of about 70. Rows have three integers.
+
+| | PostgreSQL | Kafka's mock | A growing file |
+|---|---|---|---|
+| Delay at 20,000 changes/s: p50; p99 of 150 | 42; 66 ms | 45; 88 ms | 56; 115 ms |
+| CPU a change: the follower; the nodes, with the reads that watch | 3.3; 17 µs | 3.6; 17 µs | 1.8; 14 µs |
+| A backlog of 400,000, from the start of the command | 0.8 s, as a copy | 1.6 s | 1.0 s |
+| Equal after ten faults, at changes/s | 19,751 | 18,830 | 19,891 |
+
+Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a second in each partition. No other gap was measured.
+
+## What went wrong
+
+- Kafka first took 17 s for that backlog, with a p99 of 418 ms. The cause was the mock, which answers a fetch with one producer's batch for each partition, and a producer that made tiny ones.
+- The property test found that two partial updates of an absent row added up to a whole one if they shared a batch, and not otherwise. The result no longer depends on where batches are cut.

@@ -1,0 +1,118 @@
+#include "cli/follow/change_sink.h"
+
+#include "tallyhost/abi/chunk.h"
+
+namespace th::follow {
+namespace {
+
+// A batch costs each partition that it touches one entry, whatever its size. This allows 50 a second.
+constexpr Duration kBatchGap = 20ms;
+// One record adds up to two rows of 1 MiB beyond these.
+constexpr std::size_t kBatchBytes = kMostChangeBytes / 4;
+constexpr std::size_t kBatchChanges = kMostChanges / 2;
+
+}  // namespace
+
+ChangeSink::ChangeSink(Follower& follower, bool by_version, Spell spell)
+    : follower_(follower),
+      schema_(follower.table().schema()),
+      by_version_(by_version),
+      spell_(std::move(spell)),
+      state_(follower.state()),
+      rows_(schema_) {}
+
+void ChangeSink::reach(std::uint32_t lane, FeedPosition position) {
+  state_.positions.at(lane) = std::max(state_.positions.at(lane), position);
+}
+
+Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
+  if (has_passed(change.lane, change.position)) return {};
+  const bool clears = change.kind == RowChange::Kind::clear;
+  reach(change.lane, change.position);
+  other_bytes_ += change.kept.size() * abi::kMaxStringBytes;
+  state_.changes += change.kind == RowChange::Kind::leave ? 0 : 1;
+  changes_.push_back(std::move(change));
+  clears ? rows_.append(std::vector<Value>(schema_.columns.size())) : rows_.append(row);
+  // Every partition is empty before any gets a later row.
+  return clears ? flush() : Result<>();
+}
+
+Result<> ChangeSink::truncate(std::uint32_t lane, FeedPosition position) {
+  TH_TRY(flush());
+  const Result<> allowed =
+      state_.positions.size() == 1
+          ? follower_.check_sole_source()
+          : fail(Code::bad_request, "bad_row", "a truncation has no order with the messages of the other partitions");
+  if (allowed) return add({RowChange::Kind::clear, lane, position});
+  return allowed.error().code == Code::bad_request ? reject(lane, position, allowed.error(), "TRUNCATE") : allowed;
+}
+
+Result<> ChangeSink::reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text) {
+  BadRecord record{spell_(lane, position), std::move(cause), std::move(text)};
+  if (follower_.options().rejects.empty()) return follower_.reject({&record, 1});
+  other_bytes_ += record.text.size() + record.cause.detail.size();
+  rejects_.push_back(std::move(record));
+  ++state_.rejected;
+  return {};
+}
+
+bool ChangeSink::is_full() const {
+  return rows_.size_bytes() + other_bytes_ >= kBatchBytes || changes_.size() >= kBatchChanges;
+}
+
+Result<> ChangeSink::send_if_due(bool idle) {
+  if (is_full()) return start_sending();
+  const auto waited = Clock::now() - last_sent_;
+  const bool is_due = waited >= (idle && !changes_.empty() ? kBatchGap : kReportInterval);
+  return is_due && state_.positions.front() >= state_.sent ? flush() : Result<>();
+}
+
+Result<> ChangeSink::flush() {
+  TH_TRY(start_sending());
+  return await_sending();
+}
+
+Result<> ChangeSink::finish(const Result<>& outcome) {
+  TH_TRY(flush());
+  TH_TRY(flush());
+  return outcome;
+}
+
+Result<> ChangeSink::start_sending() {
+  TH_TRY(await_sending());
+  TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
+  last_sent_ = Clock::now();
+  other_bytes_ = 0;
+  if (changes_.empty()) {
+    TH_TRY(failure_ = follower_.save(state_));
+    saved_ = state_.positions.front();
+    return {};
+  }
+  saving_ = follower_.state().positions.front();
+  if (state_.positions.size() == 1) state_.sent = std::max(state_.sent, changes_.back().position);
+  ChangeBatch batch{std::exchange(changes_, {}), std::exchange(rows_, RowBatchBuilder(schema_)).finish(), by_version_};
+  sending_ = std::async(std::launch::async, &Follower::send, &follower_, std::move(batch), state_);
+  return {};
+}
+
+Result<> ChangeSink::await_sending() {
+  if (!sending_.valid()) return failure_;
+  const Result<ChangesOutcome> outcome = sending_.get();
+  if (!outcome) return failure_ = std::unexpected(outcome.error());
+  saved_ = saving_;
+  // The row may have expired, or the copy may be from after its delete.
+  if (schema_.retention_s > 0 || follower_.state().copying) return {};
+  for (const RowChange& patch : outcome->unmatched) {
+    const BadRecord record{
+        spell_(patch.lane, patch.position),
+        {Code::conflict, "row_missing",
+         "an update lacks a long value that it left alone, and the table has no row to take it from"}};
+    // Later changes are stored already, so a stop would not come again.
+    fmt::print(stderr, "{}: {}. The row stays absent.\n", record.position, record.cause.detail);
+    if (!follower_.options().rejects.empty()) rejects_.push_back(record);
+    ++state_.rejected;
+  }
+  return {};
+}
+
+}  // namespace th::follow

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <future>
+
+#include "cli/follow/follower.h"
+
+namespace th::follow {
+
+// Gathers the changes that are read from a log into batches, and stores one batch after another. One thread.
+//
+// Nothing else may use the follower unless it has just flushed, as it sends a full batch while the next is being read.
+class ChangeSink {
+ public:
+  using Spell = std::function<std::string(std::uint32_t lane, FeedPosition position)>;
+
+  // See ChangeBatch::by_version.
+  ChangeSink(Follower& follower, bool by_version, Spell spell);
+
+  const Schema& schema() const { return schema_; }
+  // Of the first lane, in the feed's record.
+  FeedPosition saved() const { return saved_; }
+  // As it will be once all that was added is stored. The caller moves it past what changes no row.
+  FeedState& state() { return state_; }
+  void reach(std::uint32_t lane, FeedPosition position);
+  bool has_passed(std::uint32_t lane, FeedPosition position) const { return position <= state_.positions.at(lane); }
+
+  // The positions of a lane ascend. A clear needs no row.
+  Result<> add(RowChange change, std::span<const Value> row = {});
+  // For a source that has been emptied. It is a bad record if that could erase other rows.
+  Result<> truncate(std::uint32_t lane, FeedPosition position);
+  // It is an error unless there is a file of rejects.
+  Result<> reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text);
+
+  // To call between two records. With `idle`, the source has no more just now.
+  Result<> send_if_due(bool idle);
+  // Stores all that was added.
+  Result<> flush();
+  // The same, and saves the state. Then it gives the outcome of the reading.
+  Result<> finish(const Result<>& outcome);
+
+ private:
+  bool is_full() const;
+  Result<> start_sending();
+  Result<> await_sending();
+
+  Follower& follower_;
+  const Schema& schema_;
+  const bool by_version_;
+  const Spell spell_;
+  FeedState state_;
+  std::vector<RowChange> changes_;
+  RowBatchBuilder rows_;
+  std::size_t other_bytes_ = 0;  // Of rejects, and of the values that patches keep.
+  std::vector<BadRecord> rejects_;
+  Clock::time_point last_sent_;
+  FeedPosition saved_;
+  FeedPosition saving_;  // With the batch that is being sent.
+  Result<> failure_;     // After a batch has failed, no later one may be sent.
+  std::future<Result<ChangesOutcome>> sending_;
+};
+
+}  // namespace th::follow

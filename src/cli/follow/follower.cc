@@ -1,0 +1,179 @@
+#include "cli/follow/follower.h"
+
+#include <absl/time/clock.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/cluster_view.h"
+#include "cli/descriptors.h"
+#include "cli/printing.h"
+
+namespace th::follow {
+namespace {
+
+constexpr Duration kShortestRetryPause = 100ms;
+constexpr Duration kLongestRetryPause = 2s;
+// Each try that fails has lost to another command.
+constexpr int kMostTries = 16;
+
+std::atomic<bool> stopping = false;
+
+}  // namespace
+
+void stop_on_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int /*number*/) { stopping = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction before{};
+    sigaction(number, nullptr, &before);
+    if (before.sa_handler != SIG_IGN) sigaction(number, &action, nullptr);  // As under nohup.
+  }
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+}
+
+bool is_stopping() { return stopping; }
+
+void pause_for(Duration time) {
+  for (const auto end = Clock::now() + time; !stopping && Clock::now() < end;)
+    std::this_thread::sleep_until(std::min(end, Clock::now() + kShortestRetryPause));
+}
+
+Result<Follower> Follower::open(const Options& options, std::string name) {
+  Client client = TH_TRY(Client::open(options.client));
+  load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  client.outlast_restarts();
+  Follower follower(options, std::move(client), std::move(table), std::move(name));
+  if (!options.rejects.empty()) {
+    follower.rejects_ = Descriptor(::open(options.rejects.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    if (!follower.rejects_) return system_failure("open", options.rejects, errno);
+  }
+  std::ignore = TH_TRY(follower.read_record());
+  return follower;
+}
+
+Result<std::optional<SourceRecord>> Follower::read_record() {
+  const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
+  ticket_ = {};
+  state_ = {};
+  if (found.empty()) return std::nullopt;
+  const SourceRecord& record = found.front();
+  if (!record.feed)
+    return fail(Code::conflict, "bad_source", "{} is the name of a loaded file; give another --source", name_);
+  ticket_ = record.ticket;
+  state_ = *record.feed;
+  return record;
+}
+
+Result<> Follower::take_over() {
+  for (int tries = 1;; ++tries) {
+    const SourceTicket wanted = ticket_.id != 0 ? SourceTicket{ticket_.id, ticket_.generation + 1} : load::new_ticket();
+    const auto taken = table_.use(client_, TakeFeed{name_, wanted, absl::ToUnixMicros(absl::Now())});
+    if (taken && taken->size() != 1) return not_from_a_node();
+    if (taken) {
+      ticket_ = wanted;
+      state_ = taken->front().feed.value_or(FeedState());
+      saves_ = state_.saves;
+      return {};
+    }
+    if (taken.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(taken.error());
+    std::ignore = TH_TRY(read_record());
+  }
+}
+
+Result<> Follower::forget() {
+  if (const std::optional<SourceRecord> record = TH_TRY(read_record()))
+    TH_TRY(table_.change_sources(client_, std::array{SourceChange{.expected = record}}));
+  fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));
+  return {};
+}
+
+Result<> Follower::check_sole_source() {
+  for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
+    if (other.name == name_ || other.name == kAdoptionMark) continue;
+    return fail(
+        Code::bad_request, "other_sources",
+        "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",
+        printable(other.name));
+  }
+  return {};
+}
+
+Result<std::uint32_t> Follower::partitions() {
+  if (partitions_ == 0)
+    partitions_ = static_cast<std::uint32_t>(TH_TRY(view_cluster(client_, load::kPatience)).partitions);
+  return partitions_;
+}
+
+Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
+  state_.saves = saves_ + 1;
+  state_.sent = next.sent;
+  const FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
+                            static_cast<std::uint32_t>(table_.schema().columns.size()),
+                            std::move(batch)};
+  while (true) {
+    Result<ChangesOutcome> outcome = table_.apply(client_, request);
+    if (outcome) {
+      ++saves_;
+      state_ = std::move(next);
+      return outcome;
+    }
+    if (!outcome.error().retryable() || stopping) return outcome;
+    fmt::print(stderr, "Still waiting for the cluster: {}\n", outcome.error().detail);
+  }
+}
+
+Result<> Follower::save(FeedState state) {
+  state_ = std::move(state);
+  std::ignore = TH_TRY(send({}, state_));
+  return {};
+}
+
+Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
+  std::string told;
+  for (Duration pause = kShortestRetryPause; !stopping; pause = std::min(2 * pause, kLongestRetryPause)) {
+    const auto began = Clock::now();
+    // A follower that has been fenced must learn that before it takes anything from its successor.
+    Result<> outcome = save(state_);
+    if (outcome) outcome = session();
+    if (outcome) break;
+    if (outcome.error().reason == kTableAltered) {
+      TH_TRY(table_.read_again(client_));
+      continue;
+    }
+    if (!outcome.error().retryable()) return outcome;
+    if (Clock::now() - began > kLongestRetryPause) pause = kShortestRetryPause;
+    if (std::exchange(told, outcome.error().detail) != outcome.error().detail || pause == kShortestRetryPause)
+      fmt::print(stderr, "Trying again: {}\n", printable(told));
+    pause_for(pause);
+  }
+  return {};
+}
+
+Result<> Follower::reject(std::span<const BadRecord> records) const {
+  using Json = nlohmann::ordered_json;
+  std::string lines;
+  for (const BadRecord& record : records) {
+    const Error cause = load::explain(record.position, false, record.cause).error();
+    if (!rejects_) {
+      return fail(Code::bad_request, cause.reason, "{}. To set such records aside and go on, give --rejects FILE",
+                  printable(cause.detail));
+    }
+    const Json line{{"source", name_},
+                    {"position", record.position},
+                    {"cause", cause.detail.substr(record.position.size() + 2)},
+                    {"record", record.text}};
+    lines += line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  }
+  if (lines.empty()) return {};
+  TH_TRY(write_fully(rejects_, lines, options_->rejects));
+  // A pipe or a terminal has nothing to sync.
+  if (fdatasync(rejects_.get()) != 0 && errno != EINVAL) return system_failure("sync", options_->rejects, errno);
+  return {};
+}
+
+}  // namespace th::follow

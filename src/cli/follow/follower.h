@@ -1,0 +1,73 @@
+#pragma once
+
+#include "cli/follow/options.h"
+#include "ingest/sources/feed_protocol.h"
+
+namespace th::follow {
+
+using Clock = std::chrono::steady_clock;
+
+// From now on, the first SIGINT, SIGTERM or SIGHUP asks the follower to finish its batch and return.
+void stop_on_signals();
+bool is_stopping();
+// It ends early if the follower is stopping.
+void pause_for(Duration time);
+
+// While nothing changes, the record is told so this often. That is the lag of an idle source.
+inline constexpr Duration kReportInterval = 1s;
+
+struct BadRecord {
+  std::string position;  // As the source's own tools spell it.
+  Error cause;
+  std::string text;
+};
+
+// The one follower of a feed: it holds the latest ticket of the feed's record. One thread at a time.
+class Follower {
+ public:
+  // The options outlive it.
+  static Result<Follower> open(const Options& options, std::string name);
+
+  const Options& options() const { return *options_; }
+  const load::RemoteTable& table() const { return table_; }
+  Client& client() { return client_; }
+  const std::string& name() const { return name_; }
+  std::uint64_t id() const { return ticket_.id; }
+  // As of the last batch that is stored. It is empty for a feed without a record.
+  const FeedState& state() const { return state_; }
+
+  // Makes the record if there is none, and fences every earlier follower.
+  Result<> take_over();
+  Result<> forget();
+  // For what erases all rows of the table.
+  Result<> check_sole_source();
+  Result<std::uint32_t> partitions();
+
+  // Saves state() in the record, and stores the batch, after which the state is `next`. It waits for as long as the
+  // cluster is away.
+  Result<ChangesOutcome> send(ChangeBatch batch, FeedState next);
+  // Saves this state at once.
+  Result<> save(FeedState state);
+
+  // Runs the session until it succeeds: again if the table is altered, or after an error that may pass.
+  Result<> keep_trying(const std::function<Result<>()>& session);
+  // Appends them to the file of rejects, durably. Without one, the first is the error.
+  Result<> reject(std::span<const BadRecord> records) const;
+
+ private:
+  Follower(const Options& options, Client client, load::RemoteTable table, std::string name)
+      : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
+  Result<std::optional<SourceRecord>> read_record();
+
+  const Options* options_;
+  Client client_;
+  load::RemoteTable table_;
+  std::string name_;
+  SourceTicket ticket_;
+  FeedState state_;
+  std::uint64_t saves_ = 0;  // That the record has taken.
+  std::uint32_t partitions_ = 0;
+  Descriptor rejects_;
+};
+
+}  // namespace th::follow

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cli/load/source_plan.h"
+
+namespace th::follow {
+
+struct Options {
+  ClientOptions client;
+  std::string table;
+  std::string place;    // A URL or a folder.
+  std::string rejects;  // A path. Without one, a bad record is an error.
+  load::Reading reading;
+  bool end = false;
+  // For PostgreSQL.
+  std::string from;
+  std::string publication;
+  bool copy_again = false;
+  // For Kafka.
+  std::string kafka_config;
+  bool skip_lost = false;
+  // For a folder.
+  load::Choices choices;
+
+  // The name that --source gives, or else this one.
+  std::string source_or(const std::string& name) const {
+    return reading.file.read.contains("source") ? reading.file.read.at("source") : name;
+  }
+};
+
+// Adds `follow`. Both programs have it: `tallyhost` only checks the arguments, and then runs `tallyhost-follow`, so
+// that no node loads the libraries of PostgreSQL and Kafka.
+void add_command(CLI::App& app, std::function<Result<>(const Options&)> run);
+
+// Each returns once a signal has stopped it, or with an error that waiting cannot mend.
+Result<> follow_postgres(const Options& options);
+Result<> follow_kafka(const Options& options);
+Result<> follow_folder(const Options& options);
+
+}  // namespace th::follow

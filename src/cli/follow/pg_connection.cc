@@ -1,0 +1,132 @@
+#include "cli/follow/pg_connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <poll.h>
+
+#include <array>
+
+#include "base/contains.h"
+#include "cli/follow/follower.h"
+
+namespace th::follow {
+namespace {
+
+constexpr Duration kStopCheckInterval = 100ms;
+
+// By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use.
+bool may_pass(std::string_view state) {
+  return state == "55006" || contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
+}
+
+}  // namespace
+
+std::string spell_lsn(Lsn lsn) { return fmt::format("{:X}/{:X}", lsn >> 32, lsn & UINT32_MAX); }
+
+Lsn parse_lsn(const std::string& text) {
+  const std::size_t slash = text.find('/');
+  std::uint32_t high = 0;
+  std::uint32_t low = 0;
+  const bool fits = slash != std::string::npos && absl::SimpleHexAtoi(text.substr(0, slash), &high) &&
+                    absl::SimpleHexAtoi(text.substr(slash + 1), &low);
+  return fits ? Lsn{high} << 32 | low : 0;
+}
+
+Result<PgConnection> PgConnection::open(const std::string& url, Use use) {
+  // The URL overrides what stands before it. With these, a server that has vanished is noticed within half a minute.
+  const std::array<std::pair<const char*, const char*>, 9> settings{
+      {{"fallback_application_name", "tallyhost"},
+       {"connect_timeout", "10"},
+       {"keepalives_idle", "10"},
+       {"keepalives_interval", "5"},
+       {"tcp_user_timeout", "30000"},
+       {"dbname", url.c_str()},
+       {"replication", use == Use::replication ? "database" : "off"},
+       {"client_encoding", "UTF8"},
+       {nullptr, nullptr}}};
+  std::vector<const char*> names;
+  std::vector<const char*> values;
+  for (const auto& [name, value] : settings) {
+    names.push_back(name);
+    values.push_back(value);
+  }
+  PgConnection opened(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
+  if (PQstatus(opened.connection_.get()) != CONNECTION_OK) return opened.failure();
+  // Without row security, a copy that a policy would cut short fails.
+  std::ignore = TH_TRY(opened.run(
+      "SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3; "
+      "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET client_min_messages = error"));
+  return opened;
+}
+
+Result<std::string> PgConnection::literal(std::string_view text) {
+  const decltype(message_) escaped(PQescapeLiteral(connection_.get(), text.data(), text.size()), PQfreemem);
+  if (!escaped) return fail(Code::bad_request, "usage", "{}", failure().error().detail);
+  return escaped.get();
+}
+
+Result<PgConnection::Rows> PgConnection::execute(const std::string& statement) {
+  if (PQsendQuery(connection_.get(), statement.c_str()) == 0) return failure();
+  return await_result();
+}
+
+// Gives the last statement's. Making a slot waits for every open transaction, so a signal ends the wait.
+Result<PgConnection::Rows> PgConnection::await_result() {
+  Result<Rows> rows;
+  while (true) {
+    while (PQisBusy(connection_.get()) != 0) {
+      if (is_stopping()) return fail(Code::unavailable, "stopped", "the command was stopped");
+      if (const Result<> read = await_input(kStopCheckInterval); !read)
+        return rows ? std::unexpected(read.error()) : rows;
+    }
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_.get()), PQclear);
+    const ExecStatusType status = PQresultStatus(result.get());
+    if (!result || status == PGRES_COPY_OUT || status == PGRES_COPY_BOTH) return rows;
+    if (rows && status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) rows = failure(result.get());
+    if (!rows) continue;
+    rows->assign(static_cast<std::size_t>(PQntuples(result.get())), {});
+    for (int number = 0; auto& row : *rows) {
+      for (int field = 0; field < PQnfields(result.get()); ++field)
+        row.emplace_back(PQgetvalue(result.get(), number, field));
+      ++number;
+    }
+  }
+}
+
+Result<> PgConnection::await_input(Duration timeout) {
+  pollfd readable{.fd = PQsocket(connection_.get()), .events = POLLIN};
+  if (timeout > 0us) poll(&readable, 1, static_cast<int>(timeout / 1ms));
+  return PQconsumeInput(connection_.get()) != 0 ? Result<>() : failure();
+}
+
+Result<PgConnection::Received> PgConnection::receive(Duration timeout) {
+  char* bytes = nullptr;
+  int size = PQgetCopyData(connection_.get(), &bytes, /*async=*/1);
+  if (size == 0) {
+    TH_TRY(await_input(timeout));
+    size = PQgetCopyData(connection_.get(), &bytes, /*async=*/1);
+  }
+  message_.reset(bytes);
+  if (size > 0) return Received{std::string_view(bytes, static_cast<std::size_t>(size))};
+  if (size == 0) return Received{};
+  if (size != -1) return failure();
+  std::ignore = TH_TRY(await_result());
+  return Received{.ended = true};
+}
+
+Result<> PgConnection::send(std::string_view message) {
+  const bool sent = PQputCopyData(connection_.get(), message.data(), static_cast<int>(message.size())) == 1 &&
+                    PQflush(connection_.get()) == 0;
+  return sent ? Result<>() : failure();
+}
+
+std::unexpected<Error> PgConnection::failure(const PGresult* result) const {
+  const char* const state = PQresultErrorField(result, PG_DIAG_SQLSTATE);
+  std::string text = result != nullptr ? PQresultErrorMessage(result) : PQerrorMessage(connection_.get());
+  std::ranges::replace_if(text, absl::ascii_iscntrl, ' ');
+  absl::RemoveExtraAsciiWhitespace(&text);
+  return fail(state == nullptr || may_pass(state) ? Code::unavailable : Code::failed, "postgres", "PostgreSQL: {}",
+              text);
+}
+
+}  // namespace th::follow

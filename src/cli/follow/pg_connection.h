@@ -1,0 +1,53 @@
+#pragma once
+
+#include <postgresql/libpq-fe.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+
+namespace th::follow {
+
+using Lsn = std::uint64_t;  // A place in PostgreSQL's log.
+std::string spell_lsn(Lsn lsn);
+// Zero for anything else than an LSN.
+Lsn parse_lsn(const std::string& text);
+
+// A connection for logical replication, which also takes SQL. Values come as text, spelled the same on any server.
+// An error is Code::unavailable if it may pass. One thread.
+class PgConnection {
+ public:
+  using Rows = std::vector<std::vector<std::string>>;  // A null is empty.
+
+  enum class Use : std::uint8_t { replication, only_sql };
+  static Result<PgConnection> open(const std::string& url, Use use = Use::replication);
+
+  // After COPY or START_REPLICATION, it gives no rows, and receive() has the data.
+  template <class... Arguments>
+  Result<Rows> run(fmt::format_string<Arguments...> statement, Arguments&&... arguments) {
+    return execute(fmt::format(statement, std::forward<Arguments>(arguments)...));
+  }
+  Result<std::string> literal(std::string_view text);
+
+  struct Received {
+    std::optional<std::string_view> message;  // It lasts until the next call.
+    bool ended = false;
+  };
+  // Waits up to `timeout` if no message has arrived.
+  Result<Received> receive(Duration timeout);
+  Result<> send(std::string_view message);
+
+ private:
+  explicit PgConnection(PGconn* connection) : connection_(connection, PQfinish) {}
+  Result<Rows> execute(const std::string& statement);
+  Result<Rows> await_result();
+  Result<> await_input(Duration timeout);
+  std::unexpected<Error> failure(const PGresult* result = nullptr) const;
+
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+  std::unique_ptr<char, decltype(&PQfreemem)> message_{nullptr, PQfreemem};
+};
+
+}  // namespace th::follow

@@ -1,0 +1,187 @@
+#include "cli/follow/pg_table.h"
+
+#include <set>
+
+#include "base/contains.h"
+#include "ingest/formats/bad_input.h"
+#include "ingest/formats/column_names.h"
+
+namespace th::follow {
+namespace {
+
+template <class... Arguments>
+std::unexpected<Error> unfit(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return fail(Code::conflict, "unfit_source", why, std::forward<Arguments>(arguments)...);
+}
+
+// For each column of the schema, the place of its name. An exact name goes before a loose one.
+template <class Named, class NameOf>
+std::vector<std::optional<std::size_t>> match(const Schema& schema, const Named& named, NameOf name_of) {
+  const ColumnNames names(schema);
+  std::vector<std::optional<std::size_t>> places(schema.columns.size());
+  for (std::size_t at = 0; at < named.size(); ++at) {
+    const std::string& name = std::invoke(name_of, named[at]);
+    const std::optional<std::size_t> column = names.find(name);
+    if (column && (!places[*column] || schema.columns[*column].name == name)) places[*column] = at;
+  }
+  return places;
+}
+
+// `key` is an array of names. The log has the old values of each partition's own identity.
+Result<> check_key(PgConnection& connection, const PgTable& table, const std::string& key, const std::string& listed) {
+  const std::string indexed =
+      "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid "
+      "AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))";
+  const auto unique = TH_TRY(connection.run(
+      "SELECT FROM pg_index WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
+      "AND indexprs IS NULL AND {} <@ {}",
+      table.id, indexed, key));
+  if (unique.empty()) {
+    return unfit(
+        "no unique index of {0} lies within the primary key here, so two of its rows could become one. Run: "
+        "CREATE UNIQUE INDEX ON {0} ({1})",
+        table.name, listed);
+  }
+  const auto blind = TH_TRY(connection.run(
+      "SELECT oid::regclass FROM pg_class c WHERE (oid = {0} OR oid IN (SELECT relid FROM pg_partition_tree({0}))) "
+      "AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND "
+      "(relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident) AND {1} @> {2})",
+      table.id, indexed, key));
+  if (blind.empty()) return {};
+  std::string fix;
+  for (const auto& row : blind) fix += fmt::format(" ALTER TABLE {} REPLICA IDENTITY FULL;", row.at(0));
+  return unfit(
+      "the replica identity of {} does not include ({}), so its log cannot say where a changed row was. Run:{}",
+      table.name, listed, fix);
+}
+
+}  // namespace
+
+Result<PgTable> PgTable::find(PgConnection& connection, const std::string& name) {
+  const auto found =
+      TH_TRY(connection.run("SELECT c.oid, format('%I.%I', nspname, relname), current_database(), relkind FROM "
+                            "pg_class c JOIN pg_namespace n "
+                            "ON n.oid = relnamespace WHERE c.oid = coalesce(to_regclass(quote_ident({0})), "
+                            "to_regclass({0})) AND relkind IN ('r', 'p')",
+                            TH_TRY(connection.literal(name))));
+  if (found.empty()) return unfit("PostgreSQL has no table {}; name it with --from", name);
+  const auto& row = found.front();
+  return PgTable{static_cast<std::uint32_t>(std::stoul(row.at(0))), row.at(1), row.at(2), row.at(3) == "p"};
+}
+
+Result<std::vector<std::string>> PgTable::check(PgConnection& connection, const Schema& schema,
+                                                const ReadOptions& options) const {
+  if (TH_TRY(connection.run("SHOW wal_level")).at(0).at(0) != "logical")
+    return unfit("PostgreSQL keeps no log of changes. Run ALTER SYSTEM SET wal_level = logical, and restart it");
+  enum Field : std::uint8_t { kName, kSpelled, kLiteral, kGenerated, kLacksZone };
+  const auto theirs = TH_TRY(connection.run(
+      "SELECT attname, quote_ident(attname), quote_literal(attname), attgenerated <> '', atttypid = "
+      "'timestamp'::regtype FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+      id));
+  const auto places = match(schema, theirs, [](const auto& row) -> const std::string& { return row.at(kName); });
+  std::vector<std::string> copied;
+  std::vector<std::string> key;
+  std::vector<std::string> key_literals;
+  std::string unfed;
+  for (const Column& column : schema.columns) {
+    const std::optional<std::size_t> place = places[copied.size()];
+    if (!place && !column.nullable) return unfit("{} has no column {}, which needs a value here", name, column.name);
+    copied.push_back(place ? theirs[*place].at(kSpelled) : "NULL");
+    if (!place) {
+      unfed = column.name;
+      continue;
+    }
+    const auto& their = theirs[*place];
+    if (their.at(kGenerated) == "t")
+      return unfit("the column {} of {} is generated, so its log lacks it", column.name, name);
+    if (their.at(kLacksZone) == "t" && column.type == ColumnType::timestamp && !options.timezone)
+      return unfit("the column {} of {} has no time zone; give one, as in --timezone=UTC", column.name, name);
+    if (!contains(schema.primary_key, column.id)) continue;
+    key.push_back(their.at(kSpelled));
+    key_literals.push_back(their.at(kLiteral));
+  }
+  for (std::size_t at = 0; at < theirs.size() && !unfed.empty() && !options.ignore_unknown_columns; ++at) {
+    if (contains(places, at)) continue;
+    return unfit(
+        "{} has the column {} and lacks {}, which may be a misspelling. If it is not, give --unknown-columns=ignore",
+        name, theirs[at].at(kSpelled), unfed);
+  }
+  TH_TRY(check_key(connection, *this, fmt::format("ARRAY[{}]", fmt::join(key_literals, ", ")),
+                   fmt::to_string(fmt::join(key, ", "))));
+  return copied;
+}
+
+// Servers before 15 have no filters of rows or columns, nor those fields.
+Result<> PgTable::check_publication(PgConnection& connection, const std::string& publication) const {
+  const auto whole = TH_TRY(connection.run(
+      "SELECT FROM pg_publication p JOIN pg_publication_tables t USING (pubname) WHERE pubname = {} AND "
+      "format('%I.%I', schemaname, tablename) = {} AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND "
+      "to_jsonb(t)->>'rowfilter' IS NULL AND NOT EXISTS (SELECT FROM pg_publication_rel r WHERE prpubid = p.oid AND "
+      "prrelid = {} AND to_jsonb(r)->>'prattrs' IS NOT NULL)",
+      TH_TRY(connection.literal(publication)), TH_TRY(connection.literal(name)), id));
+  if (!whole.empty()) return {};
+  return unfit(
+      "no publication {0} has every change of {1}. Its owner can run: CREATE PUBLICATION {0} FOR TABLE ONLY {1} "
+      "WITH (publish_via_partition_root)",
+      publication, name);
+}
+
+void PgRows::describe(std::span<const pg::Relation::Column> columns) {
+  fields_ = match(schema_, columns, &pg::Relation::Column::name);
+  width_ = columns.size();
+  unidentified_.clear();
+  for (std::size_t at = 0; const Column& column : schema_.columns) {
+    const std::optional<std::size_t> field = fields_[at++];
+    if (contains(schema_.primary_key, column.id) && !(field && columns[*field].in_identity))
+      unidentified_ = column.name;
+  }
+}
+
+Result<> PgRows::read(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) {
+  using enum pg::Field::Kind;
+  if (tuple.size() != width_ || (before && before->size() != width_))
+    return bad_value("it has {} columns, not {}", tuple.size(), width_);
+  row.values.assign(fields_.size(), Value());
+  row.kept.clear();
+  for (std::uint32_t position = 0; const std::optional<std::size_t> at : fields_) {
+    pg::Field field = at ? tuple[*at] : pg::Field{null};
+    if (at && field.kind == unchanged && before && (*before)[*at].kind == text) field = (*before)[*at];
+    TH_TRY(read_cell(position++, field, row));
+  }
+  return {};
+}
+
+Result<> PgRows::read_key(const pg::Tuple& tuple, Row& row) {
+  TH_TRY(check_identity());
+  if (tuple.size() != width_) return bad_value("it has {} columns, not {}", tuple.size(), width_);
+  row.values.assign(fields_.size(), Value());
+  for (std::uint32_t position = 0; const std::optional<std::size_t> at : fields_) {
+    if (at && contains(schema_.primary_key, schema_.columns[position].id)) TH_TRY(read_cell(position, tuple[*at], row));
+    ++position;
+  }
+  return {};
+}
+
+Result<> PgRows::check_identity() const {
+  if (unidentified_.empty()) return {};
+  return bad_value(
+      "the table's replica identity did not include {} when this row was changed; mend that, and follow it with "
+      "--copy-again",
+      unidentified_);
+}
+
+Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& row) {
+  const Column& column = schema_.columns[position];
+  if (field.kind == pg::Field::Kind::unchanged && !contains(schema_.primary_key, column.id)) {
+    row.kept.push_back(position);
+  } else if (field.kind == pg::Field::Kind::text) {
+    const Result<Value> value = cells_.read_number(column, field.text);
+    if (!value) return bad_value("column {}: {}", column.name, value.error().detail);
+    row.values[position] = *value;
+  } else if (!column.nullable) {
+    return bad_value("column {}: there is no value, and the column is not nullable", column.name);
+  }
+  return {};
+}
+
+}  // namespace th::follow

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "partition/change_batch.h"
+
+namespace th {
+
+// The encoded body of POST /v1/tables/{name}/changes. It may be sent any number of times.
+struct FeedRequest {
+  AdvanceFeed advance;        // What the batches before this one have achieved.
+  std::uint32_t columns = 0;  // That the table had when the follower read it.
+  ChangeBatch batch;
+};
+
+// A reason of Code::conflict. The follower must read the table and its record again.
+inline constexpr const char* kTableAltered = "table_altered";
+
+}  // namespace th

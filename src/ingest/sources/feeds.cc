@@ -1,0 +1,177 @@
+#include "ingest/sources/feeds.h"
+
+#include <deque>
+
+#include "base/codec.h"
+#include "ingest/formats/cells.h"
+#include "ingest/sources/sources.h"
+#include "ingest/write/write.h"
+
+namespace th {
+namespace {
+
+// As for other writes: a larger body would hold up the calls that share Pool::request.
+constexpr std::size_t kSmallBodyBytes = 64_KiB;
+constexpr std::size_t kOverheadBytes = 16_KiB;
+
+Result<ChangesOutcome> decode_changes(const Result<Bytes>& outcome) {
+  if (!outcome) return std::unexpected(outcome.error());
+  return TH_TRY(decode<Result<ChangesOutcome>>(*outcome));
+}
+
+// One round's commands, by partition.
+class Shares {
+ public:
+  Shares(const Schema& schema, ApplyChanges empty) : schema_(schema), empty_(std::move(empty)) {}
+
+  void add(PartitionId partition, const RowChange& change, std::span<const Value> row) {
+    Share& share = shares_.try_emplace(partition, schema_).first->second;
+    share.changes.push_back(change);
+    share.rows.append(row);
+  }
+
+  std::vector<Proposal> finish() && {
+    std::vector<Proposal> proposals;
+    for (auto& [partition, share] : shares_) {
+      ApplyChanges command = empty_;
+      command.batch.changes = std::move(share.changes);
+      command.batch.rows = std::move(share.rows).finish();
+      proposals.push_back({group_of(partition), encode(PartitionCommand(std::move(command)))});
+    }
+    return proposals;
+  }
+
+ private:
+  struct Share {
+    explicit Share(const Schema& schema) : rows(schema) {}
+
+    RowBatchBuilder rows;
+    std::vector<RowChange> changes;
+  };
+
+  const Schema& schema_;
+  ApplyChanges empty_;
+  std::map<PartitionId, Share> shares_;
+};
+
+}  // namespace
+
+struct Feeds::Rounds {
+  static Result<Rounds> plan(const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
+                             std::string_view body);
+
+  Proposal advance;
+  std::deque<std::vector<Proposal>> changes;
+  ChangesOutcome total;
+};
+
+Result<Feeds::Rounds> Feeds::Rounds::plan(const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
+                                          std::string_view body) {
+  const Result<FeedRequest> request = decode<FeedRequest>(body);
+  if (!request || std::ranges::count(request->batch.changes, RowChange::Kind::clear, &RowChange::kind) > 1)
+    return fail(Code::bad_request, "bad_batch", "this body is not one that `tallyhost follow` sends");
+  const Schema& schema = table.schema;
+  if (request->columns > schema.columns.size())
+    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
+  if (request->columns < schema.columns.size())
+    return fail(Code::conflict, kTableAltered, "the table has gained a column");
+  const EncodedRows rows = TH_TRY(open_changes(schema, request->batch));
+  command.ticket = request->advance.ticket;
+  command.era = request->advance.state.era;
+  command.batch.by_version = request->batch.by_version;
+  Shares all(schema, command);
+  command.leaves_only = true;
+  Shares leaves(schema, command);
+  const std::size_t key = position_of(schema, schema.partition_by);
+  std::vector<Value> scratch;
+  for (std::uint32_t at = 0; const RowChange& change : request->batch.changes) {
+    const std::span<const Value> row = rows.row(at++, scratch);
+    if (!std::ranges::equal(schema.columns, row, can_hold))
+      return fail(Code::bad_request, "bad_batch", "a change has a value that its column cannot hold");
+    if (change.kind == RowChange::Kind::clear) {
+      for (PartitionId each(0); each.value < partitions; ++each.value) all.add(each, change, row);
+      continue;
+    }
+    const PartitionId partition = partition_of_key(row[key], partitions);
+    all.add(partition, change, row);
+    if (change.kind == RowChange::Kind::leave) leaves.add(partition, change, row);
+  }
+  return Rounds{use_sources(table.id, partitions, request->advance),
+                {std::move(leaves).finish(), std::move(all).finish()}};
+}
+
+void Feeds::apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutcome> done) {
+  const std::shared_ptr<const Catalog> catalog = cluster_.catalog();
+  const auto named = std::ranges::find(catalog->tables, table, [](const auto& entry) { return entry.second.id; });
+  if (named == catalog->tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
+  if (catalog->is_closing(named->first))
+    return done(fail(Code::unavailable, "table_closing",
+                     "table {} is about to be dropped or to get a shorter retention", named->first));
+  if (body.size() > kMostChangeBytes)
+    return done(fail(Code::too_large, "body_bytes", "a batch of changes may have {} bytes", kMostChangeBytes));
+  const std::size_t size_bytes = body.size() + kOverheadBytes;
+  if (held_bytes_ > 0 && held_bytes_ + size_bytes > env_.limits.write_bodies_bytes / 4)
+    return done(fail(Code::unavailable, "overloaded", "this node is still storing {} bytes of changes", held_bytes_));
+  held_bytes_ += size_bytes;
+  Done<ChangesOutcome> finish = [this, size_bytes, done = std::move(done)](Result<ChangesOutcome> outcome) mutable {
+    held_bytes_ -= size_bytes;
+    if (outcome) written_rows_.Increment(outcome->counts.inserted + outcome->counts.replaced);
+    done(std::move(outcome));
+  };
+
+  const ApplyChanges command{.table = table,
+                             .catalog_version = catalog->version,
+                             .keep_us = env_.limits.deleted_version_retention.count(),
+                             .resend_us = env_.limits.write_deadline.count()};
+  const Pool pool = body.size() > kSmallBodyBytes ? Pool::storage : Pool::request;
+  offload(
+      env_, pool,
+      [catalog, &info = named->second, command, body = std::move(body)] {
+        return Rounds::plan(info, catalog->partitions, command, body);
+      },
+      [this, deadline, finish = std::move(finish)](Result<Rounds> planned) mutable {
+        if (!planned) return finish(std::unexpected(planned.error()));
+        const auto rounds = std::make_shared<Rounds>(*std::move(planned));
+        cluster_.proposer().submit({rounds->advance}, deadline,
+                                   [this, rounds, deadline, finish = std::move(finish)](const auto& outcomes) mutable {
+                                     const Result<SourceRecords> checked = decode_sources(outcomes.front());
+                                     if (!checked) return finish(std::unexpected(checked.error()));
+                                     commit(rounds, deadline, std::move(finish));
+                                   });
+      });
+}
+
+void Feeds::commit(std::shared_ptr<Rounds> rounds, Instant deadline, Done<ChangesOutcome> done) {
+  while (!rounds->changes.empty() && rounds->changes.front().empty()) rounds->changes.pop_front();
+  if (rounds->changes.empty()) return done(std::move(rounds->total));
+  std::vector<Proposal> round = std::exchange(rounds->changes.front(), {});
+  auto go_on = [this, rounds = std::move(rounds), deadline, done = std::move(done)](const auto& outcomes) mutable {
+    for (const Result<Bytes>& bytes : outcomes) {
+      const Result<ChangesOutcome> outcome = decode_changes(bytes);
+      if (!outcome) return done(outcome);
+      add(rounds->total.counts, outcome->counts);
+      std::ranges::copy(outcome->unmatched, std::back_inserter(rounds->total.unmatched));
+    }
+    commit(rounds, deadline, std::move(done));
+  };
+  cluster_.proposer().submit(std::move(round), deadline, std::move(go_on));
+}
+
+std::vector<FeedReport> report_feeds(const Env& env, Replicas& replicas, const Catalog& catalog) {
+  std::vector<FeedReport> reports;
+  for (const auto& [name, table] : catalog.tables) {
+    const GroupId group = group_of(keeper_of_sources(table.id, catalog.partitions));
+    const auto partition =
+        std::static_pointer_cast<Partition>(replicas.leads(group) ? replicas.machine(group) : nullptr);
+    const auto feeds = partition ? partition->version()->feeds_of(table.id) : nullptr;
+    if (!feeds) continue;
+    for (const auto& [source, state] : *feeds) {
+      const std::int64_t lag_us =
+          std::max<std::int64_t>(env.loop.wall_us() - std::max<std::int64_t>(state.current_us, 0), 0);
+      reports.push_back({name, source, lag_us, state.copying, state.rejected});
+    }
+  }
+  return reports;
+}
+
+}  // namespace th

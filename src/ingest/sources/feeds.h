@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "cluster/cluster.h"
+#include "ingest/sources/feed_protocol.h"
+
+namespace th {
+
+// Takes the batches of followers to the partitions, in up to three rounds. Loop thread only.
+//
+//   1. The feed's record checks the follower's ticket, and notes that the batches before this one are stored.
+//   2. Rows that get another key leave their old one, so that no row is ever stored twice.
+//   3. Each partition applies its share as one entry.
+class Feeds {
+ public:
+  Feeds(Env& env, Cluster& cluster, prometheus::Counter& written_rows)
+      : env_(env), cluster_(cluster), written_rows_(written_rows) {}
+
+  // `body` is an encoded FeedRequest.
+  void apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutcome> done);
+
+ private:
+  struct Rounds;
+  // Runs the first of them, and then the others.
+  void commit(std::shared_ptr<Rounds> rounds, Instant deadline, Done<ChangesOutcome> done);
+
+  Env& env_;
+  Cluster& cluster_;
+  prometheus::Counter& written_rows_;
+  std::size_t held_bytes_ = 0;
+};
+
+// The feeds whose records lie in partitions that this node leads.
+std::vector<FeedReport> report_feeds(const Env& env, Replicas& replicas, const Catalog& catalog);
+
+}  // namespace th

@@ -1,0 +1,208 @@
+#include "partition/apply_changes.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstring>
+#include <deque>
+
+#include "base/codec.h"
+#include "base/hash.h"
+
+namespace th {
+namespace {
+
+using enum RowChange::Kind;
+
+struct Note {
+  std::uint64_t generation = 0;
+  std::uint64_t era = 0;
+  std::vector<FeedPosition> applied;  // By lane.
+};
+
+// Replicas rest on it, so it is fixed for ever.
+WriteId id_of(TableId table, std::uint64_t feed) {
+  WriteId write{.keyed = true};
+  std::memcpy(write.id.data(), sha256(fmt::format("feed {} {}", table.value, feed)).data(), write.id.size());
+  return write;
+}
+
+// One block at a time, which bounds the list of places.
+std::uint64_t erase_all(rows::Table& table) {
+  std::uint64_t erased = 0;
+  while (table.version().live_rows() > 0) {
+    const rows::TableVersion& version = table.version();
+    const auto& segments = version.layout->segments;
+    const auto live = std::ranges::find_if(segments, &rows::Segment::live_rows);
+    const bool in_memory = live == segments.end();
+    const auto segment = in_memory ? rows::Place::kMemory : static_cast<std::uint32_t>(live - segments.begin());
+    std::vector<rows::Place> places;
+    for (std::uint32_t row = 0; row < (in_memory ? version.memory_rows : live->rows); ++row) {
+      if (!rows::is_dead(in_memory ? version.memory_dead : live->dead, row)) places.push_back({segment, row});
+    }
+    erased += table.kill(std::move(places));
+  }
+  return erased;
+}
+
+// Applies changes in their order, yet with one deletion and one write for many. It keeps the last change of each key.
+// Where versions decide, an earlier change may win, so there a key's second change first settles all before it.
+class Applier {
+ public:
+  Applier(Contents& contents, rows::Table& table, const ApplyChanges& command)
+      : contents_(contents),
+        table_(table),
+        schema_(table.shape().schema),
+        by_version_(command.batch.by_version && schema_.version_by),
+        keep_us_(command.keep_us) {}
+
+  // The row's strings outlive it.
+  Result<> add(const RowChange& change, std::span<const Value> row) {
+    if (change.kind == clear) {
+      TH_TRY(settle());
+      outcome_.counts.deleted += erase_all(table_);
+      return {};
+    }
+    Key key;
+    for (const std::uint32_t at : table_.shape().primary_key) key.push_back(row[at]);
+    if (pending_.size() * row.size() >= kMostPendingCells || (by_version_ && places_.contains(key))) TH_TRY(settle());
+    const auto [place, is_new] = places_.try_emplace(std::move(key), pending_.size());
+    Pending next{&change, {row.begin(), row.end()}, change.kept, change.kind == patch};
+    if (is_new) {
+      pending_.push_back(std::move(next));
+      return {};
+    }
+    Pending& last = pending_[place->second];
+    if (change.kind == patch && last.erases()) {
+      outcome_.unmatched.push_back(change);
+      return {};
+    }
+    for (const std::uint32_t at : next.kept) next.row[at] = last.row[at];
+    std::erase_if(next.kept, [&last](std::uint32_t at) { return std::ranges::count(last.kept, at) == 0; });
+    next.needs_row = next.needs_row && last.needs_row;
+    last = std::move(next);
+    return {};
+  }
+
+  Result<ChangesOutcome> finish() && {
+    TH_TRY(settle());
+    return std::move(outcome_);
+  }
+
+ private:
+  static constexpr std::size_t kMostPendingCells = 256'000;  // 6 MiB.
+
+  using Key = absl::InlinedVector<Value, 2>;
+  struct Pending {
+    const RowChange* change = nullptr;
+    std::vector<Value> row;
+    std::vector<std::uint32_t> kept;  // The columns whose values are the stored row's.
+    bool needs_row = false;
+
+    bool erases() const { return change->kind > patch; }
+  };
+
+  // Fills in the stored values, which lie in `texts`. A patch without a stored row stays as it is.
+  Result<> complete_patches(std::deque<std::string>& texts) {
+    std::vector<Pending*> patches;
+    RowBatch sought{schema_.columns.size()};
+    for (Pending& one : pending_) {
+      if (!one.needs_row) continue;
+      patches.push_back(&one);
+      sought.cells.insert(sought.cells.end(), one.row.begin(), one.row.end());
+    }
+    if (patches.empty() || table_.unused()) return {};
+    const auto matches = TH_TRY(rows::find_rows(table_.version(), *table_.locators(), sought));
+    rows::RowReader reader(table_.version());
+    for (std::size_t number = 0; Pending* const one : patches) {
+      const std::optional<rows::Place> stored = matches[number++].stored;
+      if (!stored) continue;
+      one->needs_row = false;
+      for (const std::uint32_t at : one->kept) {
+        Value& value = one->row[at] = TH_TRY(reader.cell(*stored, at));
+        if (const auto* text = std::get_if<std::string_view>(&value)) value = texts.emplace_back(*text);
+      }
+    }
+    return {};
+  }
+
+  Result<> settle() {
+    std::deque<std::string> texts;
+    TH_TRY(complete_patches(texts));
+    RowBatchBuilder erased(schema_);
+    RowBatchBuilder written(schema_);
+    for (const Pending& one : pending_) {
+      if (one.needs_row) {
+        outcome_.unmatched.push_back(*one.change);
+        continue;
+      }
+      // A replace would go by the stored row's version.
+      if (one.erases() || (schema_.version_by && !by_version_)) erased.append(one.row);
+      if (!one.erases()) written.append(one.row);
+    }
+    pending_.clear();
+    places_.clear();
+    if (erased.rows() > 0) TH_TRY(erase_rows(std::move(erased).finish()));
+    return written.rows() > 0 ? write_rows(std::move(written).finish()) : Result<>();
+  }
+
+  Result<> erase_rows(const Bytes& encoded) {
+    const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
+    const bool by_text = table_.shape().type(table_.shape().partition) == ColumnType::string;
+    const abi::Values none = by_text ? abi::Values(std::vector<std::string>()) : std::vector<std::int64_t>();
+    const WriteOutcome counts =
+        by_version_ ? TH_TRY(contents_.deleted.erase(table_, none, keys, contents_.writes.surely_after(keep_us_)))
+                    : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
+    outcome_.counts.deleted += counts.deleted;
+    outcome_.counts.stale += counts.stale;
+    return {};
+  }
+
+  Result<> write_rows(const Bytes& encoded) {
+    const EncodedRows batch = TH_TRY(table_.open_rows(encoded));
+    const rows::RowSet outdated =
+        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), batch)) : rows::RowSet();
+    const WriteOutcome counts = TH_TRY(table_.write(batch, OnConflict::replace, /*today_us=*/0, outdated));
+    outcome_.counts.inserted += counts.inserted;
+    outcome_.counts.replaced += counts.replaced;
+    outcome_.counts.stale += counts.stale;
+    return {};
+  }
+
+  Contents& contents_;
+  rows::Table& table_;
+  const Schema& schema_;
+  const bool by_version_;
+  const std::int64_t keep_us_;
+  std::vector<Pending> pending_;
+  absl::flat_hash_map<Key, std::size_t> places_;  // In `pending_`.
+  ChangesOutcome outcome_;
+};
+
+}  // namespace
+
+Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& table, const ApplyChanges& command,
+                                             std::int64_t place) {
+  using Outcome = Result<ChangesOutcome>;
+  const Result<EncodedRows> rows = open_changes(table.shape().schema, command.batch);
+  if (!rows) return Outcome(std::unexpected(rows.error()));
+  const WriteId id = id_of(command.table, command.ticket.id);
+  Note note = decode<Note>(TH_TRY(contents.writes.recall(id)).value_or(Bytes())).value_or(Note());
+  if (note.generation > command.ticket.generation || note.era > command.era) return Outcome(feed_fenced());
+  if (note.era < command.era) note.applied.clear();
+
+  Applier applier(contents, table, command);
+  std::vector<Value> scratch;
+  for (std::uint32_t at = 0; at < rows->rows(); ++at) {
+    const RowChange& change = command.batch.changes[at];
+    if (change.lane >= note.applied.size()) note.applied.resize(change.lane + 1);
+    if (change.position <= note.applied[change.lane]) continue;
+    if (!command.leaves_only) note.applied[change.lane] = change.position;
+    TH_TRY(applier.add(change, rows->row(at, scratch)));
+  }
+  Outcome outcome = TH_TRY(std::move(applier).finish());
+  const Bytes noted = encode(Note{command.ticket.generation, command.era, std::move(note.applied)});
+  TH_TRY(contents.writes.put(id, noted, contents.writes.end_of_resends({.resend_us = command.resend_us}), place));
+  return outcome;
+}
+
+}  // namespace th

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "partition/contents.h"
+
+namespace th {
+
+// Applies those of a feed's changes that the partition has not applied yet. `place` is as in WriteMemory::remember().
+// The outer error is a local fault, and the inner one a refusal.
+//
+// The feed's record lies in another partition, and moves only after the changes. Say that a follower dies when changes
+// 1 to 9 are applied here and the record says 0. The next one sends 1 to 4 and then 5 to 12, of which only 10 to 12
+// apply. So no row ever goes back to earlier values, also not by a copy that lay on a paused node.
+//
+// The partition keeps the positions like the outcome of a keyed write, and so they end by themselves.
+Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& table, const ApplyChanges& command,
+                                             std::int64_t place);
+
+}  // namespace th

@@ -1,0 +1,114 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "partition/test_rig.h"
+
+namespace th::rig {
+namespace {
+
+using enum RowChange::Kind;
+
+constexpr TableId kTable(1);
+
+struct Logged {
+  RowChange change;
+  std::array<std::int64_t, 3> row{};
+};
+using Model = std::map<std::int64_t, std::array<std::int64_t, 3>>;
+
+std::vector<Logged> draw_log(std::mt19937& random) {
+  std::vector<Logged> log;
+  for (std::uint64_t number = 1; number <= 200; ++number) {
+    const auto kind = random() % 50 == 0 ? clear : std::array{put, put, patch, patch, erase, leave}[random() % 6];
+    Logged& one = log.emplace_back(RowChange{kind, 0, {number / 7, number % 7 + 1}});
+    for (std::int64_t& value : one.row) value = static_cast<std::int64_t>(random() % 8);
+    if (kind == patch) one.change.kept = {static_cast<std::uint32_t>(1 + random() % 2)};
+  }
+  return log;
+}
+
+Model replay(std::span<const Logged> log) {
+  Model model;
+  for (auto [change, row] : log) {
+    if (change.kind == clear) model.clear();
+    if (change.kind == erase || change.kind == leave) model.erase(row[0]);
+    if (change.kind > patch || (change.kind == patch && !model.contains(row[0]))) continue;
+    for (const std::uint32_t at : change.kept) row[at] = model[row[0]][at];
+    model[row[0]] = row;
+  }
+  return model;
+}
+
+class Followed {
+ public:
+  explicit Followed(bool has_versions) {
+    if (has_versions) schema_.version_by = ColumnId(2);
+    EXPECT_TRUE(replica_.apply(PutTable{kTable, 1, schema_}));
+  }
+
+  Result<ChangesOutcome> send(std::span<const Logged> log, std::uint64_t generation, std::uint64_t era = 1) {
+    ApplyChanges command{kTable, {1, generation}, era};
+    RowBatchBuilder rows(schema_);
+    for (const auto& [change, row] : log) {
+      command.batch.changes.push_back(change);
+      rows.append(std::vector<Value>(row.begin(), row.end()));
+    }
+    command.batch.rows = std::move(rows).finish();
+    const Bytes bytes = encode(PartitionCommand(command));
+    const Command entry{replica_.partition().version()->index().next(), bytes};
+    return decode<Result<ChangesOutcome>>(replica_.partition().apply({&entry, 1}).value().at(0)).value();
+  }
+
+  void restart() { ASSERT_TRUE(replica_.checkpoint() && replica_.restore(replica_.stored())); }
+
+  Model rows() {
+    Model found;
+    const ScanSpec spec{kTable, {ColumnId(1), ColumnId(2), ColumnId(3)}};
+    for (const Rows all = scan(*replica_.partition().version(), spec, schema_).value(); const auto& row : all) {
+      const auto number = [&row](std::size_t at) { return std::get<std::int64_t>(row[at]); };
+      EXPECT_TRUE(found.emplace(number(0), std::array{number(0), number(1), number(2)}).second);
+    }
+    return found;
+  }
+
+ private:
+  Schema schema_{.columns = {{ColumnId(1), "id"}, {ColumnId(2), "a"}, {ColumnId(3), "b"}},
+                 .partition_by = ColumnId(1),
+                 .primary_key = {ColumnId(1)}};
+  fake::World world_;
+  Env& env_ = world_.boot(NodeId(1));
+  PartitionStore store_{env_};
+  Replica replica_{env_, store_, "partition"};
+};
+
+TEST(ApplyChanges, HoldsTheLongestStartOfTheLogHoweverThatIsCutAndRepeated) {
+  for (std::uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    const std::vector<Logged> log = draw_log(random);
+    Followed table(/*has_versions=*/seed % 2 == 0);
+    for (std::size_t reached = 0; reached < log.size();) {
+      const std::size_t first = reached - std::min<std::size_t>(reached, random() % 20);
+      const std::size_t end = std::min(log.size(), first + random() % 30);
+      ASSERT_TRUE(table.send(std::span(log).subspan(first, end - first), 1));
+      reached = std::max(reached, end);
+      if (random() % 5 == 0) table.restart();
+      ASSERT_EQ(table.rows(), replay(std::span(log).first(reached))) << "seed " << seed;
+    }
+  }
+}
+
+TEST(ApplyChanges, FencesEarlierGenerationsAndEras) {
+  Followed table(/*has_versions=*/false);
+  const auto put_at = [](std::uint64_t position, std::int64_t value) {
+    return std::vector<Logged>{{{put, 0, {position, 1}}, {1, value, 0}}};
+  };
+  ASSERT_TRUE(table.send(put_at(5, 10), 2));
+  EXPECT_EQ(table.send(put_at(6, 11), 1).error().reason, kSourceFenced);
+  ASSERT_TRUE(table.send(put_at(1, 12), 2, /*era=*/2));
+  EXPECT_EQ(table.send(put_at(7, 13), 2).error().reason, kSourceFenced);
+  EXPECT_EQ(table.rows(), (Model{{1, {1, 12, 0}}}));
+}
+
+}  // namespace
+}  // namespace th::rig

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "partition/source_record.h"
+#include "rows/column/row_batch.h"
+#include "rows/table/write_outcome.h"
+
+namespace th {
+
+struct RowChange {
+  enum class Kind : std::uint8_t {
+    put,    // Inserts or replaces the row.
+    patch,  // The same, but the columns in `kept` have the stored row's values.
+    erase,  // The row needs only its primary key.
+    leave,  // An erase of a row that goes on under another key. See ApplyChanges::leaves_only.
+    clear,  // Erases every row.
+  };
+
+  Kind kind = Kind::put;
+  std::uint32_t lane = 0;
+  FeedPosition position;
+  std::vector<std::uint32_t> kept;
+};
+
+// Some changes of a feed, in their order.
+struct ChangeBatch {
+  std::vector<RowChange> changes;
+  Bytes rows;  // From a RowBatchBuilder: one for each change.
+  // In a table with a version_by, whether that decides which change is the later. Otherwise their order does.
+  bool by_version = false;
+};
+
+// With its patches made whole, a batch may have up to this much.
+inline constexpr std::size_t kMostChangeBytes = 16_MiB;
+inline constexpr std::size_t kMostChanges = 100'000;
+
+// Code::bad_request unless each change has the values that it needs. The arguments outlive the result.
+Result<EncodedRows> open_changes(const Schema& schema, const ChangeBatch& batch);
+
+struct ChangesOutcome {
+  WriteOutcome counts;
+  std::vector<RowChange> unmatched;  // The patches that found no row, and so stored none.
+};
+
+}  // namespace th

@@ -1,0 +1,178 @@
+"""Debian's PostgreSQL, librdkafka's mock cluster, and `tallyhost follow` in the background."""
+
+import contextlib
+import ctypes
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from harness import PATIENCE_S, TALLYHOST, Cluster, Ports, eventually
+
+POSTGRES = Path("/usr/lib/postgresql/15/bin")
+
+
+class Postgres:
+    """It refuses to run as root, and no other user can enter pytest's folders."""
+
+    def __init__(self) -> None:
+        self._ports = Ports()
+        self._folder = Path(tempfile.mkdtemp(prefix="tallyhost-postgres-", dir="/tmp"))
+        self._user: dict[str, Any] = {"cwd": self._folder}
+        if os.geteuid() == 0:
+            shutil.chown(self._folder, "nobody")
+            self._user |= {"user": "nobody", "group": "nogroup", "extra_groups": []}
+        init = [str(POSTGRES / "initdb"), "data", "--username=admin", "--encoding=UTF8", "--no-locale", "--no-sync"]
+        subprocess.run(init, check=True, capture_output=True, **self._user)
+        self.url = f"postgres://admin@127.0.0.1:{self._ports.first}/postgres"
+        self.start()
+        self.run("create database shop")
+        self.url = self.url.removesuffix("postgres") + "shop"
+
+    def start(self) -> None:
+        # The followers must not depend on how the server spells times and floats.
+        settings = "wal_level=logical fsync=off listen_addresses=127.0.0.1 unix_socket_directories= datestyle=german"
+        settings += f" timezone=Asia/Kolkata extra_float_digits=0 max_replication_slots=50 port={self._ports.first}"
+        with (self._folder / "log").open("a") as log:
+            command = [str(POSTGRES / "postgres"), "-D", "data", *(f"--{setting}" for setting in settings.split())]
+            self._server = subprocess.Popen(command, stderr=log, **self._user)
+        eventually(lambda: subprocess.call([POSTGRES / "pg_isready", "-qd", self.url]) == 0, "PostgreSQL to start")
+
+    def stop(self, how: signal.Signals = signal.SIGQUIT) -> None:
+        """After SIGQUIT it recovers as from a crash. SIGINT is its usual shutdown."""
+        self._server.send_signal(how)
+        self._server.wait(PATIENCE_S)
+
+    def close(self) -> None:
+        self.stop()
+        shutil.rmtree(self._folder)
+        self._ports.close()
+
+    def run(self, statements: str) -> str:
+        command = [str(POSTGRES / "psql"), "-XqAt", "--set=ON_ERROR_STOP=1", self.url]
+        settings = {"PGCLIENTENCODING": "UTF8", "PGOPTIONS": "--timezone=UTC --extra_float_digits=3"}
+        return subprocess.check_output(command, input=statements.encode(), env=settings).decode().strip()
+
+    def rows(self, table: str) -> list[dict[str, Any]]:
+        lines = self.run(f"select to_json(t) from {table} t").split("\n")
+        return [json.loads(line.replace(":-0,", ":-0.0,"), parse_float=str) for line in lines if line]
+
+
+class Kafka:
+    """Three mock brokers in this process, which keep 5 MB of each partition."""
+
+    def __init__(self) -> None:
+        self._library = ctypes.CDLL("librdkafka.so.1")
+        config = self._make("conf_new")
+        # The mock answers a fetch with one batch a partition, so each flush() makes only one.
+        for name, value in {"enable.idempotence": "true", "log_level": "0", "linger.ms": "1000"}.items():
+            assert self._library.rd_kafka_conf_set(config, name.encode(), value.encode(), None, 0) == 0
+        self._producer = self._make("new", 0, config, None, 0)
+        self._cluster = self._make("mock_cluster_new", self._producer, 3)
+        brokers = ctypes.string_at(self._make("mock_cluster_bootstraps", self._cluster))
+        self._library.rd_kafka_brokers_add(self._producer, brokers)
+        self._brokers = brokers.decode()
+        self._topics: dict[str, ctypes.c_void_p] = {}
+
+    def _make(self, name: str, *arguments: object) -> ctypes.c_void_p:
+        function = getattr(self._library, f"rd_kafka_{name}")
+        function.restype = ctypes.c_void_p
+        return ctypes.c_void_p(function(*arguments))
+
+    def create(self, topic: str, partitions: int) -> str:
+        """Gives its URL."""
+        assert self._library.rd_kafka_mock_topic_create(self._cluster, topic.encode(), partitions, 3) == 0
+        self._topics[topic] = self._make("topic_new", self._producer, topic.encode(), None)
+        return f"kafka://{self._brokers}/{topic}"
+
+    def send(self, topic: str, partition: int, value: Any, key: Any = None) -> None:
+        """What is not bytes or None goes as JSON."""
+        parts = [
+            part if part is None or isinstance(part, bytes) else json.dumps(part).encode() for part in (value, key)
+        ]
+        sized = [argument for part in parts for argument in (part, ctypes.c_size_t(len(part or b"")))]
+        copy_and_block = 6
+        assert self._library.rd_kafka_produce(self._topics[topic], partition, copy_and_block, *sized, None) == 0
+
+    def flush(self) -> None:
+        assert self._library.rd_kafka_flush(self._producer, int(PATIENCE_S * 1000)) == 0
+
+    def stop(self) -> None:
+        self.flush()
+        for broker in (1, 2, 3):
+            assert self._library.rd_kafka_mock_broker_set_down(self._cluster, broker) == 0
+
+    def start(self) -> None:
+        for broker in (1, 2, 3):
+            assert self._library.rd_kafka_mock_broker_set_up(self._cluster, broker) == 0
+
+    def close(self) -> None:
+        for topic in self._topics.values():
+            self._library.rd_kafka_topic_destroy(topic)
+        self._library.rd_kafka_mock_cluster_destroy(self._cluster)
+        self._library.rd_kafka_destroy(self._producer)
+
+
+class Follower:
+    def __init__(self, cluster: Cluster, table: str, *arguments: object) -> None:
+        self._command = [str(word) for word in (TALLYHOST, "follow", table, *arguments, "--dir", cluster.dir)]
+        self.start()
+
+    def start(self) -> None:
+        self._log = tempfile.TemporaryFile()  # noqa: SIM115
+        self.process = subprocess.Popen(self._command, stderr=self._log)
+
+    def said(self) -> str:
+        return os.pread(self._log.fileno(), 1 << 20, 0).decode()
+
+    def until(self, probe: Callable[[], object]) -> None:
+        """Fails at once if the follower ends."""
+
+        def holds() -> object:
+            assert self.process.poll() is None, self.said()
+            return probe()
+
+        try:
+            eventually(holds)
+        except AssertionError as failure:
+            failure.add_note(self.said())
+            raise
+
+    def await_following(self) -> None:
+        self.until(lambda: "Following" in self.said())
+
+    def failure(self) -> str:
+        assert self.process.wait(PATIENCE_S) == 1, self.said()
+        return self.said()
+
+    def stop(self) -> None:
+        self.process.terminate()
+        assert self.process.wait(PATIENCE_S) == 0, self.said()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self._log.close()
+
+
+@contextlib.contextmanager
+def following(cluster: Cluster, table: str, *arguments: object) -> Iterator[Follower]:
+    follower = Follower(cluster, table, *arguments)
+    try:
+        yield follower
+    finally:
+        follower.kill()
+
+
+def report_of(cluster: Cluster, table: str) -> dict[str, Any]:
+    """What GET /v1/cluster says of the table's source."""
+    return next((source for source in cluster.status()["sources"] if source["table"] == table), {})
+
+
+def rejects_in(file: Path) -> list[dict[str, str]]:
+    return [json.loads(line) for line in file.read_text().splitlines()]

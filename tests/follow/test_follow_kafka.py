@@ -1,0 +1,124 @@
+"""`tallyhost follow` on librdkafka's mock cluster."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from exports import table_rows
+from feeds import MOVING, as_object, stored
+from harness import Cluster
+from servers import Kafka, following, rejects_in, report_of
+from small_tables import create
+
+UNCHANGED = "__debezium_unavailable_value"
+
+
+@pytest.fixture(scope="module")
+def server() -> Iterator[Kafka]:
+    with contextlib.closing(Kafka()) as running:
+        yield running
+
+
+# No smoke test, since TSan does not know the C11 threads that Debian's librdkafka starts.
+def test_rows_and_tombstones(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 3)
+    for number in range(30):
+        server.send(table, number % 3, as_object((number % 6, 7, 100 - number)))
+    server.send(table, 0, None, key={"account": 7, "id": 0})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) == [(number, 7, 76 - number) for number in range(1, 6)])
+        follower.stop()
+    (source,) = cluster.retrying("GET", f"/v1/tables/{table}/sources").ok()["sources"]
+    assert (source["name"], source["position"], source["followed"]["offsets"]) == (f"kafka:{table}", 31, [11, 10, 10])
+    assert "followed" in cluster.cli("source", "list", table).stdout
+    cluster.cli("source", "forget", table, source["name"])
+    assert report_of(cluster, table) == {}
+
+
+def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> None:
+    columns = [*MOVING["columns"], {"name": "note", "type": "string"}]
+    table = create(cluster, {**MOVING, "columns": columns, "version_by": "step"})
+    url = server.create(table, 1)
+
+    def send(operation: str, before: tuple[Any, ...] | None, after: tuple[Any, ...] | None) -> None:
+        old, new = (row and dict(zip(("id", "account", "step", "note"), row, strict=True)) for row in (before, after))
+        envelope = {"before": old, "after": new, "source": {"lsn": 1}, "op": operation, "ts_ms": 5}
+        key = {"schema": {}, "payload": {"id": 0, "account": 0}}
+        server.send(table, 0, {"schema": {"fields": []}, "payload": envelope} if operation == "u" else envelope, key)
+
+    send("c", None, (9, 9, 1, "truncated"))
+    send("t", None, None)
+    send("r", None, (1, 1, 1, "long"))
+    send("u", None, (1, 1, 3, UNCHANGED))
+    send("u", None, (1, 1, 2, "late"))
+    send("c", None, (2, 1, 1, "moves"))
+    send("u", (2, 1, 1, "moves"), (2, 2, 2, UNCHANGED))
+    send("c", None, (2, 1, 1, "moves"))
+    send("c", None, (3, 1, 4, "goes"))
+    send("d", (3, 1, 0, ""), None)
+    server.send(table, 0, None, key={"id": 3})
+    send("c", None, (3, 1, 4, "goes"))
+    send("c", None, (4, 1, 1, "last"))
+    with following(cluster, table, url) as follower:
+        expected = [(1, 1, 3, "long"), (2, 2, 2, "moves"), (4, 1, 1, "last")]
+        follower.until(lambda: sorted(table_rows(cluster, table)) == expected)
+
+
+def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 2)
+    row = {"id": 5, "account": 1, "step": 1}
+    bad: dict[str, Any] = {
+        "column step: 'n/a' is not a number": {**row, "step": "n/a"},
+        "--unknown-columns=ignore": {**row, "more": 1},
+        "JSON object": b"\0\0\0\0\x07\xff",
+        "more than one": b"{} {}",
+        "no JSON object": b"",
+        "column account": None,
+        "REPLICA IDENTITY FULL": {"op": "u", "before": None, "after": row},
+        "other partitions": {"op": "t", "source": {}},
+    }
+    for value in [as_object((1, 1, 1)), *bad.values(), as_object((2, 1, 1))]:
+        server.send(table, 1, value, key={"id": 5})
+    with following(cluster, table, url) as follower:
+        assert f"offset 1 of partition 1: {next(iter(bad))}" in follower.failure()
+    assert stored(cluster, table) == [(1, 1, 1)]
+    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 1, 1), (2, 1, 1)])
+    for offset, (cause, reject) in enumerate(zip(bad, rejects_in(tmp_path / "rejects"), strict=True), start=1):
+        assert (reject["position"], cause in reject["cause"]) == (f"offset {offset} of partition 1", True), reject
+
+
+def test_lost_messages_and_another_cluster_are_refused(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    arguments = [server.create(table, 1), "--unknown-columns=ignore"]
+    with following(cluster, table, *arguments) as follower:
+        follower.await_following()
+    for number in range(12):
+        server.send(table, 0, {"id": number, "account": 1, "step": 1, "filling": "x" * 600_000})
+        server.flush()
+    assert "has dropped the offsets 0 to" in cluster.cli("follow", table, *arguments, check=False).stderr
+    with following(cluster, table, *arguments, "--skip-lost") as follower:
+        follower.until(lambda: (11, 1, 1) in stored(cluster, table))
+    with contextlib.closing(Kafka()) as other:
+        assert "another cluster" in cluster.cli("follow", table, other.create(table, 1), check=False).stderr
+
+
+def test_the_lag_grows_while_the_brokers_are_away(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    arguments = [server.create(table, 1), f"--kafka-config={tmp_path}/settings"]
+    (tmp_path / "settings").write_text("security.protocol = sasl_tls\n")
+    assert "security.protocol" in cluster.cli("follow", table, *arguments, check=False).stderr
+    (tmp_path / "settings").write_text("# For the tests\nsecurity.protocol = plaintext\ngroup.id=any\n")
+    with following(cluster, table, *arguments) as follower:
+        follower.await_following()
+        server.stop()
+        try:
+            follower.until(lambda: report_of(cluster, table).get("lag_us", 0) > 4e6)
+        finally:
+            server.start()
+        follower.until(lambda: report_of(cluster, table).get("lag_us", 4e6) < 4e6)
+        follower.until(lambda: sum(cluster.metric("source_lag_seconds", node) for node in cluster.ids) > 0)
