@@ -79,7 +79,7 @@ void Execution::run_handler() {
       handled.next = fail(Code::deadline, "slow_coordinator", "the deadline passed before the handler could run");
       return handled;
     }
-    if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key);
+    if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
       handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
     }
@@ -88,7 +88,7 @@ void Execution::run_handler() {
   run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::back), std::move(work), [this](Handled handled) {
     outcome_.timing.handle_us = lap();
     if (!handled.stored || *handled.stored) return replay();
-    owns_key_ = true;
+    key_free_at_ = handled.looked_at;
     follow(std::move(handled.next));
   });
 }
@@ -274,8 +274,11 @@ void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
   }
   Publish publication{setup_.call.key, std::move(result)};
   if (!setup_.call.key) publication.forwarding = setup_.call.forwarding;
-  if (parts_.replicas.hint(setup_.id.group).term != setup_.floor.known_in)
+  if (parts_.replicas.hint(setup_.id.group).term != setup_.floor.known_in) {
     publication.catalog_version = scope_.catalog->version;
+  } else if (setup_.call.key) {
+    publication.key_free_at = key_free_at_;
+  }
   ResultCommand command(std::move(publication));
   Bytes entry = encode(command);
   parts_.replicas.propose(setup_.id.group, std::move(entry),
@@ -288,6 +291,7 @@ void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
 void Execution::hand_over(Publish publication) {
   TH_PROBE("published_through_new_leader");
   publication.catalog_version = scope_.catalog->version;
+  publication.key_free_at.reset();
   Bytes entry = encode(ResultCommand(publication));
   auto then = guarded([this, result = std::move(publication.result)](std::vector<Result<Bytes>> outcomes) mutable {
     if (outcomes[0]) return on_published(*outcomes[0], std::move(result));

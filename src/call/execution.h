@@ -51,13 +51,14 @@ class Execution : public std::enable_shared_from_this<Execution> {
   // `done` may be called from inside.
   void start();
   // Whether the key turned out to be free, so that it now belongs to this request.
-  bool owns_key() const { return owns_key_; }
+  bool owns_key() const { return key_free_at_.has_value(); }
 
  private:
   // What a handler or reducer led to.
   using Next = std::variant<abi::Response, BoundPlan>;
   struct Handled {
     PublishOutcome stored;  // What a look-up before the handler found.
+    LogIndex looked_at;     // It saw at least the entries up to this one.
     Result<Next> next;
   };
 
@@ -104,7 +105,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Fn<void(CallOutcome)> done_;  // Null once the call has ended.
   CallScope scope_;
   CallOutcome outcome_;
-  bool owns_key_ = false;
+  std::optional<LogIndex> key_free_at_;
   const char* doing_ = "loading the service";
   Instant lap_start_;
   Loop::TimerId deadline_timer_ = 0;

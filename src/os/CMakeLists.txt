@@ -7,3 +7,6 @@ th_fuzzer(request_parser th_os)
 
 add_executable(os_bench EXCLUDE_FROM_ALL os_bench.cc)
 target_link_libraries(os_bench PRIVATE th_os benchmark GTest::gtest)
+
+add_executable(fill_results EXCLUDE_FROM_ALL fill_results_main.cc)
+target_link_libraries(fill_results PRIVATE th_os)

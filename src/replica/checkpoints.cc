@@ -48,16 +48,21 @@ Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()
 
 }  // namespace
 
-std::deque<Checkpoints::Wish>::iterator Checkpoints::wish_for(Replica& replica) {
+std::deque<Checkpoints::Wish>::iterator Checkpoints::wish_for(Replica& replica, Fn<bool(const Wish&)> suits) {
   groups_.wake();
-  const auto found = std::ranges::find_if(wishes_, [&](const Wish& wish) { return wish.replica.get() == &replica; });
+  const auto found =
+      std::ranges::find_if(wishes_, [&](const Wish& wish) { return wish.replica.get() == &replica && suits(wish); });
   return found != wishes_.end() ? found : wishes_.insert(found, Wish{replica.shared_from_this()});
 }
 
-void Checkpoints::request(Replica& replica) { wish_for(replica); }
+void Checkpoints::request(Replica& replica) {
+  wish_for(replica, [](const Wish&) { return true; });
+}
 
-void Checkpoints::request_offer(Replica& replica, Done<Offer> done) {
-  const auto wish = wish_for(replica);
+void Checkpoints::request_offer(Replica& replica, Bytes holding, Done<Offer> done) {
+  const auto wish =
+      wish_for(replica, [&](const Wish& other) { return other.takers.empty() || other.holding == holding; });
+  wish->holding = std::move(holding);
   wish->takers.push_back(std::move(done));
   std::rotate(wishes_.begin(), wish, wish + 1);
 }
@@ -106,8 +111,8 @@ void Checkpoints::start(Wish wish) {
   const raft::Log& log = replica.raft.log();
   auto work = [&disk = env_.disk, group = replica.id, transfer, machine = replica.machine,
                base = Base{log.position(replica.applied), log.configuration_at(replica.applied)},
-               job = replica.machine->freeze(transfer ? StateMachine::Purpose::transfer
-                                                      : StateMachine::Purpose::restart)]() mutable {
+               job = transfer ? replica.machine->freeze_for(wish.holding)
+                              : replica.machine->freeze(StateMachine::Purpose::restart)]() mutable {
     return write_out(disk, group, job, std::move(base), transfer);
   };
   offload(env_, pool, std::move(work),

@@ -22,7 +22,8 @@ class Checkpoints {
       : env_(env), groups_(groups), store_(store), machines_(machines) {}
 
   void request(Replica& replica);
-  void request_offer(Replica& replica, Done<Offer> done);
+  // `holding` is that of the taker's StateMachine.
+  void request_offer(Replica& replica, Bytes holding, Done<Offer> done);
   // Whether a checkpoint of the replica has yet to start, or its entries are being copied.
   bool is_due(const Replica& replica) const;
   // Whether the log has outgrown its limit by far, so that writes must wait.
@@ -37,9 +38,10 @@ class Checkpoints {
   struct Wish {
     std::shared_ptr<Replica> replica;
     std::vector<Done<Offer>> takers;
+    Bytes holding;  // Of them all.
   };
 
-  std::deque<Wish>::iterator wish_for(Replica& replica);
+  std::deque<Wish>::iterator wish_for(Replica& replica, Fn<bool(const Wish&)> suits);
   static bool is_dump(const Wish& wish);
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);

@@ -26,6 +26,10 @@ bool needs_snapshot(const Replica& replica) {
   return replica.health == Health::damaged || (replica.health != Health::leaving && replica.raft.snapshot_needed());
 }
 
+bool is_loading(const Replica& replica) {
+  return replica.health == Health::restoring && replica.busy && !replica.base.checkpoint.files.empty();
+}
+
 std::string staging_of(GroupId group) { return fmt::format("incoming/{}", group); }
 
 // The last chunk of a file also checks it. Code::corrupt then means that the source's copy may be bad.
@@ -110,7 +114,8 @@ void SnapshotFetcher::tick() {
       entry = need.receiving ? std::next(entry) : needs_.erase(entry);
       continue;
     }
-    const bool paused = kind_of(group) == GroupKind::results && !(has_turn(group) && may_fetch_results());
+    const bool paused = !need.fetching && kind_of(group) == GroupKind::results &&
+                        (is_loading(*replica) || !has_turn(group) || !may_fetch_results());
     if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
       if (std::exchange(need.leader_next, false)) need.tries = 0;
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
@@ -124,8 +129,7 @@ bool SnapshotFetcher::may_fetch_results() const {
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
     const auto need = needs_.find(result_group(ordinal));
     const Replica* const replica = groups_.find(result_group(ordinal));
-    const bool loading = replica != nullptr && replica->health == Health::restoring && replica->busy &&
-                         !replica->base.checkpoint.files.empty();
+    const bool loading = replica != nullptr && is_loading(*replica);
     copies += loading || (need != needs_.end() && need->second.fetching) ? 1 : 0;
   }
   return copies < kMostResultCopies && env_.loop.now() >= results_resume_at_;
@@ -173,7 +177,10 @@ void SnapshotFetcher::open(const FetchPtr& fetch) {
   const NodeId source = fetch->source;
   Need& need = needs_[replica.id];
   const LogIndex newer = needs_snapshot(replica) ? replica.raft.snapshot_needed() : replica.raft.commit().next();
-  const OpenSnapshot request{replica.id, std::max(newer, replica.base.position.index)};
+  OpenSnapshot request{replica.id, std::max(newer, replica.base.position.index)};
+  if (!std::exchange(need.whole_next, false) && replica.health == Health::ready && room_ == Room::ample)
+    request.holding = replica.machine->holding(replica.base.checkpoint);
+  fetch->extends = !request.holding.empty();
   const bool dump = kind_of(replica.id) == GroupKind::results;
   const Duration timeout =
       kOpenTimeout * (1U << std::min(need.timeouts[source], 8U)) + (dump ? 2 * last_dump_took_ : 0us);
@@ -184,7 +191,7 @@ void SnapshotFetcher::open(const FetchPtr& fetch) {
     fetch->snapshot = *std::move(reply);
     auto work = [&disk = env_.disk, group = fetch->replica->id, machine = fetch->replica->machine, &at = *fetch] {
       const Checkpoint& checkpoint = at.snapshot.checkpoint;
-      at.shrinks = machine && machine->keeps_more_than(2 * size_of(checkpoint));
+      at.shrinks = !at.extends && machine && machine->keeps_more_than(2 * size_of(checkpoint));
       return prepare_staging(disk, group, checkpoint);
     };
     step(fetch, work, &SnapshotFetcher::admit);
@@ -335,7 +342,8 @@ void SnapshotFetcher::move_in(const FetchPtr& fetch) {
   const LogIndex index = fetch->snapshot.position.index;
   const bool useful = replica.health == Health::damaged ? index >= replica.base.position.index
                                                         : wants_snapshot(replica) && index > replica.raft.commit();
-  if (!useful || replica.raft.state().set_aside) return finish(fetch, {});
+  const bool fits = !fetch->extends || replica.health == Health::ready;
+  if (!useful || !fits || replica.raft.state().set_aside) return finish(fetch, {});
   if (replica.raft.contradicts(fetch->snapshot.position, fetch->snapshot.configuration)) {
     return finish(fetch, fail(Code::conflict, "forked", "that copy has another history"));
   }
@@ -388,6 +396,7 @@ void SnapshotFetcher::finish(const FetchPtr& fetch, const Result<>& outcome) {
     // Each attempt has its source write a whole copy, so they may take a tenth of the time.
     // A source that stood still once did no such work, so a long attempt counts only if the last was long too.
     refused_ = group;
+    needs_[group].whole_next = fetch->extends;
     refusal_took_ = std::min(env_.loop.now() - fetch->started, std::max(2 * refusal_took_, kUsualRefusal));
     results_resume_at_ = env_.loop.now() + 10 * refusal_took_;
     needs_[group].try_at = env_.loop.now() + kPauseWithoutRoom;

@@ -39,6 +39,7 @@ class SnapshotFetcher {
     bool fetching = false;
     bool receiving = false;
     bool leader_next = false;
+    bool whole_next = false;            // There was no room for what it lacks, and a whole copy may free some.
     std::optional<Instant> overdue_at;  // Unless the replica gets past `applied`.
     LogIndex applied;
   };
@@ -53,6 +54,7 @@ class SnapshotFetcher {
     unsigned failed_reads = 0;  // In a row.
     std::shared_ptr<File> out;
     Instant started;
+    bool extends = false;     // The copy may hold only what the replica lacks.
     bool shrinks = false;     // The copy frees at least as much room as it takes.
     bool gives_up = false;    // The copy's files are left out.
     bool has_folder = false;  // It has set `replica->busy`.

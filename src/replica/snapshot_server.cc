@@ -44,7 +44,7 @@ void SnapshotServer::open(NodeId from, OpenSnapshot request, Done<OpenSnapshot::
     // A backup needs only what was there at its first request.
     Loan& loan = held->second;
     const bool serves = request.backup || (!loan.read && loan.offer.base.position.index >= request.at_least);
-    if (serves && loan.replica.get() == replica) {
+    if (serves && loan.holding == request.holding && loan.replica.get() == replica) {
       loan.used_at = std::max(loan.used_at, env_.loop.now());
       return done(describe(held->first));
     }
@@ -65,16 +65,20 @@ bool SnapshotServer::has_place_for(const Reader& reader) const {
 
 void SnapshotServer::prepare(const Reader& reader, Replica& replica) {
   if (reader.node) tails_.begin(replica, reader.node);
-  checkpoints_.request_offer(replica, [this, reader, replica = replica.shared_from_this()](Result<Offer> offer) {
-    if (reader.node) tails_.prolong(replica->id, reader.node);
-    if (!offer) return answer(reader, std::unexpected(offer.error()));
-    if (reader.node && offer->base.position.index < preparing_.at(reader).asked.at_least)
-      return answer(reader,
-                    fail(Code::unavailable, "no_copy", "group {} has moved on since its snapshot", reader.group));
-    const std::uint64_t handle = env_.loop.random();
-    loans_[handle] = {reader, replica, *std::move(offer), env_.loop.now()};
-    answer(reader, handle);
-  });
+  const Bytes holding = preparing_.at(reader).asked.holding;
+  checkpoints_.request_offer(
+      replica, holding, [this, reader, holding, replica = replica.shared_from_this()](Result<Offer> offer) {
+        if (reader.node) tails_.prolong(replica->id, reader.node);
+        if (!offer) return answer(reader, std::unexpected(offer.error()));
+        const OpenSnapshot& asked = preparing_.at(reader).asked;
+        if (reader.node &&
+            (offer->base.position.index < asked.at_least || (!holding.empty() && holding != asked.holding)))
+          return answer(reader,
+                        fail(Code::unavailable, "no_copy", "group {} has moved on since its snapshot", reader.group));
+        const std::uint64_t handle = env_.loop.random();
+        loans_[handle] = {reader, replica, *std::move(offer), holding, env_.loop.now()};
+        answer(reader, handle);
+      });
 }
 
 void SnapshotServer::answer(const Reader& reader, const Result<std::uint64_t>& handle) {

@@ -33,6 +33,7 @@ class SnapshotServer {
     Reader reader;
     std::shared_ptr<Replica> replica;
     Offer offer;
+    Bytes holding;  // For which it was made.
     Instant used_at;
     bool read = false;
   };

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "env/disk_faults.h"
 #include "replica/room.h"
+#include "results/catch_up.h"
 
 namespace th::results {
 namespace {
@@ -59,8 +60,7 @@ Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
       written = writer.finish_file();
     return written.has_value();
   }));
-  TH_TRY(written);
-  return writer.finish_file();
+  return written;
 }
 
 Result<bool> is_published_by(KeyValueStore& store, const Keys& keys, std::string_view key, std::string_view value,
@@ -104,10 +104,12 @@ Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view fro
 }
 
 Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
-                                               const std::string& stem) {
+                                               const std::string& stem, const std::optional<Holding>& peer) {
   TH_TRY(env.disk.make_folder(folder));
   DumpWriter writer(env, folder, stem);
-  Result<> dumped = dump_range(env, keys, writer);
+  Result<> dumped = peer ? read_changes(env.key_values, keys, *peer, std::bind_front(&DumpWriter::add, &writer))
+                         : dump_range(env, keys, writer);
+  if (dumped) dumped = writer.finish_file();
   if (dumped) dumped = env.disk.sync_folder(folder);
   if (dumped) return writer.files();
   for (const auto& file : writer.files()) std::ignore = env.disk.remove(folder + "/" + file.name);
@@ -128,12 +130,13 @@ Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(ObjectStore& store, 
   return records;
 }
 
-Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files) {
+Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files,
+                   const std::optional<Progress>& own) {
   FolderStore own_files(env.disk);
   const Bytes progress_key = keys.progress();
   std::optional<Bytes> progress;
   // First, so that it is missing if the store is set aside at any point of the load.
-  TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
+  if (!own) TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
   for (const CheckpointFile& file : files) {
     // A copy was admitted when it arrived, but a restart loads it again, whatever has taken the room since.
     const std::uint64_t needed_bytes = env.key_values.size().coming_bytes + file.size_bytes +
@@ -149,6 +152,12 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
       }
     }
     TH_TRY(env.key_values.write(batch));
+  }
+  if (own) {
+    // The notes of the earlier entries are still its own.
+    auto joined = TH_TRY(decode<Progress>(progress.value_or("")));
+    joined.noted_after = own->noted_after.value_or(own->index);
+    progress = encode(joined);
   }
   return env.key_values.write({{progress_key, std::move(progress)}});
 }

@@ -8,9 +8,9 @@
 // A group's range of the key-value store as files, for another node. The calls block.
 namespace th::results {
 
-// Reads one snapshot of the range. The files' names start with `stem`.
+// Reads one snapshot of the range, or of what a peer lacks of it. The files' names start with `stem`.
 Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
-                                               const std::string& stem);
+                                               const std::string& stem, const std::optional<Holding>& peer);
 
 // One file of a dump that is read from the live store, and so needs no room on the node.
 struct DumpPage {
@@ -24,7 +24,8 @@ Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view fro
 // The keys and values in one file.
 Result<std::vector<std::pair<Bytes, Bytes>>> read_dump_file(ObjectStore& store, const Keys& keys,
                                                             const std::string& folder, const CheckpointFile& file);
-// Fills an empty range. One that is filled only in part lacks its Progress.
-Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files);
+// Fills an empty range, or adds what it lacks to one that has come as far as `own`. Its Progress is written last.
+Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const std::vector<CheckpointFile>& files,
+                   const std::optional<Progress>& own = {});
 
 }  // namespace th::results

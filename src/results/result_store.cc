@@ -10,6 +10,7 @@
 #include "base/planted.h"
 #include "base/stored.h"
 #include "replica/cleared_ranges.h"
+#include "results/catch_up.h"
 #include "results/erasures.h"
 #include "results/restore.h"
 
@@ -19,6 +20,7 @@ namespace {
 using results::CheckpointMeta;
 using results::get_record;
 using results::KeyRecord;
+using results::LongKeyRecord;
 using results::LoosePieces;
 using results::Progress;
 
@@ -40,11 +42,32 @@ std::uint64_t forwarding_span(const Retention& retention) {
   return static_cast<std::uint64_t>(retention.clock_us / results::kForwardingSpanUs);
 }
 
+// What either kind of record says of a key.
+struct TakenKey {
+  CallOrder call;
+  std::optional<Digest> fingerprint;  // Unless the result has it.
+};
+
+template <class Record>
+Result<CallOrder> call_in(std::string_view bytes) {
+  return TH_TRY(decode<Record>(bytes)).call;
+}
+
+// `get` reads like KeyValueStore::get().
+Result<std::optional<TakenKey>> find_key(const results::Keys& keys, const Digest& key, bool has_long_keys, auto get) {
+  if (const auto bytes = TH_TRY(get(keys.key_record(key)))) return TakenKey{TH_TRY(call_in<KeyRecord>(*bytes))};
+  if (!has_long_keys) return std::nullopt;
+  const auto bytes = TH_TRY(get(keys.long_key_record(key)));
+  if (!bytes) return std::nullopt;
+  const auto record = TH_TRY(decode<LongKeyRecord>(*bytes));
+  return TakenKey{record.call, record.fingerprint};
+}
+
 // The answer for a key that has a record which is not forgotten, given the record's result if that is still stored.
-Result<PublishOutcome> answer_for(GroupId group, const CallKey& key, const KeyRecord& record, CallOrder expired_through,
+Result<PublishOutcome> answer_for(GroupId group, const CallKey& key, const TakenKey& record, CallOrder expired_through,
                                   std::optional<StoredResult> stored) {
   if (record.call <= expired_through) return PublishOutcome(result_gone());
-  if (record.fingerprint != key.fingerprint) {
+  if (record.fingerprint ? record.fingerprint != key.fingerprint : stored && stored->key != key) {
     return PublishOutcome(fail(Code::key_reused, "key_reused", "this idempotency key was used for another request"));
   }
   if (!stored) return lost(group, "has a key without its result");
@@ -64,7 +87,10 @@ Result<T> for_caller(Result<Result<T>> outcome) {
 // The effects of consecutive commands, which reach the store in one write. A Result's own error is a local fault.
 class ResultStore::Batch {
  public:
-  explicit Batch(const ResultStore& store) : progress(store.progress_), retention(store.retention_), store_(store) {}
+  // A batch that fails is followed by a restore, so it may change the store's recent keys as it goes.
+  explicit Batch(ResultStore& store) : progress(store.progress_), retention(store.retention_), store_(store) {
+    if (!progress.noted_after) progress.noted_after = progress.index;
+  }
 
   Result<Bytes> add(const Command& command) {
     if (command.index <= store_.progress_.index) return skip(command);
@@ -104,7 +130,7 @@ class ResultStore::Batch {
     }
     if (auto* const piece = std::get_if<UnlistedPiece>(&decoded)) {
       const CallOrder call = order_of(piece->id);
-      if (call > retention.results.passed) put(store_.keys_.piece(call, piece->number), std::move(piece->bytes));
+      if (call > retention.results.passed) put(call, store_.keys_.piece(call, piece->number), std::move(piece->bytes));
       return Bytes();
     }
     if (const auto* const erasure = std::get_if<EraseResult>(&decoded)) return encode(TH_TRY(erase(*erasure)));
@@ -139,7 +165,7 @@ class ResultStore::Batch {
     if (loose->dropped) return {};
     progress.newest = std::max(progress.newest, call);  // So that it ages, though no result may follow.
     loose->count = std::max(loose->count, piece.number + 1);
-    put(store_.keys_.piece(call, piece.number), std::move(piece.bytes));
+    put(call, store_.keys_.piece(call, piece.number), std::move(piece.bytes));
     if (progress.loose.size() <= kMostLoose) return {};
     drop(progress.loose.front());
     progress.dropped_through = progress.loose.front().call;
@@ -160,14 +186,14 @@ class ResultStore::Batch {
   // small answer, which is most likely another call that still runs.
   Result<bool> may_be_attempt_at(const LoosePieces& loose, CallOrder call, bool small) const {
     if (!loose.key) return loose.call < call && (!small || loose.call.term < call.term);
-    const auto record = TH_TRY(get<KeyRecord>(store_.keys_.key_record(*loose.key)));
+    const auto record = TH_TRY(find(*loose.key));
     return record && record->call == call;
   }
 
   // Also has the store's files rewritten without what the call had.
   void blank_pieces(CallOrder call, std::uint32_t count) {
-    for (std::uint32_t piece = 0; piece < count; ++piece) put(store_.keys_.piece(call, piece), {});
-    put(store_.keys_.erasures_begin() + store_.keys_.result(call), {});
+    for (std::uint32_t piece = 0; piece < count; ++piece) put_late(store_.keys_.piece(call, piece), {});
+    put_late(store_.keys_.erasures_begin() + store_.keys_.result(call), {});
     erased = true;
   }
 
@@ -180,12 +206,14 @@ class ResultStore::Batch {
     return get<StoredResult>(store_.keys_.result(*call));
   }
 
-  Result<PublishOutcome> publish(const Publish& command) {
+  Result<PublishOutcome> publish(Publish& command) {
     const results::Keys& keys = store_.keys_;
     const CallOrder call = order_of(command.result.id);
     LoosePieces* const loose = find_loose(call);
-    if (command.key && !planted(PlantedFault::second_result)) {
-      const auto record = TH_TRY(get<KeyRecord>(keys.key_record(command.key->key)));
+    const bool known_free =
+        command.key && command.key_free_at && store_.recent_keys_.is_still_free(command.key->key, *command.key_free_at);
+    if (command.key && !known_free && !planted(PlantedFault::second_result)) {
+      const auto record = TH_TRY(find(command.key->key));
       if (record && record->call > retention.tombstones.passed) {
         TH_PROBE("results: a second publication under a key");
         auto first = TH_TRY(get<StoredResult>(keys.result(record->call)));
@@ -204,7 +232,8 @@ class ResultStore::Batch {
     if (call <= retention.results.passed) {
       return PublishOutcome(fail(Code::unavailable, "stale_call", "the call outlasted the retention of results"));
     }
-    if (call <= progress.newest) {
+    // A call whose key is free has stored nothing.
+    if (!command.key && call <= progress.newest) {
       if (auto stored = TH_TRY(get<StoredResult>(keys.result(call))))
         return stored->erased() ? PublishOutcome(result_gone()) : PublishOutcome(std::move(stored));
     }
@@ -218,10 +247,12 @@ class ResultStore::Batch {
     std::erase_if(progress.loose, [&](const LoosePieces& pieces) { return pieces.call == call; });
     if (call <= progress.newest) retention_changed_ |= retention.results.exclude(call);
     progress.newest = std::max(progress.newest, call);
-    put(keys.result(call), encode(command.result));
+    command.result.key = command.key;
+    put(call, keys.result(call), encode(command.result));
     if (command.forwarding) put(keys.forwarding(forwarding_span(retention), *command.forwarding), encode(call));
     if (command.key) {
-      put(keys.key_record(command.key->key), encode(KeyRecord{command.key->fingerprint, call, epoch_}));
+      put(call, keys.key_record(command.key->key), encode(KeyRecord{call, epoch_}));
+      store_.recent_keys_.add(command.key->key, progress.index);
       ++progress.keys_written;
     }
     return PublishOutcome();
@@ -236,7 +267,7 @@ class ResultStore::Batch {
     if (call > retention.results.passed) {
       const auto stored = TH_TRY(get<StoredResult>(key));
       if (!stored || stored->principal != command.owner.value_or(stored->principal)) return Result<>(no_result());
-      put(key, encode(stored->tombstone()));
+      put_late(key, encode(stored->tombstone()));
       pieces = stored->pieces.value_or(Pieces()).count;
     } else if (command.owner) {
       return Result<>();  // Whose it was is not known any more, and a rewrite of files is not for everyone to ask.
@@ -259,7 +290,11 @@ class ResultStore::Batch {
       return {};
     };
     Bytes outcome = apply_step<results::RestoredRecords>(step, progress.restored_steps, take);
+    progress.noted_after = progress.index;
+    store_.recent_keys_ = results::RecentKeys(progress.index);
     for (ResultCommand& command : commands) {
+      // It counts the entries of another log.
+      if (auto* const publication = std::get_if<Publish>(&command)) publication->key_free_at.reset();
       if (!std::holds_alternative<RestoreStep>(command)) std::ignore = TH_TRY(run(std::move(command)));
     }
     return outcome;
@@ -269,7 +304,10 @@ class ResultStore::Batch {
     for (const auto& [key, value] : restored.records) {
       if (!store_.keys_.is_record(key)) return fail(Code::bad_request, "bad_step", "a record is of another group");
     }
-    for (auto& [key, value] : restored.records) put(std::move(key), std::move(value));
+    for (auto& [key, value] : restored.records) {
+      store_.has_long_keys_ |= store_.keys_.is_long_key_record(key);
+      put(std::move(key), std::move(value));
+    }
     if (restored.state) adopt(*std::move(restored.state));
     if (!restored.is_last) return {};
     for (LoosePieces& loose : std::exchange(progress.loose, {})) drop(loose);
@@ -290,22 +328,42 @@ class ResultStore::Batch {
     progress.dropped_through = state.to_replay_from->dropped_through;
   }
 
+  Result<std::optional<Bytes>> get_bytes(const Bytes& key) const {
+    for (; indexed_ < changes_.size(); ++indexed_) positions_[changes_[indexed_].key] = indexed_;
+    const auto pending = positions_.find(key);
+    return pending == positions_.end() ? store_.env_.key_values.get(key) : changes_[pending->second].value;
+  }
+
   template <class Record>
   Result<std::optional<Record>> get(const Bytes& key) const {
-    const auto pending = positions_.find(key);
-    if (pending == positions_.end()) return get_record<Record>(store_.env_.key_values, key);
-    return TH_TRY(decode<Record>(changes_[pending->second].value.value_or("")));
+    const std::optional<Bytes> bytes = TH_TRY(get_bytes(key));
+    if (!bytes) return std::nullopt;
+    return TH_TRY(decode<Record>(*bytes));
   }
 
-  void put(Bytes key, Bytes value) {
-    positions_[key] = changes_.size();
-    changes_.push_back({std::move(key), std::move(value)});
+  Result<std::optional<TakenKey>> find(const Digest& key) const {
+    return find_key(store_.keys_, key, store_.has_long_keys_, [this](const Bytes& name) { return get_bytes(name); });
   }
 
-  const ResultStore& store_;
+  void put(Bytes key, Bytes value) { changes_.push_back({std::move(key), std::move(value)}); }
+
+  void put(CallOrder call, Bytes key, Bytes value) {
+    if (call <= results::settled_through(progress.newest)) return put_late(std::move(key), std::move(value));
+    put(std::move(key), std::move(value));
+  }
+
+  // Once the newest call has expired, a peer that lacks this entry needs a whole copy anyway.
+  void put_late(Bytes key, Bytes value) {
+    if (progress.newest > retention.results.passed) put(store_.keys_.note(progress.newest, key), {});
+    put(std::move(key), std::move(value));
+  }
+
+  ResultStore& store_;
   Epoch epoch_;  // Of the present entry.
   std::vector<KeyValueStore::Change> changes_;
-  absl::flat_hash_map<Bytes, std::size_t> positions_;
+  // Of the first `indexed_` changes. Most batches read nothing.
+  mutable absl::flat_hash_map<Bytes, std::size_t> positions_;
+  mutable std::size_t indexed_ = 0;
   bool retention_changed_ = false;
 };
 
@@ -337,7 +395,9 @@ void ResultStore::show(View view) {
 
 void ResultStore::show_state() {
   show({.restore_count = restore_count_,
-        .written = static_cast<bool>(progress_.index),
+        .written = progress_.index,
+        .ahead = progress_.index > applied_,
+        .has_long_keys = has_long_keys_,
         .needs_ageing = sweep_.done < progress_.newest,
         .expired = retention_.results.passed,
         .forgotten = retention_.tombstones.passed,
@@ -349,8 +409,11 @@ bool ResultStore::needs_ageing() const { return view().needs_ageing; }
 std::uint64_t ResultStore::catalog_floor() const { return view().catalog_floor; }
 
 // Asked after a read, this shows that what the read missed was not there.
-Result<> ResultStore::check_present(bool written) const {
-  if (written && !TH_TRY(env_.key_values.get(keys_.origin()))) return lost(group_, "has vanished");
+Result<> ResultStore::check_present(LogIndex written) const {
+  const std::uint64_t removals = env_.key_values.removals();
+  if (!written || present_at_ == removals) return {};
+  if (!TH_TRY(env_.key_values.get(keys_.origin()))) return lost(group_, "has vanished");
+  present_at_ = removals;
   return {};
 }
 
@@ -367,7 +430,11 @@ Result<ResultStore::View> ResultStore::confirm(const View& before) const {
 
 void ResultStore::report_if_lost() const { std::ignore = reported(confirm(view())); }
 
-PublishOutcome ResultStore::find(const CallKey& key) const { return for_caller(reported(look_up(key))); }
+PublishOutcome ResultStore::find(const CallKey& key, LogIndex* free_at) const {
+  const View before = view();
+  if (free_at != nullptr) *free_at = before.written;
+  return for_caller(reported(look_up(key, before)));
+}
 
 Result<StoredResult> ResultStore::read(const CallId& id, std::optional<std::uint32_t> piece) const {
   StoredResult result = TH_TRY(read_even_if_erased(id, piece));
@@ -386,9 +453,9 @@ Result<results::DumpPage> ResultStore::read_page(std::string_view from, Epoch th
   return page;
 }
 
-Result<PublishOutcome> ResultStore::look_up(const CallKey& key) const {
-  const View before = view();
-  const auto record = TH_TRY(get_record<KeyRecord>(env_.key_values, keys_.key_record(key.key)));
+Result<PublishOutcome> ResultStore::look_up(const CallKey& key, const View& before) const {
+  const auto get = [this](const Bytes& name) { return env_.key_values.get(name); };
+  const auto record = TH_TRY(find_key(keys_, key.key, before.has_long_keys, get));
   std::optional<StoredResult> stored;
   if (record) stored = TH_TRY(get_record<StoredResult>(env_.key_values, keys_.result(record->call)));
   const View now = TH_TRY(confirm(before));
@@ -419,7 +486,10 @@ Result<> ResultStore::restore(const Checkpoint& checkpoint) {
   progress_ = {};
   retention_ = {};
   sweep_ = {};
+  present_at_ = UINT64_MAX;
   TH_TRY(load(checkpoint));
+  recent_keys_ = results::RecentKeys(progress_.index);
+  has_long_keys_ = progress_.index && may_hold_keys(keys_.long_key_records_begin(), keys_.key_records_end());
   // The last run may have ended before their room was freed.
   if (retention_.results.passed != CallOrder()) TH_TRY(erase_expired());
   applied_ = checkpoint.index;
@@ -437,23 +507,39 @@ Result<> ResultStore::load(const Checkpoint& checkpoint) {
   const auto format = get_record<std::uint32_t>(env_.key_values, keys_.origin());
   if (format && *format) TH_TRY(check_format(**format, results::kFormat, "the result store"));
   if (!meta.written) return clear();
-  if (!checkpoint.files.empty()) {
+  if (meta.extends) {
+    TH_TRY(extend(meta, *meta.extends, checkpoint.files));
+  } else if (!checkpoint.files.empty()) {
     TH_TRY(clear());
     TH_TRY(results::load_dump(env_, keys_, folder_, checkpoint.files));
   }
   progress_ = TH_TRY(get_record<Progress>(env_.key_values, keys_.progress())).value_or(Progress());
   retention_ = TH_TRY(get_record<Retention>(env_.key_values, keys_.retention())).value_or(Retention());
   if (progress_.index < meta.written) return lost(group_, "is missing or older than its checkpoint");
-  return check_present(true);
+  if (meta.extends) TH_TRY(erase_old_forwardings());
+  return check_present(progress_.index);
+}
+
+// The replica that made the files needs none of them, nor does one that loaded them before it restarted.
+Result<> ResultStore::extend(const CheckpointMeta& meta, LogIndex from, const std::vector<CheckpointFile>& files) {
+  const auto own = TH_TRY(get_record<Progress>(env_.key_values, keys_.progress()));
+  if (!own || own->index < from) return lost(group_, "is older than the copy that was to extend it");
+  if (own->index >= meta.written) return {};
+  TH_PROBE("results: a copy of only what was lacking");
+  return results::load_dump(env_, keys_, folder_, files, own);
+}
+
+bool ResultStore::may_hold_keys(std::string_view from, std::string_view to) const {
+  bool found = false;
+  const Result<> scanned = env_.key_values.scan(from, to, [&](auto /*key*/, auto /*value*/) {
+    found = true;
+    return false;
+  });
+  return found || !scanned;
 }
 
 Result<> ResultStore::clear() {
-  bool empty = true;
-  const Result<> scanned = env_.key_values.scan(keys_.begin(), keys_.end(), [&](auto /*key*/, auto /*value*/) {
-    empty = false;
-    return false;
-  });
-  if (scanned && empty) return {};
+  if (!may_hold_keys(keys_.begin(), keys_.end())) return {};
   // They may hold a result that was erased elsewhere, or will be.
   TH_TRY(replica::clear_range(env_.key_values, keys_.begin(), keys_.end()));
   if (!TH_TRY(disk_is_short())) return {};
@@ -493,7 +579,7 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
   std::vector<Bytes> outcomes;
   outcomes.reserve(commands.size());
   for (const Command& command : commands) outcomes.push_back(TH_TRY(batch.add(command)));
-  TH_TRY(check_present(static_cast<bool>(progress_.index)));
+  TH_TRY(check_present(progress_.index));
   TH_TRY(batch.commit());
   if (batch.erased) host_->request_checkpoint();
 
@@ -511,14 +597,20 @@ Result<std::vector<Bytes>> ResultStore::apply_batch(std::span<const Command> com
     erased_at_us_ = retention_.clock_us;
     if (TH_TRY(disk_is_short())) TH_TRY(erase_expired());
   }
-  if (const std::uint64_t span = forwarding_span(retention_); span > std::max<std::uint64_t>(former_span, 1))
-    TH_TRY(env_.key_values.erase_range(keys_.forwarding(0), keys_.forwarding(span - 1)));
+  if (forwarding_span(retention_) > former_span) TH_TRY(erase_old_forwardings());
   if (batch.ageing) TH_TRY(sweep(*batch.ageing));
   return outcomes;
 }
 
+Result<> ResultStore::erase_old_forwardings() {
+  const std::uint64_t span = forwarding_span(retention_);
+  return span > 1 ? env_.key_values.erase_range(keys_.forwarding(0), keys_.forwarding(span - 1)) : Result<>();
+}
+
 Result<> ResultStore::erase_expired() {
   erased_at_us_ = retention_.clock_us;
+  if (const Bytes end = keys_.notes_end(retention_.results.passed); may_hold_keys(keys_.note({}), end))
+    TH_TRY(env_.key_values.erase_range(keys_.note({}), end));
   TH_TRY(env_.key_values.erase_range(keys_.results_begin(), keys_.results_end(retention_.results.passed)));
   // No new results would push the expired ones out, so a checkpoint frees their room.
   if (TH_TRY(disk_is_short())) host_->request_checkpoint();
@@ -548,36 +640,53 @@ Result<> ResultStore::sweep(const AgeResults& pace) {
       sweep_.next = key;
       return false;
     }
-    if (const auto record = decode<KeyRecord>(value); record && record->call <= forgotten) {
-      erasures.push_back({Bytes(key), std::nullopt});
-    }
+    const Result<CallOrder> call = keys_.is_key_record(key) ? call_in<KeyRecord>(value) : call_in<LongKeyRecord>(value);
+    if (call && *call <= forgotten) erasures.push_back({Bytes(key), std::nullopt});
     return true;
   }));
-  if (sweep_.next.empty()) sweep_.done = sweep_.target;
+  if (sweep_.next.empty()) {
+    sweep_.done = sweep_.target;
+    has_long_keys_ = has_long_keys_ && may_hold_keys(keys_.long_key_records_begin(), keys_.key_records_end());
+  }
   progress_.keys_written -= std::min<std::uint64_t>(progress_.keys_written, erasures.size());
   show_state();
   return erasures.empty() ? Result<>() : env_.key_values.write(erasures);
 }
 
-// Nothing needs pinning: a store or dump that is ahead of its checkpoint is as good as one that matches it.
-Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose) {
-  Checkpoint checkpoint{.index = applied_, .meta = encode(CheckpointMeta{.written = progress_.index})};
-  if (!progress_.index) return [checkpoint] { return checkpoint; };
-  return [this, purpose, checkpoint, number = ++dump_number_, expired = retention_.results.passed] {
-    return reported(save(purpose, checkpoint, number, expired));
-  };
+Bytes ResultStore::holding(const Checkpoint& latest) const {
+  const auto meta = decode<CheckpointMeta>(latest.meta);
+  if (!meta || !meta->written || !meta->newest || view().ahead) return {};
+  return encode(results::Holding{meta->written, *meta->newest});
 }
 
-Result<Checkpoint> ResultStore::save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number,
-                                     CallOrder expired) const {
-  if (purpose == Purpose::restart) {
-    TH_TRY(env_.key_values.flush());
-    if (expired != CallOrder()) TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(expired)));
-  } else {
-    checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, fmt::format("{:016x}", dump_number)));
+Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose) { return freeze(purpose, std::nullopt); }
+
+Fn<Result<Checkpoint>()> ResultStore::freeze_for(std::string_view holding) {
+  const auto peer = abi::decode<results::Holding>(holding);
+  return freeze(Purpose::transfer, peer && results::can_extend(*peer, progress_, retention_) ? peer : std::nullopt);
+}
+
+// Nothing needs pinning: a store or dump that is ahead of its checkpoint is as good as one that matches it.
+Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose, std::optional<results::Holding> peer) {
+  CheckpointMeta meta{.written = progress_.index, .newest = progress_.newest};
+  if (peer) meta.extends = peer->written;
+  Checkpoint checkpoint{.index = applied_, .meta = encode(meta)};
+  if (!progress_.index) return [checkpoint] { return checkpoint; };
+  return [this, frozen = Frozen{purpose, checkpoint, progress_.index, ++dump_number_, retention_.results.passed,
+                                peer}] { return reported(save(frozen)); };
+}
+
+Result<Checkpoint> ResultStore::save(Frozen frozen) const {
+  // Only a whole dump does without the store.
+  if (frozen.purpose == Purpose::restart || frozen.peer) TH_TRY(env_.key_values.flush());
+  if (frozen.purpose == Purpose::transfer) {
+    const std::string stem = fmt::format("{:016x}", frozen.dump_number);
+    frozen.checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, stem, frozen.peer));
+  } else if (frozen.expired != CallOrder()) {
+    TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(frozen.expired)));
   }
-  TH_TRY(check_present(true));
-  return checkpoint;
+  TH_TRY(check_present(frozen.written));
+  return std::move(frozen.checkpoint);
 }
 
 }  // namespace th

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -7,6 +8,7 @@
 #include "replica/state_machine.h"
 #include "results/commands.h"
 #include "results/dump.h"
+#include "results/recent_keys.h"
 
 namespace th {
 
@@ -22,7 +24,8 @@ class ResultStore final : public StateMachine {
 
   // Both block and are safe from any thread. "Nothing there" is only known to be current after a fence. A fault of
   // this replica is Code::unavailable.
-  PublishOutcome find(const CallKey& key) const;
+  // If the key is free, `free_at` gets an entry after which it was.
+  PublishOutcome find(const CallKey& key, LogIndex* free_at = nullptr) const;
   // Code::not_found or Code::expired if it is not there.
   // With the number of one of its Pieces, the response has that piece as its body.
   Result<StoredResult> read(const CallId& id, std::optional<std::uint32_t> piece = {}) const;
@@ -44,6 +47,8 @@ class ResultStore final : public StateMachine {
   Result<> restore(const Checkpoint& checkpoint) override;
   Result<std::vector<Bytes>> apply(std::span<const Command> commands) override;
   Fn<Result<Checkpoint>()> freeze(Purpose purpose) override;
+  Bytes holding(const Checkpoint& latest) const override;
+  Fn<Result<Checkpoint>()> freeze_for(std::string_view holding) override;
   bool keeps_more_than(std::uint64_t size_bytes) const override;
   Fn<Result<bool>()> shed() override;
   Result<> discard() override;
@@ -54,7 +59,9 @@ class ResultStore final : public StateMachine {
   // What readers on other threads need beside the store.
   struct View {
     std::uint64_t restore_count = 0;  // Zero while there is nothing to read from.
-    bool written = false;
+    LogIndex written;
+    bool ahead = false;  // Of the log, with which it has then yet to be compared.
+    bool has_long_keys = false;
     bool needs_ageing = false;
     CallOrder expired;
     CallOrder forgotten;
@@ -68,16 +75,29 @@ class ResultStore final : public StateMachine {
     CallOrder done;
   };
 
+  struct Frozen {
+    Purpose purpose;
+    Checkpoint checkpoint;
+    LogIndex written;
+    std::uint64_t dump_number = 0;
+    CallOrder expired;
+    std::optional<results::Holding> peer;  // If it gets only what it lacks.
+  };
+
   Result<> load(const Checkpoint& checkpoint);
+  Result<> extend(const results::CheckpointMeta& meta, LogIndex from, const std::vector<CheckpointFile>& files);
+  bool may_hold_keys(std::string_view from, std::string_view to) const;
   Result<> clear();
   Result<bool> disk_is_short() const;
   Result<std::vector<Bytes>> apply_batch(std::span<const Command> commands);
   Result<> erase_expired();
+  Result<> erase_old_forwardings();
   Result<> sweep(const AgeResults& pace);
-  Result<Checkpoint> save(Purpose purpose, Checkpoint checkpoint, std::uint64_t dump_number, CallOrder expired) const;
-  Result<> check_present(bool written) const;
+  Fn<Result<Checkpoint>()> freeze(Purpose purpose, std::optional<results::Holding> peer);
+  Result<Checkpoint> save(Frozen frozen) const;
+  Result<> check_present(LogIndex written) const;
   Result<View> confirm(const View& before) const;
-  Result<PublishOutcome> look_up(const CallKey& key) const;
+  Result<PublishOutcome> look_up(const CallKey& key, const View& before) const;
   Result<Result<StoredResult>> look_up(CallOrder call, std::optional<std::uint32_t> piece) const;
 
   View view() const;
@@ -99,8 +119,11 @@ class ResultStore final : public StateMachine {
   results::Progress progress_;
   Retention retention_;
   Sweep sweep_;
+  results::RecentKeys recent_keys_;
+  bool has_long_keys_ = false;
   std::int64_t erased_at_us_ = 0;  // On the group's clock.
 
+  mutable std::atomic<std::uint64_t> present_at_ = UINT64_MAX;  // KeyValueStore::removals() at the last look.
   mutable std::mutex mutex_;
   View view_;
 };

@@ -294,6 +294,140 @@ TEST_F(Results, AStoreThatVanishesWhileInUseIsNeverTakenForEmpty) {
   EXPECT_EQ(a.reports->damage, 4);
 }
 
+TEST_F(Results, AKeyThatWasFreeAtTheLookUpIsStillTakenOnlyOnce) {
+  const auto after_look_up = [](std::string_view name, std::uint64_t serial, LogIndex free_at) {
+    return encode(ResultCommand(Publish{.key = key(name), .result = {.id = id(serial)}, .key_free_at = free_at}));
+  };
+  a.run({age(0s)});
+  LogIndex free_at;
+  ASSERT_EQ(said(a.store->find(key("k"), &free_at)), "none");
+  ASSERT_EQ(free_at, LogIndex(1));
+  EXPECT_THAT(a.run({publish(key("k"), 1, "first"), after_look_up("k", 2, free_at), after_look_up("j", 3, free_at)}),
+              ElementsAre("none", "first", "none"));
+  // Also once the replica no longer has the first in memory.
+  for (std::uint64_t serial = 10; serial < 16'000; serial += 2) {
+    ASSERT_THAT(a.run({publish(key(std::to_string(serial)), serial, "x"), after_look_up("k", serial + 1, free_at)}),
+                ElementsAre("none", "first"));
+  }
+  ASSERT_TRUE(a.boot(a.checkpoint()));
+  EXPECT_THAT(a.run({after_look_up("k", 20'000, free_at)}), ElementsAre("first"));
+}
+
+TEST_F(Results, AKeyOfFormat4AnswersUntilItIsForgotten) {
+  const results::Keys keys(kGroup);
+  a.run({publish({}, 1, "old")});
+  const results::LongKeyRecord record{key("k").fingerprint, order_of(id(1))};
+  ASSERT_TRUE(a.env->key_values.write({{keys.long_key_record(key("k").key), encode(record)}}));
+  ASSERT_TRUE(a.boot(a.checkpoint()));
+  EXPECT_EQ(a.find(key("k")), "old");
+  EXPECT_THAT(a.run({publish(key("k"), 2, "x"), publish(key("k", "other"), 3, "x"), age(0s), age(kKept)}),
+              ElementsAre("old", "key_reused"));
+  EXPECT_EQ(a.find(key("k")), "result_expired");
+  a.run({age(kRemembered)});
+  EXPECT_EQ(a.pairs(), 3);
+  EXPECT_THAT(a.run({publish(key("k"), 4, "anew")}), ElementsAre("none"));
+  EXPECT_EQ(a.find(key("k")), "anew");
+}
+
+// Commands of every kind. Some calls publish long after later ones, and some after a later leader's.
+class Traffic {
+ public:
+  explicit Traffic(fake::World& world) : world_(world) {}
+
+  void send(std::initializer_list<Replica*> replicas, int commands) {
+    for (; commands > 0; --commands) {
+      const Bytes bytes = encode(next());
+      for (Replica* const replica : replicas) {
+        replica->log.push_back(bytes);
+        const LogIndex index(replica->log.size());
+        ASSERT_TRUE(replica->store->apply(std::array{Command{index, bytes, Epoch(index.value)}}));
+      }
+    }
+  }
+
+ private:
+  std::uint64_t below(std::uint64_t bound) { return world_.random().next() % bound; }
+
+  ResultCommand next() {
+    if (below(60) == 0) newest_.term = newest_.term.next();
+    newest_.serial += 1 + below(20'000);
+    accepted_.push_back(newest_);
+    const CallId any = accepted_[below(accepted_.size())];
+    const std::uint64_t kind = below(10);
+    if (kind == 0) return AgeResults{Duration(1min).count(), Duration(40min).count(), Duration(24h).count()};
+    if (kind == 1) return EraseResult{any};
+    const CallId slow = accepted_.rbegin()[static_cast<int>(below(std::min<std::size_t>(accepted_.size(), 90)))];
+    if (kind == 2) return StorePiece{slow, 0, "piece"};
+    Publish command{.result = {.id = kind == 3 ? slow : newest_, .response = {.body = std::to_string(below(1000))}}};
+    if (command.result.id.serial % 4 == 0) {
+      command.forwarding = Forwarding{7, command.result.id.serial};
+    } else {
+      command.key = key(std::to_string(command.result.id.serial % 3000));
+    }
+    return command;
+  }
+
+  fake::World& world_;
+  CallId newest_ = id(1'000'000);
+  std::vector<CallId> accepted_;
+};
+
+Checkpoint copy_for(Replica& reader, const Checkpoint& own, Replica& source) {
+  Checkpoint copy = source.store->freeze_for(reader.store->holding(own))().value();
+  EXPECT_TRUE(reader.host.disk().files().make_folder("group"));
+  for (const CheckpointFile& file : copy.files) {
+    const Bytes bytes = read_file(source.env->disk, "group/" + file.name).value();
+    EXPECT_TRUE(write_file(reader.host.disk().files(), "group/" + file.name, bytes));
+  }
+  reader.log = source.log;
+  return copy;
+}
+
+TEST(ResultsCatchingUp, ACopyOfOnlyWhatAReplicaLacksMakesItEqualToItsSource) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    fake::World world(seed);
+    world.limits().result_dump_file_bytes = 2000;
+    Replica source(world, 1);
+    Replica away(world, 2);
+    Replica longer_away(world, 3);
+    Traffic traffic(world);
+    traffic.send({&source, &away, &longer_away}, 900);
+    const Checkpoint earlier = longer_away.checkpoint();
+    traffic.send({&source, &away}, 30);
+    const Checkpoint own = away.checkpoint();
+    traffic.send({&source, &away}, 10);
+    traffic.send({&source}, 60);
+    const auto expected = source.host.disk().copy().pairs;
+
+    const Checkpoint copy = copy_for(away, own, source);
+    EXPECT_LT(3 * size_of(copy), size_of(source.checkpoint(Purpose::transfer)));
+    for (Replica* const replica : {&away, &away, &source}) {
+      ASSERT_TRUE(replica->boot(copy));
+      ASSERT_THAT(replica->host.disk().copy().pairs, testing::ContainerEq(expected));
+    }
+    ASSERT_TRUE(longer_away.boot(copy_for(longer_away, earlier, away)));
+    ASSERT_THAT(longer_away.host.disk().copy().pairs, testing::ContainerEq(expected));
+  }
+}
+
+TEST_F(Results, AReplicaThatLacksAnExpiredResultStillGetsItsKey) {
+  Replica b(world, 2);
+  for (Replica* const replica : {&a, &b}) replica->run({publish(key("j"), 1'000'000, "x")});
+  a.run({publish(key("k"), 1'000'001, "x"), age(0s), age(kKept)});
+  ASSERT_TRUE(b.boot(copy_for(b, b.checkpoint(), a)));
+  EXPECT_EQ(b.find(key("k")), "result_expired");
+}
+
+TEST_F(Results, ACopyOfWhatAReplicaLacksIsRefusedByAStoreThatHasLostTheRest) {
+  Replica b(world, 2);
+  for (Replica* const replica : {&a, &b}) replica->run({publish(key("j"), 1, "x"), publish(key("k"), 1'000'000, "x")});
+  a.run({publish(key("l"), 1'000'001, "x")});
+  const Checkpoint copy = copy_for(b, b.checkpoint(), a);
+  ASSERT_TRUE(b.env->key_values.erase_range("", "\x7f"));
+  EXPECT_EQ(b.store->restore(copy).error().code, Code::corrupt);
+}
+
 class ResultTransfer : public Results {
  protected:
   ResultTransfer() {

@@ -44,6 +44,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "replica.spare_called",
     "replica.tail_outlived_log",
     "replica.tail_too_long",
+    "results: a copy of only what was lacking",
     "rows_cache_eviction",
     "rows_damaged_block",
     "rows_key_page",
