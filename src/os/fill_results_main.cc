@@ -4,7 +4,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include <ctime>
 #include <random>
+#include <thread>
 
 #include "base/check.h"
 #include "os/disk/rocks_store.h"
@@ -66,6 +68,13 @@ class Filler {
   std::vector<KeyValueStore::Change> batch_;
 };
 
+void await_compactions() {
+  for (std::clock_t before = 0; std::clock() - before > CLOCKS_PER_SEC / 100;) {
+    before = std::clock();
+    std::this_thread::sleep_for(2s);
+  }
+}
+
 // In layers that each span all keys and have a tenth of the last, as the levels of a store that has grown by itself do.
 void fill(const char* folder, std::uint64_t results, std::uint64_t keys) {
   Filler filler(folder, keys);
@@ -76,6 +85,7 @@ void fill(const char* folder, std::uint64_t results, std::uint64_t keys) {
     }
     filler.flush();
   }
+  await_compactions();
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
+#include <unistd.h>
 
 #include <map>
 #include <mutex>
@@ -47,6 +48,10 @@ class NodeLogger final : public rocksdb::Logger {
 std::uint64_t write_buffer_bytes(const Limits& limits) {
   return std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 16, 1_MiB, 16_MiB);
 }
+
+// A new key may be looked for in any file, and 30 days at 2,000 calls/s make 3,000. Opening one reads its index again.
+// Clients may take half of the descriptors.
+int most_open_files() { return static_cast<int>(std::clamp(sysconf(_SC_OPEN_MAX) / 4, 1024L, 65536L)); }
 
 std::uint64_t property(rocksdb::DB& database, const std::string& name) {
   std::uint64_t value = 0;
@@ -91,7 +96,7 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   options.max_background_jobs = kBackgroundJobs;
   options.enable_write_thread_adaptive_yield = false;  // It spins, on cores that guests want.
   options.bytes_per_sync = 1_MiB;                      // So that a compaction's sync does not hold up the log's.
-  options.max_open_files = 1024;
+  options.max_open_files = most_open_files();
   options.max_file_opening_threads = 1;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
