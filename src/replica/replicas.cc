@@ -132,6 +132,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   status.awaits_seeds = raft.state().in_doubt && !parts_->directory.heard;
   status.awaits_word = raft.state().in_doubt && !status.set_aside && parts_->awaits_word(group);
   status.committed = raft.commit();
+  status.needs_copy = raft.snapshot_needed() || replica->health != Health::ready;
   status.has_backlog = parts_->machines.has_backlog(*replica);
   status.members_committed = raft.may_change_members();
   status.logged = raft.log().last_index();

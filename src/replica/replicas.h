@@ -29,6 +29,7 @@ struct GroupStatus {
   std::vector<NodeId> awaited;     // In doubt: members whose answer is missing.
   bool members_committed = false;  // On a leader.
   LogIndex committed;
+  bool needs_copy = false;     // Its leader's log no longer reaches it, or it has yet to load what a peer sent.
   bool has_backlog = false;    // Of entries to apply, beyond the few that a follower saves up.
   std::vector<NodeId> behind;  // On a leader: members that have been silent or behind for seconds.
   LogIndex logged;             // The last entry of the log.

@@ -11,6 +11,9 @@ namespace {
 // A full disk is a good reason for an archive, so a dump may take one part in so many of whatever is left.
 constexpr std::uint64_t kShareOfAFullDisk = 16;
 
+// The store takes one write at a time, so the publications of other groups wait for this many records: about 0.3 ms.
+constexpr std::size_t kRecordsInWrite = 128;
+
 class DumpWriter {
  public:
   DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
@@ -150,6 +153,7 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
       } else if (key != keys.origin()) {
         batch.push_back({std::move(key), std::move(value)});
       }
+      if (batch.size() == kRecordsInWrite) TH_TRY(env.key_values.write(std::exchange(batch, {})));
     }
     TH_TRY(env.key_values.write(batch));
   }

@@ -109,6 +109,15 @@ void Reclaimer::warm() {
   preparing_ = preparer_ && preparer_(partitions);
 }
 
+// All result groups share one store, so the calls of one would wait behind the loading of another.
+bool Reclaimer::is_copying_results() const {
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
+    const std::optional<GroupStatus> status = context_.replicas.status(result_group(ordinal));
+    if (status && status->needs_copy && status->hint.leader && !status->leading && !status->set_aside) return true;
+  }
+  return false;
+}
+
 void Reclaimer::reclaim_if_due() {
   warm();
   if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy() || preparing_)) return;
@@ -117,7 +126,7 @@ void Reclaimer::reclaim_if_due() {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
     // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
-    if (status->has_backlog) continue;
+    if (status->has_backlog || (kind_of(group) == GroupKind::results && is_copying_results())) continue;
     if (!contains(status->members.voters, context_.replicas.self())) continue;
     requests[status->hint.leader].groups.push_back(group);
     reclaimed_in_[group] = status->hint.term;

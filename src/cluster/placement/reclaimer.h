@@ -27,6 +27,7 @@ class Reclaimer {
   void stumble();
   bool newly_started() const;
   bool is_cut_off() const;
+  bool is_copying_results() const;
   void warm();
   void reclaim_if_due();
 
