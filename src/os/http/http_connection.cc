@@ -31,7 +31,7 @@ HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota
 void HttpConnection::start(bool welcome) {
   welcome_ = welcome;
   home_.open.insert(shared_from_this());
-  stream_->attach(home_.loop, *this);
+  stream_->attach(home_.loop, *this, Stream::Priority::paced);
   await_request();
   stream_->offer_input();
 }
@@ -200,13 +200,16 @@ void HttpConnection::dispatch() {
   timer_.cancel();
   keep_alive_ = parser_->keep_alive();
   HttpRequest request = std::move(parser_->request());
-  request.arrived = std::min(read_at_ - waited_, home_.loop.now() - since_last_input(stream_->socket()));
+  const Instant now = home_.loop.now();
+  home_.loop.paced().pause_until(home_.intake.enter(now));
+  request.arrived = std::min(read_at_ - waited_, now - since_last_input(stream_->socket()));
   request.given_up = given_up_ = std::make_shared<std::atomic<bool>>();
   if (input_ended_) sound();
   parser_.reset();
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
     share.release();
+    home_.intake.leave();
     Quota::Share unsent(home_.unsent_answers);
     if (!home_.closing && response.body.size() > kSmallBodyBytes) unsent.grow_to(1, UINT64_MAX);
     home_.main.hand_to(home_.loop, [self, unsent = std::move(unsent), response = std::move(response)]() mutable {

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "base/metrics.h"
+#include "os/http/intake.h"
 #include "os/http/quota.h"
 #include "os/http/request_parser.h"
 #include "os/net/stream.h"
@@ -21,6 +22,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     HttpHandler& handler;
     const Limits& limits;
     Metrics& metrics;
+    Intake& intake;
     Quota& body_bytes;
     Quota& answer_bytes;
     Quota& unsent_answers;

@@ -32,8 +32,17 @@ HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, st
 
 void HttpServer::start(HttpHandler& handler) {
   for (EventLoop* const loop : io_.loops()) {
-    homes_.push_back(
-        {*loop, io_.main(), handler, limits_, metrics_, body_bytes_, answer_bytes_, unsent_answers_, closing_, {}});
+    homes_.push_back({*loop,
+                      io_.main(),
+                      handler,
+                      limits_,
+                      metrics_,
+                      intake_,
+                      body_bytes_,
+                      answer_bytes_,
+                      unsent_answers_,
+                      closing_,
+                      {}});
   }
   listener_->start([this](Descriptor socket) { accept(std::move(socket)); });
 }

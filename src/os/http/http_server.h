@@ -27,6 +27,7 @@ class HttpServer {
   IoThreads& io_;
   const Limits& limits_;
   Metrics& metrics_;
+  Intake intake_;
   Quota connections_;
   Quota body_bytes_;
   Quota answer_bytes_;

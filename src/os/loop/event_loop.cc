@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kNap = 1ms;
 
 thread_local bool patient_thread = false;
+thread_local const EventLoop* current_loop = nullptr;
 
 void run_all(std::deque<Task>& tasks) {
   while (!tasks.empty()) {
@@ -40,6 +41,8 @@ std::uint64_t EventLoop::random() {
   return number;
 }
 
+bool EventLoop::is_current() const { return current_loop == this; }
+
 void EventLoop::post(Task task) {
   inbox_.push(std::move(task));
   if (patient_thread) nap_wanted_.store(true, std::memory_order_relaxed);
@@ -49,6 +52,7 @@ void EventLoop::post(Task task) {
 void EventLoop::post_patiently() { patient_thread = true; }
 
 void EventLoop::hurry_patient_posts() {
+  nap_wanted_.store(false, std::memory_order_relaxed);
   if (!inbox_.empty()) wake();
 }
 
@@ -68,6 +72,7 @@ void EventLoop::stop() {
 }
 
 void EventLoop::run() {
+  const EventLoop* const outer = std::exchange(current_loop, this);
   last_look_ = now();
   finish_turn();
   for (stopped_ = false; !stopped_;) {
@@ -79,14 +84,15 @@ void EventLoop::run() {
     finish_turn();
     last_look_ = std::max(last_look_, heard_until);
   }
+  current_loop = outer;
 }
 
 // Returns a time by which whatever had arrived is among the ready descriptors.
 Instant EventLoop::wait() {
   const Instant before = now();
-  Duration timeout = kLongestWait;
-  if (const auto due = timers_.next_due()) timeout = std::clamp<Duration>(*due - before, 0us, kLongestWait);
-  const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed);
+  const Instant due = std::min({before + kLongestWait, timers_.next_due().value_or(Instant::max()), review_by_});
+  Duration timeout = std::max(due - before, 0us);
+  const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed) || !reviews_.empty();
   if (nap) timeout = std::min(timeout, kNap);
   // Set before the inbox is checked: a post() either is seen here or sees that the loop rests.
   if (timeout != 0us) rest_.store(nap ? Rest::napping : Rest::asleep);
@@ -109,9 +115,16 @@ void EventLoop::finish_turn() {
       for (Task& task : tasks) task();
     });
   }
+  review_by_ = Instant::max();
+  std::erase_if(reviews_, [this](Review& review) {
+    const std::optional<Instant> next = review(now());
+    review_by_ = std::min(review_by_, next.value_or(Instant::max()));
+    return !next;
+  });
 }
 
 void EventLoop::drop_tasks() {
+  reviews_.clear();
   // Destroying a task may add others.
   while (timers_.next_due() || !inbox_.empty() || !end_of_turn_.empty() || !flushes_.empty() || !handovers_.empty()) {
     while (timers_.next_due()) timers_.pop();

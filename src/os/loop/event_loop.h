@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "env/loop.h"
-#include "os/loop/poller.h"
+#include "os/loop/paced_poller.h"
 #include "os/loop/task_inbox.h"
 #include "os/loop/timer_queue.h"
 
@@ -35,13 +35,18 @@ class EventLoop final : public Loop {
   void at_flush(Task task, bool urgent = false) {
     flushes_.insert(urgent ? flushes_.begin() : flushes_.end(), std::move(task));
   }
+  // Runs after this turn and each later one, for as long as it names a time by which the next must come.
+  using Review = Fn<std::optional<Instant>(Instant now)>;
+  void after_turns(Review review) { reviews_.push_back(std::move(review)); }
+  // Whether this thread is in run().
+  bool is_current() const;
   // From this loop's thread, has `other` run the task. All that a turn hands to one loop costs one wake-up. If `other`
   // is this loop, the task runs at once.
   void hand_to(EventLoop& other, Task task);
 
   // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So
   // after a post from a thread that has called this, the loop naps for a millisecond, and such posts wait for the nap's
-  // end.
+  // end. It also naps while a review is due.
   static void post_patiently();
   // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
   void hurry_patient_posts();
@@ -52,6 +57,8 @@ class EventLoop final : public Loop {
   static constexpr Duration kLongestWait = 100ms;
 
   Poller& poller() { return poller_; }
+  // For clients' sockets. What is said here of looks and timers holds for them less its longest pause.
+  PacedPoller& paced() { return paced_; }
   // A buffer to receive into, shared by this thread's sockets so that an idle one holds no memory.
   std::span<char> scratch() { return {scratch_.get(), kScratchBytes}; }
 
@@ -79,11 +86,14 @@ class EventLoop final : public Loop {
   std::unique_ptr<char[]> scratch_ = std::make_unique_for_overwrite<char[]>(kScratchBytes);
   std::vector<std::uint64_t> random_pool_;
   TimerQueue timers_;
+  PacedPoller paced_{*this, poller_};
   TaskInbox inbox_;
   std::deque<Task> posted_;
   std::deque<Task> end_of_turn_;
   std::deque<Task> flushes_;
   std::vector<Handover> handovers_;
+  std::vector<Review> reviews_;
+  Instant review_by_ = Instant::max();
   std::atomic<Rest> rest_ = Rest::awake;
   std::atomic<bool> nap_wanted_ = false;
   Duration rested_{};

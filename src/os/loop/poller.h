@@ -38,6 +38,8 @@ class Poller {
   // Calls the watchers of all that wait() found.
   void dispatch();
   void wake();
+  // Is readable while wait() would find anything.
+  int descriptor() const { return epoll_.get(); }
 
  private:
   struct Watch {

@@ -13,6 +13,11 @@
 namespace th {
 namespace {
 
+// The handlers or merges of about twenty calls, which is what one wave brings at 15,000 calls/s.
+constexpr Duration kRequestPatience = 500us;
+// With one core, a second worker gains nothing until the kernel shares the core out, which takes about this long.
+constexpr Duration kLoneCorePatience = 2ms;
+
 thread_local bool lowered_priority = false;
 
 // Their handlers must not run on a guest's stack.
@@ -33,50 +38,77 @@ void set_up_thread(const char* name, int niceness) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness)
-    : loop_(loop), name_(std::move(name)), most_threads_(most_threads), niceness_(niceness) {
-  sem_init(&wake_ups_, 0, 0);
+WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Duration patience)
+    : loop_(loop),
+      name_(std::move(name)),
+      most_threads_(most_threads),
+      niceness_(niceness),
+      patience_(patience),
+      beds_(most_threads) {
+  for (Bed& bed : beds_) sem_init(&bed.wake_up, 0, 0);
   state_ = State{.threads = 1, .waking = 1};
-  threads_.emplace_back([this] { work(); });
+  threads_.emplace_back([this] { work(beds_.front()); });
 }
 
 WorkerPool::~WorkerPool() {
   stop();
-  sem_destroy(&wake_ups_);
+  for (Bed& bed : beds_) sem_destroy(&bed.wake_up);
 }
 
 // Changes the state atomically, and calls for workers until `most_waking` are on their way or each task has one.
 template <class Change>
-void WorkerPool::update(unsigned most_waking, Change change, bool may_start) {
+void WorkerPool::update(unsigned most_waking, Change change, Hiring hiring) {
   unsigned to_signal = 0;
   unsigned to_start = 0;
   State next;
   for (State seen = state_.load();;) {
     next = seen;
     change(next);
-    const unsigned wanted = std::min<unsigned>(next.queued, most_waking);
+    const bool left_to_loop = next.watched && !next.is_idle() && hiring != Hiring::overdue;
+    const unsigned wanted = left_to_loop ? 0 : std::min<unsigned>(next.queued, most_waking);
     const unsigned missing = wanted - std::min<unsigned>(next.waking, wanted);
     to_signal = std::min<unsigned>(missing, next.sleeping);
-    to_start = may_start ? std::min<unsigned>(missing - to_signal, most_threads_ - next.threads) : 0;
+    to_start = hiring != Hiring::without_new_threads
+                   ? std::min<unsigned>(missing - to_signal, most_threads_ - next.threads)
+                   : 0;
     next.sleeping -= to_signal;
     next.threads += to_start;
     next.waking += to_signal + to_start;
     if (state_.compare_exchange_weak(seen, next)) break;
   }
-  for (; to_signal > 0; --to_signal) sem_post(&wake_ups_);
+  for (; to_signal > 0; --to_signal) wake_one();
   for (; to_start > 0; --to_start) lowered_priority ? loop_.post([this] { start_thread(); }) : start_thread();
+}
+
+// A worker takes its bed before it counts as sleeping, so there is one to find.
+void WorkerPool::wake_one() {
+  for (std::size_t next = 0;; next = (next + 1) % beds_.size()) {
+    if (Bed& bed = beds_[next]; bed.taken.load() && bed.taken.exchange(false)) return void(sem_post(&bed.wake_up));
+  }
 }
 
 void WorkerPool::post(Task task) {
   inbox_.push(std::move(task));
-  update(1, [](State& state) { ++state.queued; });
+  if (patience_ == 0us || !loop_.is_current()) return update(1, [](State& state) { ++state.queued; });
+  if (!state_.load().watched) loop_.after_turns([this](Instant now) { return review(now); });
+  update(0, [](State& state) {
+    ++state.queued;
+    state.watched = true;
+  });
+}
+
+std::optional<Instant> WorkerPool::review(Instant now) {
+  if (now < hire_at_ && !state_.load().is_idle()) return hire_at_;
+  update(1, [](State& state) { state.watched = state.queued > 0; }, Hiring::overdue);
+  if (!state_.load().watched) return std::nullopt;
+  return hire_at_ = now + patience_;
 }
 
 void WorkerPool::start_thread() {
   const std::lock_guard lock(threads_mutex_);
   if (stopping_) return;
   try {
-    threads_.emplace_back([this] { work(); });
+    threads_.emplace_back([this, &bed = beds_[threads_.size()]] { work(bed); });
   } catch (const std::system_error& refusal) {
     if (!std::exchange(refused_, true))
       log::warn("the pool {} goes on with {} threads, as the system refuses more: {}", name_, threads_.size(),
@@ -88,11 +120,11 @@ void WorkerPool::start_thread() {
           --state.threads;
           --state.waking;
         },
-        /*may_start=*/false);
+        Hiring::without_new_threads);
   }
 }
 
-void WorkerPool::work() {
+void WorkerPool::work(Bed& bed) {
   set_up_thread(name_.c_str(), niceness_);
   if (lowered_priority) EventLoop::post_patiently();
   for (bool woken = true; !stopping_;) {
@@ -100,14 +132,16 @@ void WorkerPool::work() {
     update(3, [&](State& state) {
       if (woken) --state.waking;
       claimed = state.queued > 0;
-      claimed ? --state.queued : ++state.sleeping;
+      if (claimed) --state.queued;
     });
     woken = !claimed;
     if (claimed) {
       take()();
     } else {
-      loop_.hurry_patient_posts();
-      TEMP_FAILURE_RETRY(sem_wait(&wake_ups_));
+      bed.taken = true;
+      update(1, [](State& state) { ++state.sleeping; });
+      if (lowered_priority) loop_.hurry_patient_posts();
+      TEMP_FAILURE_RETRY(sem_wait(&bed.wake_up));
     }
   }
 }
@@ -125,21 +159,22 @@ void WorkerPool::stop() {
   stopping_ = true;
   std::vector<std::thread> threads = std::exchange(threads_, {});
   lock.unlock();
-  for (std::size_t i = 0; i < threads.size(); ++i) sem_post(&wake_ups_);
+  for (std::size_t i = 0; i < threads.size(); ++i) sem_post(&beds_[i].wake_up);
   for (std::thread& thread : threads) thread.join();
   inbox_.move_to(queue_);
   queue_.clear();
 }
 
 ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
-  const auto add = [&](Pool pool, const char* name, unsigned spare_threads, int niceness) {
-    pools_[std::to_underlying(pool)] = std::make_unique<WorkerPool>(loop, name, width(pool) + spare_threads, niceness);
+  const auto add = [&](Pool pool, const char* name, unsigned spare_threads, int niceness, Duration patience = {}) {
+    pools_[std::to_underlying(pool)] =
+        std::make_unique<WorkerPool>(loop, name, width(pool) + spare_threads, niceness, patience);
   };
   add(Pool::log, "log", 0, 0);
   add(Pool::apply, "apply", 2, 0);
   add(Pool::storage, "storage", 2, 5);
-  add(Pool::request, "request", 2, 7);
-  add(Pool::scan, "scan", 2, 10);
+  add(Pool::request, "request", 2, 7, kRequestPatience);
+  add(Pool::scan, "scan", 2, 10, cores == 1 ? kLoneCorePatience : 0us);
   // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
   add(Pool::spare, "spare", cores + 5, 15);
   add(Pool::archive, "archive", 7, 5);  // Its threads mostly wait for the store.
@@ -187,7 +222,7 @@ EventLoop* IoThreads::start_loop(const char* name, int niceness) {
   return loop;
 }
 
-unsigned IoThreads::count_for(unsigned cores) { return cores < 4 ? 0 : std::min(cores / 2, 6U); }
+unsigned IoThreads::count_for(unsigned cores) { return std::min(cores / 4, 6U); }
 
 void IoThreads::stop() {
   for (const auto& loop : own_) loop->stop();

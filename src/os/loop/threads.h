@@ -18,12 +18,17 @@ namespace th {
 // only when the others are busy, and if the system allows it. Safe from any thread.
 //
 // Waking a thread costs more than most tasks, and the loop is the scarce thread. So post() wakes a worker only if none
-// is already on its way, and workers wake each other for what is still queued.
+// is already on its way, and workers wake each other for what is still queued. The same few are always woken first,
+// so that their caches stay warm.
+//
+// A pool with *patience* is for tasks that are mostly far shorter than a wake-up. Say a turn of the loop posts the
+// merges of twenty calls. It then wakes one worker, which does them all and wakes the loop once. Another worker is
+// woken only each time that the patience has run out with tasks still queued.
 class WorkerPool {
  public:
   // `niceness` is added to the process's. Threads inherit their starter's priority and cannot raise it, so `loop`
   // starts those that workers ask for.
-  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness);
+  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Duration patience = {});
   ~WorkerPool();
 
   void post(Task task);
@@ -32,25 +37,37 @@ class WorkerPool {
 
  private:
   struct alignas(8) State {
-    std::uint64_t queued : 28 = 0;
+    std::uint64_t queued : 27 = 0;
+    std::uint64_t watched : 1 = 0;  // The loop will see to it that the queued tasks get more workers.
     std::uint64_t threads : 12 = 0;
     std::uint64_t sleeping : 12 = 0;
     std::uint64_t waking : 12 = 0;  // Signalled or started, and not yet running.
+
+    bool is_idle() const { return sleeping == threads; }
   };
+  struct Bed {
+    std::atomic<bool> taken = false;
+    sem_t wake_up{};
+  };
+  enum class Hiring : std::uint8_t { usual, overdue, without_new_threads };
 
   template <class Change>
-  void update(unsigned most_waking, Change change, bool may_start = true);
+  void update(unsigned most_waking, Change change, Hiring hiring = Hiring::usual);
+  std::optional<Instant> review(Instant now);
+  void wake_one();
   void start_thread();
-  void work();
+  void work(Bed& bed);
   Task take();
 
   EventLoop& loop_;
   const std::string name_;
   const unsigned most_threads_;
   const int niceness_;
+  const Duration patience_;
+  Instant hire_at_;  // Loop thread only.
 
   TaskInbox inbox_;
-  sem_t wake_ups_{};
+  std::vector<Bed> beds_;  // One for each thread.
   std::atomic<State> state_;
   std::atomic<bool> stopping_ = false;
 

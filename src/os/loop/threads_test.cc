@@ -41,6 +41,26 @@ TEST_F(Pools, ATaskThatNeverYieldsDoesNotBlockANodeWithOneCore) {
   pools.stop();
 }
 
+TEST_F(Pools, TasksOfOneTurnGetMoreWorkersWhenTheFirstAreStuck) {
+  for (int round = 0; round < 200; ++round) {
+    const auto arrived = std::make_shared<std::atomic<int>>(0);
+    const auto all_there = [arrived] { return test::eventually([&] { return *arrived == 3; }); };
+    const auto arrive = [=] {
+      ++*arrived;
+      all_there();
+    };
+    runner.call([&] {
+      pools.post(Pool::request, arrive);
+      pools.post(Pool::request, [this, arrive] {
+        pools.post(Pool::request, arrive);
+        arrive();
+      });
+    });
+    ASSERT_TRUE(all_there());
+  }
+  pools.stop();
+}
+
 TEST_F(Pools, EveryTaskRunsAndAsManyAtOnceAsThereAreThreads) {
   for (int round = 0; round < 500; ++round) {
     const auto arrived = std::make_shared<std::atomic<int>>(0);

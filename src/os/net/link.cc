@@ -19,7 +19,7 @@ Link::Link(EventLoop& main, EventLoop& io, User& user, Facts facts, std::unique_
 
 void Link::start() {
   main_.hand_to(io_, [this, self = shared_from_this()] {
-    stream_->attach(io_, *this, /*urgent=*/facts_.lane == Lane::consensus);
+    stream_->attach(io_, *this, facts_.lane == Lane::consensus ? Stream::Priority::urgent : Stream::Priority::ordinary);
     stream_->offer_input();
   });
 }

@@ -17,10 +17,10 @@ Error closed() { return {Code::unavailable, "closed", "the other side closed the
 
 }  // namespace
 
-void Stream::attach(EventLoop& loop, Owner& owner, bool urgent) {
+void Stream::attach(EventLoop& loop, Owner& owner, Priority priority) {
   loop_ = &loop;
   owner_ = &owner;
-  urgent_ = urgent;
+  priority_ = priority;
   watched_since_ = loop.now();
   ended_ = false;  // The new owner must hear of it too.
   update_interest();
@@ -28,7 +28,7 @@ void Stream::attach(EventLoop& loop, Owner& owner, bool urgent) {
 
 void Stream::detach() {
   if (loop_ != nullptr && reading_) unwatched_since_ = last_look();
-  if (loop_ != nullptr) loop_->poller().forget(socket());
+  if (loop_ != nullptr) poller().forget(socket());
   loop_ = nullptr;
   owner_ = nullptr;
 }
@@ -46,8 +46,9 @@ Instant Stream::last_look() const {
 
 void Stream::update_interest() {
   if (loop_ == nullptr) return;
-  if (ended_ && output_.empty()) return loop_->poller().forget(socket());
-  loop_->poller().watch(socket(), *this, {.read = reading_ && !ended_, .write = !output_.empty(), .urgent = urgent_});
+  if (ended_ && output_.empty()) return poller().forget(socket());
+  poller().watch(socket(), *this,
+                 {.read = reading_ && !ended_, .write = !output_.empty(), .urgent = priority_ == Priority::urgent});
 }
 
 void Stream::on_ready(bool readable, bool writable) {

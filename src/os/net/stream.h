@@ -27,7 +27,8 @@ class Stream final : Poller::Watcher {
   Stream(Descriptor socket, std::unique_ptr<TlsSession> tls) : socket_(std::move(socket)), tls_(std::move(tls)) {}
   ~Stream() override { detach(); }
 
-  void attach(EventLoop& loop, Owner& owner, bool urgent = false);
+  enum class Priority : std::uint8_t { paced, ordinary, urgent };
+  void attach(EventLoop& loop, Owner& owner, Priority priority = Priority::ordinary);
   void detach();
 
   // Neither calls the owner: a failure arrives later, through on_end().
@@ -61,13 +62,14 @@ class Stream final : Poller::Watcher {
   bool send_some();
   void end(const Error& cause);
   void update_interest();
+  Poller& poller() const { return priority_ == Priority::paced ? loop_->paced().poller() : loop_->poller(); }
   Instant last_look() const;
 
   Descriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   EventLoop* loop_ = nullptr;
   Owner* owner_ = nullptr;
-  bool urgent_ = false;
+  Priority priority_ = Priority::ordinary;
   bool reading_ = true;
   bool ended_ = false;
 
