@@ -1,3 +1,5 @@
+#include <fmt/compile.h>
+
 #include "api/audit.h"
 #include "api/endpoints.h"
 #include "api/json.h"
@@ -6,11 +8,14 @@
 namespace th {
 namespace {
 
+constexpr std::size_t kMostHeaders = 6;  // Of a call's answer.
+
 HttpResponse render_result(StoredResult result) {
-  HttpResponse response{
-      result.response.status, {{"Tallyhost-Artifact", to_hex(result.artifact)}}, std::move(result.response.body)};
+  HttpResponse response{.status = result.response.status, .body = std::move(result.response.body)};
+  response.headers.reserve(kMostHeaders);
+  response.headers.emplace_back("Tallyhost-Artifact", to_hex(result.artifact));
   if (!result.response.content_type.empty())
-    response.headers.emplace_back("Content-Type", result.response.content_type);
+    response.headers.emplace_back("Content-Type", std::move(result.response.content_type));
   // A service shares the console's origin, so a page that it returns must not run there.
   response.headers.emplace_back("Content-Security-Policy", "sandbox");
   return response;
@@ -31,18 +36,27 @@ Counts counts_for(const Caller& caller, const std::string& service, const CallOu
   return counts_for(caller, found->second.versions.back().artifact);
 }
 
+// This runs on the loop for every call, where formatting doubles took a twentieth of all its time.
 std::string server_timing(const CallTiming& timing, Duration took, Counts counts) {
-  std::string text = fmt::format("total;dur={:.2f}", static_cast<double>(took.count()) / 1e3);
+  fmt::memory_buffer text;
+  const auto out = fmt::appender(text);
+  const auto add = [&](std::string_view name, std::int64_t time_us) {
+    const std::int64_t hundredths = (time_us + 5) / 10;
+    fmt::format_to(out, FMT_COMPILE("{}{};dur={}.{}{}"), text.size() == 0 ? "" : ", ", name, hundredths / 100,
+                   hundredths / 10 % 10, hundredths % 10);
+  };
+  add("total", took.count());
   for (const CallStage& stage : kCallStages) {
-    if (timing.*stage.time_us != 0) text += fmt::format(", {};dur={:.2f}", stage.name, timing.*stage.time_us / 1e3);
+    if (timing.*stage.time_us != 0) add(stage.name, timing.*stage.time_us);
   }
   if (timing.last_host) {
-    text += fmt::format(R"(, slowest;dur={:.2f};desc="partition {}", last;desc="node {}")",
-                        timing.slowest_partition_us / 1e3, timing.slowest_partition, timing.last_host);
+    add("slowest", timing.slowest_partition_us);
+    fmt::format_to(out, FMT_COMPILE(R"(;desc="partition {}", last;desc="node {}")"), timing.slowest_partition.value,
+                   timing.last_host.value);
     if (counts == Counts::shown)
-      text += fmt::format(", rows;desc={}, bytes;desc={}", timing.rows, timing.network_bytes);
+      fmt::format_to(out, FMT_COMPILE(", rows;desc={}, bytes;desc={}"), timing.rows, timing.network_bytes);
   }
-  return text;
+  return fmt::to_string(text);
 }
 
 HttpResponse render_outcome(CallOutcome outcome, Duration took, Counts counts) {

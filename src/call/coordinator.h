@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -74,7 +76,7 @@ class Coordinator {
   CallParts parts_;
   std::uint64_t last_serial_;
   std::map<GroupId, Terms> terms_;
-  std::map<Digest, Running> running_;
+  absl::node_hash_map<Digest, Running> running_;
   std::map<Forwarding, Unkeyed> unkeyed_;
   std::set<CallId> executing_;
   std::size_t running_calls_ = 0;

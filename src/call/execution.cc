@@ -8,6 +8,8 @@
 namespace th {
 namespace {
 
+constexpr std::size_t kPublicationBytes = 192;  // Beside the body: three hashes, the id and the content type.
+
 std::unexpected<Error> not_stored(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "the result could not be stored: {}", cause.detail);
 }
@@ -266,6 +268,7 @@ void Execution::store_piece(abi::Response response, Pieces stored) {
 }
 
 void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
+  const std::size_t body_bytes = response.body.size();
   StoredResult result{setup_.id, setup_.call.request.principal, scope_.version->artifact, std::move(response)};
   result.pieces = pieces;
   if (scope_.wants_receipt) {
@@ -280,7 +283,9 @@ void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
     publication.key_free_at = key_free_at_;
   }
   ResultCommand command(std::move(publication));
-  Bytes entry = encode(command);
+  Bytes entry;
+  entry.reserve(body_bytes + kPublicationBytes);
+  abi::Writer(entry).put(command);
   parts_.replicas.propose(setup_.id.group, std::move(entry),
                           guarded([this, own = std::get<Publish>(std::move(command))](Result<Bytes> outcome) mutable {
                             outcome ? on_published(*outcome, std::move(own.result)) : hand_over(std::move(own));
