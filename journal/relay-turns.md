@@ -78,3 +78,20 @@ a real loss is noticed later. No set ran both release 0.2.0 and the last code.
 | 100 hosts, rising to 12,000 in the 25 s after a bulk load; to 11,000 in 30 s | 99.82%; 100% |
 | 30 hosts, 11,000, 13,000 and 15,000 for 10 s each (a6a14ba) | 100%, 100%, 99.66% |
 | Set 2 at 2,000 calls/s: a zone cut off; a zone killed | 764 and 2 calls missed |
+
+## A bound on one relay's turn
+
+With ten times the goodput and relays as the bottleneck, the simulator's writes had a p99 of 173-211 ms by seed, against a limit of 200. So any change to the size of a message could fail the test,
+and one did. A wave waited for the last, grew meanwhile, and then held one relay's loop for a single long turn, while the other members of the cell had room. Now a wave stops waiting once it has a number
+of asks for one relay. The least gap between waves still holds.
+
+`tallysim --overload 12 --bottleneck relays --goodput 420 --only 10x-retries`, trials 1 to 4:
+
+| Asks | On time, of the goodput | Write p99, ms |
+|---|---|---|
+| no bound | 126-158% | 173-211 |
+| 32 | 163-182% | 105-159 |
+| **24** | 171-181% | 89-129 |
+| 16 | 180-182% | 84-95 |
+
+At 24, the two messages of a wave cost a small host 7 µs a call. The simulator makes a call's work six times dearer and a message no dearer, so it favours small waves, and 16 was not taken. This has not run on many machines.

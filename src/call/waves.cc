@@ -15,6 +15,10 @@ constexpr Duration kReleaseWait = 250ms;   // Waves wait one to two of these, in
 constexpr std::size_t kFewHosts = 8;       // This many may well fail together, as in a rack.
 // A wave that stays out holds up the next for at most this many of the least gaps. Messages are then too few to matter.
 constexpr int kMostGaps = 16;
+// A relay's loop passes a whole wave on in one turn, and its replicas' writes wait meanwhile. So a wave with this many
+// asks for one relay does not wait for the last, and the next goes to another relay. journal/relay-turns.md has
+// figures.
+constexpr std::size_t kAsksInRelayTurn = 24;
 
 }  // namespace
 
@@ -52,6 +56,7 @@ AskId Waves::order(NodeId node, Order order, Asker& asker, std::uint32_t tag) {
   Host& host = hosts_[node];
   order.id = open_ask(node, host, asker, tag);
   host.legs = std::max(host.legs, std::ssize(order.legs));
+  if (host.legs > 0 && host.unsent_asks == kAsksInRelayTurn) hurry();
   return host.outbox.orders.emplace_back(std::move(order)).id;
 }
 
