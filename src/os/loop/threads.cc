@@ -13,8 +13,8 @@
 namespace th {
 namespace {
 
-// The handlers or merges of about twenty calls, which is what one wave brings at 15,000 calls/s.
-constexpr Duration kRequestPatience = 500us;
+// The handlers or merges of about forty calls, which is what one batch brings at 13,000 calls/s.
+constexpr Duration kRequestPatience = 1ms;
 // With one core, a second worker gains nothing until the kernel shares the core out, which takes about this long.
 constexpr Duration kLoneCorePatience = 2ms;
 
