@@ -75,7 +75,9 @@ def running(args: argparse.Namespace, driver: Path, name: str) -> Iterator[Gatew
 
 def cost_us(cluster: Gateways) -> float:
     """The CPU of all three gateways for a call."""
-    with cluster.under_load("--mix", "history", "--rate", PEAK, "--warmup", 5, "--seconds", cluster.args.seconds) as load:
+    with cluster.under_load(
+        "--mix", "history", "--rate", PEAK, "--warmup", 5, "--seconds", cluster.args.seconds
+    ) as load:
         before_s = cluster.cpu_s()
         load.sleep_until(cluster.args.seconds)
         return (cluster.cpu_s() - before_s) * 1e6 / (PEAK * load.elapsed_s())
