@@ -112,6 +112,9 @@ def main() -> None:
     args.size = "result-stores"
     resolve_cluster_options(args)
     split_cores(args)
+    if len(args.all_gateway_cores) < 3:  # Their cost cannot be measured on a core that is full.
+        args.all_gateway_cores = args.server_cores[:3]
+        args.host_cores = args.driver_cores = args.server_cores[3:] or args.server_cores
     driver = build_driver()
     if not (args.dir / "full").exists():
         with running(args, driver, "full") as cluster:

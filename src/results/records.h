@@ -62,7 +62,7 @@ struct CheckpointMeta {
   std::uint32_t format = kFormat;
   LogIndex written;                 // The store must have reached this command.
   std::optional<CallOrder> newest;  // As of that command. Earlier releases did not say.
-  std::optional<LogIndex> extends;  // The files hold only what has changed since this command.
+  std::optional<Holding> extends;   // The files hold only what such a store lacks.
 };
 
 // The keys of one group, which are one range of the store.

@@ -396,7 +396,6 @@ void ResultStore::show(View view) {
 void ResultStore::show_state() {
   show({.restore_count = restore_count_,
         .written = progress_.index,
-        .ahead = progress_.index > applied_,
         .has_long_keys = has_long_keys_,
         .needs_ageing = sweep_.done < progress_.newest,
         .expired = retention_.results.passed,
@@ -521,11 +520,14 @@ Result<> ResultStore::load(const Checkpoint& checkpoint) {
 }
 
 // The replica that made the files needs none of them, nor does one that loaded them before it restarted.
-Result<> ResultStore::extend(const CheckpointMeta& meta, LogIndex from, const std::vector<CheckpointFile>& files) {
+Result<> ResultStore::extend(const CheckpointMeta& meta, const results::Holding& from,
+                             const std::vector<CheckpointFile>& files) {
   const auto own = TH_TRY(get_record<Progress>(env_.key_values, keys_.progress()));
-  if (!own || own->index < from) return lost(group_, "is older than the copy that was to extend it");
+  if (!own || own->index < from.written) return lost(group_, "is older than the copy that was to extend it");
   if (own->index >= meta.written) return {};
   TH_PROBE("results: a copy of only what was lacking");
+  // The files have all of these. What the store has beyond its checkpoint may never have been compared with a log.
+  TH_TRY(env_.key_values.erase_range(keys_.results_end(results::settled_through(from.newest)), keys_.erasures_begin()));
   return results::load_dump(env_, keys_, folder_, files, own);
 }
 
@@ -655,7 +657,7 @@ Result<> ResultStore::sweep(const AgeResults& pace) {
 
 Bytes ResultStore::holding(const Checkpoint& latest) const {
   const auto meta = decode<CheckpointMeta>(latest.meta);
-  if (!meta || !meta->written || !meta->newest || view().ahead) return {};
+  if (!meta || !meta->written || !meta->newest) return {};
   return encode(results::Holding{meta->written, *meta->newest});
 }
 
@@ -668,8 +670,7 @@ Fn<Result<Checkpoint>()> ResultStore::freeze_for(std::string_view holding) {
 
 // Nothing needs pinning: a store or dump that is ahead of its checkpoint is as good as one that matches it.
 Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose, std::optional<results::Holding> peer) {
-  CheckpointMeta meta{.written = progress_.index, .newest = progress_.newest};
-  if (peer) meta.extends = peer->written;
+  const CheckpointMeta meta{.written = progress_.index, .newest = progress_.newest, .extends = peer};
   Checkpoint checkpoint{.index = applied_, .meta = encode(meta)};
   if (!progress_.index) return [checkpoint] { return checkpoint; };
   return [this, frozen = Frozen{purpose, checkpoint, progress_.index, ++dump_number_, retention_.results.passed,

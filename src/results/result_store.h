@@ -60,7 +60,6 @@ class ResultStore final : public StateMachine {
   struct View {
     std::uint64_t restore_count = 0;  // Zero while there is nothing to read from.
     LogIndex written;
-    bool ahead = false;  // Of the log, with which it has then yet to be compared.
     bool has_long_keys = false;
     bool needs_ageing = false;
     CallOrder expired;
@@ -85,7 +84,8 @@ class ResultStore final : public StateMachine {
   };
 
   Result<> load(const Checkpoint& checkpoint);
-  Result<> extend(const results::CheckpointMeta& meta, LogIndex from, const std::vector<CheckpointFile>& files);
+  Result<> extend(const results::CheckpointMeta& meta, const results::Holding& from,
+                  const std::vector<CheckpointFile>& files);
   bool may_hold_keys(std::string_view from, std::string_view to) const;
   Result<> clear();
   Result<bool> disk_is_short() const;

@@ -411,6 +411,21 @@ TEST(ResultsCatchingUp, ACopyOfOnlyWhatAReplicaLacksMakesItEqualToItsSource) {
   }
 }
 
+TEST_F(Results, AReplicaThatHasYetToReplayItsLogGetsOnlyWhatItLacksAndKeepsNoResultOfItsOwn) {
+  Replica b(world, 2);
+  for (Replica* const replica : {&a, &b})
+    replica->run({publish(key("j"), 1, std::string(10'000, 'x')), publish(key("k"), 1'000'000, "x")});
+  const Checkpoint own = b.checkpoint();
+  a.run({publish(key("l"), 1'000'002, "x"), age(0s)});
+  b.run({publish(key("m"), 1'000'001, "of another history")});
+  ASSERT_TRUE(b.store->restore(own));
+  const Checkpoint copy = copy_for(b, own, a);
+  EXPECT_LT(size_of(copy), 10'000);
+  ASSERT_TRUE(b.store->restore(copy));
+  EXPECT_EQ(b.find(key("l")), "x");
+  EXPECT_EQ(b.read(1'000'001), "no_result");
+}
+
 TEST_F(Results, AReplicaThatLacksAnExpiredResultStillGetsItsKey) {
   Replica b(world, 2);
   for (Replica* const replica : {&a, &b}) replica->run({publish(key("j"), 1'000'000, "x")});
