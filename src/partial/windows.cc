@@ -1,11 +1,12 @@
 #include "partial/windows.h"
 
+#include "partial/key_union.h"
 #include "partial/merged.h"
 
 namespace th {
 namespace {
 
-constexpr std::uint32_t kAbsent = UINT32_MAX;
+constexpr std::uint32_t kAbsent = KeyUnion::kAbsent;
 
 // `rows` has, for each key of all windows, its row in this one.
 void write_window(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
@@ -17,6 +18,15 @@ void write_window(TallyWriter& out, const abi::TallyView& tally, std::span<const
         for (auto [entry, end] = column.ends.extent(rows[key]); entry < end; ++entry) {
           emit(column.indexes.narrow(entry), column.values.wide(entry));
         }
+      });
+      continue;
+    }
+    if (merge == abi::Merge::sum && column.values.width() <= sizeof(std::int32_t)) {
+      column.values.visit([&](auto value) {
+        const auto at = [=](std::size_t key) {
+          return rows[key] == kAbsent ? 0 : static_cast<std::int64_t>(value(rows[key]));
+        };
+        out.column(merge, rows.size(), at, abi::Magnitudes{INT32_MAX});
       });
       continue;
     }
@@ -36,25 +46,20 @@ Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows,
     return fail(Code::failed, "bad_plan", "all windows of {} have {} measures together, and the limit is {}",
                 like.header.name, columns, abi::kMaxTallyColumns);
   }
-  KeySet keys(like.header.key_kind);
-  std::vector<TallyRows> numbers;
   for (const abi::TallyView& window : windows) {
     if (window.header.keep != abi::kKeepAll) {
       return fail(Code::failed, "function_trapped", "a stage with windows calls keep() in rank(), not in partition()");
     }
     TH_TRY(MergedTally(like).expect(window));
-    numbers.push_back(keys.insert(window));
   }
+  const KeyUnion keys(windows);
   total.keys += keys.size();
   total.bytes += keys.size() * (Footprint::kKeyBytes + Footprint::kValueBytes * columns);
   TH_TRY(total.check(budget));
 
   keys.write(out, like.header, columns);
-  for (std::size_t window = 0; window < windows.size(); ++window) {
-    TallyRows rows(keys.size(), kAbsent);
-    for (std::uint32_t row = 0; row < numbers[window].size(); ++row) rows[numbers[window][row]] = row;
-    write_window(out, windows[window], rows);
-  }
+  for (std::size_t window = 0; window < windows.size(); ++window)
+    write_window(out, windows[window], keys.rows_in(window));
   return {};
 }
 
@@ -64,6 +69,9 @@ Result<Bytes> side_by_side(std::span<const Disclosure> windows, const abi::Budge
   const auto like = std::ranges::max(partials, {}, [](auto tallies) { return tallies.size(); });
   Bytes bytes;
   if (like.empty()) return bytes;
+  std::size_t size_bytes = 0;
+  for (const Disclosure& window : windows) size_bytes += window.kept->listed()->bytes().size();
+  bytes.reserve(size_bytes + size_bytes / 4);
   TallyWriter out(like.size(), {&bytes});
   Footprint total;
   for (std::size_t position = 0; position < like.size(); ++position) {
