@@ -145,7 +145,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
       const detail::TurnCell& cell = detail::TextAccess::cell(key);
       handle = detail::enter_cell(detail::tally_at(this), cell.input, cell.column);
     } else {
-      std::string room;
+      detail::KeyRoom room;
       handle = detail::enter(detail::tally_at(this), Base::encode(key, room));
     }
     Value& value = detail::remote_value<Value>(this, handle);

@@ -103,6 +103,9 @@ namespace detail {
 // The SDK's way into a Text.
 struct TextAccess {
   static std::string_view borrow(const Text& text) { return text.borrow(); }
+  [[gnu::always_inline]] static void copy(const Text& text, char* to) {
+    text.column_ != nullptr ? void(text.borrow().copy(to, text.size())) : void(text.copy_to(to));
+  }
   // Only in partition(). Never zero, and equal only for equal strings. Lets a map skip hashing.
   static std::uint64_t id(const Text& text) { return text.made_at_; }
   // Only in row() and key().

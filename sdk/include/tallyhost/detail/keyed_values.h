@@ -105,15 +105,15 @@ class KeyedValues {
   static constexpr bool kIntegerKey = Ordered<Key>;
 
   // A key as a partial has it: an integer, or bytes that may lie in `room`.
-  template <class Given>
-  [[gnu::always_inline]] static auto encode(const Given& key, std::string& room) {
+  template <class Given, class Room>
+  [[gnu::always_inline]] static auto encode(const Given& key, Room& room) {
     if constexpr (kIntegerKey) {
       return to_ordered(widen<Key>(key));
     } else if constexpr (std::is_same_v<Key, std::string>) {
       return borrow(key);
     } else {
       room.clear();
-      put_sortable<Key>(room, key);
+      put_key<Key>(room, key);
       return std::string_view(room);
     }
   }

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "tallyhost/detail/key_room.h"
 #include "tallyhost/fields.h"
 #include "tallyhost/instant.h"
 #include "tallyhost/values.h"
@@ -19,38 +20,82 @@ namespace tallyhost::detail {
 
 using InstantParts = std::pair<Time, std::chrono::nanoseconds>;
 
+// Gives `out`, a std::string or a KeyRoom, so many more bytes to fill.
+template <class Out>
+[[gnu::always_inline]] inline char* extend(Out& out, std::size_t size_bytes) {
+  out.resize(out.size() + size_bytes);
+  return out.data() + out.size() - size_bytes;
+}
+
+[[gnu::always_inline]] inline bool has_zero(const char* bytes, std::size_t size) {
+  std::uint64_t found = 0;
+  if (size < sizeof found) {
+    for (std::size_t at = 0; at < size; ++at) found |= bytes[at] == 0 ? 1 : 0;
+    return found != 0;
+  }
+  for (std::size_t at = 0; at < size; at += sizeof found) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, bytes + std::min(at, size - sizeof word), sizeof word);
+    found |= (word - 0x0101010101010101) & ~word;
+  }
+  return (found & 0x8080808080808080) != 0;
+}
+
+// Puts 01 after each 00 of the last `size` bytes.
+template <class Out>
+[[gnu::noinline]] void escape_zeros(Out& out, std::size_t size) {
+  auto zeros = static_cast<std::size_t>(std::count(extend(out, 0) - size, extend(out, 0), '\0'));
+  for (char* from = extend(out, zeros); zeros != 0;) {
+    --from;
+    if (*from == 0) from[zeros--] = 1;
+    from[zeros] = *from;
+  }
+}
+
+template <class Out, class Given>
+[[gnu::always_inline]] inline void put_text(Out& out, const Given& text) {
+  const std::size_t begin = out.size();
+  if constexpr (std::is_same_v<Given, Text>) {
+    TextAccess::copy(text, extend(out, text.size()));
+  } else {
+    const std::string_view view = text;
+    view.copy(extend(out, view.size()), view.size());
+  }
+  if (has_zero(out.data() + begin, out.size() - begin)) [[unlikely]] {
+    escape_zeros(out, out.size() - begin);
+  }
+  std::memset(extend(out, 2), 0, 2);
+}
+
 // Writes `value` as a T, which may be the owning form of its type, as std::string is of Text.
-template <class T, class Given>
-void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
+template <class T, class Out, class Given>
+void put_sortable(Out& out, const Given& value, bool with_keys = true) {
   if constexpr (Optional<T>) {
     if constexpr (std::is_same_v<Given, std::nullopt_t>) {
-      out += '\0';
+      *extend(out, 1) = 0;
     } else if constexpr (Optional<Given>) {
       value ? put_sortable<T>(out, *value, with_keys) : put_sortable<T>(out, std::nullopt);
     } else {
-      put_sortable<typename T::value_type>(out += '\1', value, with_keys);
+      *extend(out, 1) = 1;
+      put_sortable<typename T::value_type>(out, value, with_keys);
     }
   } else if constexpr (std::is_same_v<T, Instant>) {
     const Instant instant = value;
     put_sortable<InstantParts>(out, InstantParts(instant.floor(), instant - instant.floor()));
   } else if constexpr (Ordered<T>) {
     const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
-    out.append(std::bit_cast<std::array<char, 8>>(bits).data(), 8);
+    std::memcpy(extend(out, sizeof bits), &bits, sizeof bits);
   } else if constexpr (std::is_same_v<T, std::string>) {
-    const std::string_view text = borrow(value);
-    std::size_t at = out.size();
-    out.resize(at + text.size() + static_cast<std::size_t>(std::ranges::count(text, '\0')) + 2);
-    char* const bytes = out.data();
-    for (const char byte : text) {
-      bytes[at++] = byte;
-      if (byte == '\0') bytes[at++] = '\1';
-    }
+    put_text(out, value);
   } else if constexpr (AnyKeys<T>) {
-    out += static_cast<char>(with_keys);
+    *extend(out, 1) = static_cast<char>(with_keys);
     if (with_keys) put_sortable<typename T::List>(out, value.list());
   } else if constexpr (Vector<T>) {
-    for (const auto& element : value) put_sortable<typename T::value_type>(out += '\1', element, with_keys);
-    out += '\0';
+    for (const auto& element : value) {
+      *extend(out, 1) = 1;
+      put_sortable<typename T::value_type>(out, element, with_keys);
+    }
+    *extend(out, 1) = 0;
   } else if constexpr (Tuple<T>) {
     static_assert(std::tuple_size_v<T> == std::tuple_size_v<Given>, "this key has another number of parts");
     [&]<std::size_t... I>(std::index_sequence<I...>) {
@@ -61,6 +106,19 @@ void put_sortable(std::string& out, const Given& value, bool with_keys = true) {
     each_field(record, [&]<class Member>(std::string_view /*name*/, const Member& member) {
       put_sortable<Member>(out, member, with_keys);
     });
+  }
+}
+
+// The same for a tally's key. Its parts are inlined, since a turn reads cells fastest from its own function.
+template <class Key, class Out, class Given>
+[[gnu::always_inline]] inline void put_key(Out& out, const Given& key) {
+  if constexpr (Tuple<Key> && std::is_same_v<Out, KeyRoom>) {
+    static_assert(std::tuple_size_v<Key> == std::tuple_size_v<Given>, "this key has another number of parts");
+    [&]<std::size_t... I>(std::index_sequence<I...>) __attribute__((always_inline)) {
+      [[clang::always_inline]] (put_sortable<std::tuple_element_t<I, Key>>(out, std::get<I>(key)), ...);
+    }(std::make_index_sequence<std::tuple_size_v<Key>>{});
+  } else {
+    put_sortable<Key>(out, key);
   }
 }
 
