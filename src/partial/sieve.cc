@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace th {
 namespace {
@@ -45,6 +46,38 @@ std::optional<Int128> least_denominator(const abi::Ordering& ordering) {
 Int128 weighed(const Sieve& sieve, std::int64_t first, std::int64_t second) {
   return static_cast<Int128>(static_cast<__uint128_t>(Int128{sieve.first_weight} * first) +
                              static_cast<__uint128_t>(Int128{sieve.second_weight} * second - sieve.threshold));
+}
+
+constexpr std::uint32_t kBlockRows = 64;
+
+template <class Number>
+std::array<Number, kBlockRows> load(const abi::Ints& ints, std::size_t begin, std::size_t rows) {
+  std::array<Number, kBlockRows> numbers;
+  ints.visit([&](auto value) {
+    for (std::size_t i = 0; i < rows; ++i) numbers[i] = static_cast<Number>(value(begin + i));
+  });
+  return numbers;
+}
+
+// Weighs a block in doubles, several at once, with a margin far above their rounding.
+bool may_pass(const Sieve& sieve, const abi::Ints& firsts, const abi::Ints& seconds, std::size_t begin,
+              std::size_t rows) {
+  constexpr double kMargin = 0x1p-40;
+  const auto first = load<double>(firsts, begin, rows);
+  const auto second = load<double>(seconds, begin, rows);
+  const auto first_weight = static_cast<double>(sieve.first_weight);
+  const auto second_weight = static_cast<double>(sieve.second_weight);
+  const double threshold =
+      static_cast<double>(sieve.threshold) - std::abs(static_cast<double>(sieve.threshold)) * kMargin;
+  const double least_second = sieve.passes_negative_second ? 0 : -0x1p64;
+  std::int64_t any = 0;
+  for (std::size_t i = 0; i < rows; ++i) {
+    const double a = first_weight * first[i];
+    const double b = second_weight * second[i];
+    any |= std::int64_t{a + b + (std::abs(a) + std::abs(b)) * kMargin > threshold} |
+           std::int64_t{second[i] < least_second};
+  }
+  return any != 0;
 }
 
 // Of a score that is no ratio.
@@ -139,27 +172,19 @@ void sift(const abi::TallyView& tally, const Groups& groups, std::span<const Sie
     return;
   }
   // Each block is weighed without a branch, by the sieves as they were before it.
-  constexpr std::uint32_t kBlockRows = 256;
-  std::array<std::int64_t, kBlockRows> first;
-  std::array<std::int64_t, kBlockRows> second;
   std::array<std::uint32_t, kBlockRows> passed;
   for (std::uint32_t begin = 0; begin < size; begin += kBlockRows) {
     const std::uint32_t rows = std::min(kBlockRows, size - begin);
-    const auto load = [begin, rows](const abi::Ints& ints, std::int64_t* __restrict to) {
-      ints.visit([=](auto value) {
-        for (std::size_t i = 0; i < rows; ++i) to[i] = static_cast<std::int64_t>(value(begin + i));
-      });
-    };
-    load(firsts, first.data());
-    load(seconds, second.data());
+    if (groups.size() == 1 && !may_pass(by_group.front(), firsts, seconds, begin, rows)) continue;
+    const auto first = load<std::int64_t>(firsts, begin, rows);
+    const auto second = load<std::int64_t>(seconds, begin, rows);
     std::size_t count = 0;
     for (std::uint32_t i = 0; i < rows; ++i) {
       const Sieve& sieve = by_group[groups.of(begin + i)];
-      const bool exceeds = weighed(sieve, first[i], second[i]) > 0;
       passed[count] = begin + i;
-      count += exceeds || (sieve.passes_negative_second && second[i] < 0) ? 1 : 0;
+      count += int{weighed(sieve, first[i], second[i]) > 0} | (int{sieve.passes_negative_second} & int{second[i] < 0});
     }
-    std::ranges::for_each(std::span(passed).first(count), visit);
+    for (const std::uint32_t row : std::span(passed).first(count)) visit(row);
   }
 }
 
