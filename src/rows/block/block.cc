@@ -111,6 +111,17 @@ bool Block::evict_unmarked(PartId id) const {
   return true;
 }
 
+std::optional<std::uint32_t> Block::recall_cut(std::int64_t order) const {
+  const std::lock_guard lock(mutex_);
+  const auto* const cut = std::ranges::find_if(cuts_, [order](const Cut& each) { return each.orders.contains(order); });
+  return cut != cuts_.end() ? std::optional(cut->row) : std::nullopt;
+}
+
+void Block::note_cut(Range orders, std::uint32_t row) const {
+  const std::lock_guard lock(mutex_);
+  cuts_ = {Cut{orders, row}, cuts_[0]};
+}
+
 std::shared_ptr<CachedBlock> Block::pin() const {
   std::unique_lock lock(mutex_);
   if (cached_) return cached_;

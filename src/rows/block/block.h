@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 
@@ -66,6 +67,11 @@ class Block : public std::enable_shared_from_this<Block> {
   // For the cache. A marked part loses its mark instead, and the result is false.
   bool evict_unmarked(PartId id) const;
 
+  // The first row whose order is at least this, if that was noted lately. Windows that end at the present move by less
+  // than a row between most calls.
+  std::optional<std::uint32_t> recall_cut(std::int64_t order) const;
+  void note_cut(Range orders, std::uint32_t row) const;
+
   // The block's whole columns and indexes in the cache, which stay in memory while they are held.
   std::shared_ptr<CachedBlock> pin() const;
   // Null if nothing of the block is cached.
@@ -97,6 +103,11 @@ class Block : public std::enable_shared_from_this<Block> {
     bool used = false;
   };
 
+  struct Cut {
+    Range orders;
+    std::uint32_t row = 0;
+  };
+
   // The bytes are in one of these.
   struct Source {
     std::shared_ptr<const Bytes> image;
@@ -112,6 +123,7 @@ class Block : public std::enable_shared_from_this<Block> {
   alignas(64) mutable std::mutex mutex_;  // One cache line with the next two.
   mutable std::shared_ptr<CachedBlock> cached_;
   mutable std::atomic<const std::byte*> cached_hint_ = nullptr;  // Where it last was.
+  mutable std::array<Cut, 2> cuts_;                              // The latest first.
   mutable std::shared_ptr<const Bytes> image_;
   mutable std::string file_name_;
   mutable std::shared_ptr<File> kept_open_;

@@ -57,8 +57,9 @@ Result<Run> BlockReader::rows_within(Range window) {
   Run run{0, summary.rows};
   use_ = Use::in_passing;
   if (!block_.shape().order || window.contains(summary.order)) return run;
-  const auto map = TH_TRY(map_of(*block_.shape().order));
   const bool ends_inside = window.max < summary.order.max;
+  if (const auto begin = ends_inside ? std::nullopt : block_.recall_cut(window.min)) return Run{*begin, summary.rows};
+  const auto map = TH_TRY(map_of(*block_.shape().order));
   const std::uint32_t low = pages_before(*map, window.min);
   const auto high = ends_inside ? pages_before(*map, window.max + 1) : static_cast<std::uint32_t>(map->firsts.size());
   if (high < std::max(low, 1U) + kMostPagesOfAnEdge && passing_ == nullptr) use_ = Use::marking;
@@ -80,7 +81,11 @@ Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t o
   if (!page) TH_TRY(load_pages(block_.shape().order.value_or(0), after - 1, {&page, 1}));
   const Run rows = rows_of({after - 1, after});
   const Range bounds{map.firsts[after - 1], after < map.firsts.size() ? map.firsts[after] : block_.summary().order.max};
-  return rows.begin + Search{{0, rows.size()}, bounds, order}.finish(page->view().values);
+  const Packed& orders = page->view().values;
+  const std::uint32_t first = Search{{0, rows.size()}, bounds, order}.finish(orders);
+  if (first > 0)
+    block_.note_cut({orders[first - 1] + 1, first < rows.size() ? orders[first] : bounds.max}, rows.begin + first);
+  return rows.begin + first;
 }
 
 Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {

@@ -11,10 +11,10 @@
 namespace th::rows {
 namespace {
 
-// With the default block_rows, a page has 512 to 1,024 rows. To copy and check those takes about as long as the system
+// With the default block_rows, a page has 256 to 1,024 rows. To copy and check those takes about as long as the system
 // call that reads them.
 constexpr std::uint32_t kLeastPagesInABlock = 128;
-constexpr std::uint32_t kMostPagesInABlock = 256;
+constexpr std::uint32_t kMostPagesInABlock = 512;
 
 // A row's move, and its value in the column in hand.
 constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);

@@ -15,6 +15,7 @@ std::span<const Segment> newest_segments(const Layout& layout) {
 }  // namespace
 
 void Prefetcher::run(std::span<const Target> targets) {
+  if (selector_.has_index()) return;
   visits_.reserve(targets.size() * kMostSegments);
   probes_.reserve(targets.size() * kMostSegments);
   fetch_layouts(targets);

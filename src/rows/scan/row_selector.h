@@ -68,6 +68,7 @@ class RowSelector {
   const Shape& shape() const { return *shape_; }
   // Of the columns that it reads, for output or to filter.
   std::span<const std::uint32_t> positions() const { return positions_; }
+  bool has_index() const { return indexed_position_.has_value(); }
   Range window() const { return whole_window_; }
   // The filters other than the window. `views` are those of positions().
   bool unfiltered() const { return predicates_.empty(); }
