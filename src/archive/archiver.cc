@@ -157,12 +157,13 @@ void Archiver::watch_writer() {
       covered_at_ = std::min(covered_at_, loop.now() - Duration(loop.wall_us() - head->spans.back().until.time_us));
     report_.from_us = head->spans.front().from.time_us;
     report_.until_us = head->spans.back().until.time_us;
-    if (head->growing) report_.epoch = head->spans.back().until.epoch;
   }
   const bool has_lost = head && head->loss && Duration(loop.wall_us() - head->loss->found_us) < kLossShownFor;
   if (head) report_.loss = has_lost ? head->loss->what : "";
   covered_at_ = writer_->covered_at().value_or(covered_at_);
   report_.following = writer_->covered_at() && head->growing;
+  // Not a predecessor's: after all nodes have restarted, new writes may have earlier epochs than that.
+  if (report_.following) report_.epoch = head->spans.back().until.epoch;
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});

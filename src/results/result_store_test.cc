@@ -96,6 +96,20 @@ TEST_F(Results, TheFloorStaysWhileTheStoreStartsAgainFromAnEarlierCheckpoint) {
   EXPECT_EQ(a.store->catalog_floor(), 7);
 }
 
+TEST_F(Results, ALaterDumpSharesTheFilesOfUnchangedResults) {
+  const auto dump_after = [&](std::uint64_t first, std::uint64_t end) {
+    for (std::uint64_t serial = first; serial < end; ++serial)
+      a.run({publish(key(std::to_string(serial)), serial, std::string(20'000, 'x'))});
+    return a.checkpoint(Purpose::transfer);
+  };
+  const Checkpoint earlier = dump_after(1, 2000);
+  Checkpoint added = dump_after(2000, 2020);
+  std::erase_if(added.files, [&](const auto& file) {
+    return std::ranges::count(earlier.files, file.sum, &CheckpointFile::sum) > 0;
+  });
+  EXPECT_LT(size_of(added), size_of(earlier) / 5);
+}
+
 TEST_F(Results, TheFirstPublicationUnderAKeyWinsInAndAcrossBatches) {
   EXPECT_EQ(a.find(key("k")), "none");
   EXPECT_THAT(a.run({publish(key("k"), 1, "first"), "", publish(key("k"), 2, "second")}), ElementsAre("none", "first"));
