@@ -138,11 +138,11 @@ def resize(cluster: Cluster) -> str:
 
     def grow() -> float:
         cluster.cli("cluster", "up", "--nodes", 2 * cluster.args.nodes)
-        dry_runs, calm_since = 0.0, time.monotonic()
+        hand_overs, calm_since = 0.0, time.monotonic()
         while time.monotonic() - calm_since < BETWEEN_STAGES_S:
             time.sleep(1)
-            if (latest := cluster.total("dry_runs_total")) > dry_runs or cluster.total("moving_groups"):
-                dry_runs, calm_since = latest, time.monotonic()
+            if (latest := cluster.total("hand_overs_total")) > hand_overs or cluster.total("moving_groups"):
+                hand_overs, calm_since = latest, time.monotonic()
         return calm_since
 
     def shrink() -> float:

@@ -1,8 +1,8 @@
 // The CPU that hosts spend on the wide calls of examples/risk, with and without their caches. One thread plays all the
 // hosts of 1,200 partitions in turn, so rows come from memory, and writes go on at the benchmark's pace. Some 400
 // calls also run without the caches, and must give the same answer.
-//   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [table_copy_bytes] [account skew] [merchant skew]
-//               [seed] [replaced rows a second on each host]
+//   order_bench [calls] [wide calls a second] [hosts] [hosts to play] [account skew] [merchant skew] [seed]
+//               [replaced rows a second on each host]
 // With fewer hosts played, the times are scaled up from all but the hottest, and the later rounds mean nothing.
 
 #include <ctime>
@@ -48,7 +48,6 @@ struct Spent {
 struct Options {
   std::uint32_t hosts;
   std::uint32_t played;
-  std::uint64_t copy_bytes;
   double account_skew;
   double merchant_skew;
   std::uint64_t seed;
@@ -60,7 +59,6 @@ class Bench {
   explicit Bench(const Options& options)
       : hosts_(options.hosts), replaces_a_second_(options.replaces_a_second * options.played), world_(options.seed) {
     const auto [hosts, played] = std::pair(options.hosts, options.played);
-    world_.limits().table_copy_bytes = options.copy_bytes;
     for (std::uint32_t host = 0; host < played; ++host) {
       runners_.emplace_back(env_, scheduler_, [this](PartitionId id) { return (*versions_)[id.value]; });
     }
@@ -221,6 +219,6 @@ int main(int count, char** arguments) {
   const auto real = [&](int at, double usual) { return at < count ? std::stod(arguments[at]) : usual; };
   const auto whole = [&](int at, std::uint32_t usual) { return static_cast<std::uint32_t>(real(at, usual)); };
   const std::uint32_t hosts = whole(3, 12);
-  th::Bench bench({hosts, whole(4, hosts), whole(5, 256 << 20), real(6, 0.8), real(7, 1), whole(8, 1), real(9, 0)});
+  th::Bench bench({hosts, whole(4, hosts), real(5, 0.8), real(6, 1), whole(7, 1), real(8, 0)});
   th::measure(bench, static_cast<int>(whole(1, 4000)), static_cast<int>(whole(2, 800)));
 }

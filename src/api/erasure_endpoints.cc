@@ -7,7 +7,7 @@
 #include "cluster/routing/ask_all.h"
 #include "cluster/routing/proposer.h"
 #include "ingest/read/table_reader.h"
-#include "shard/tree/habit.h"
+#include "shard/tree/recipe.h"
 
 namespace th {
 namespace {
@@ -172,15 +172,15 @@ void serve_purges(ApiParts& parts) {
       [stamp](NodeId /*from*/, AskCopyStamp /*request*/, Done<CopyStamp> done) { done(stamp()); });
   parts.bus.serve<PurgeFiles>([&parts, stamp](NodeId /*from*/, PurgeFiles request, Done<CopyStamp> done) {
     if (Result<> whole = check_has_replicas(parts); !whole) return done(std::unexpected(std::move(whole).error()));
-    auto purge_replicas = [&parts, before = stamp(), through = std::move(request.through),
-                           done = std::move(done)](Result<bool> forgotten) mutable {
-      if (!forgotten) return done(std::unexpected(std::move(forgotten).error()));
-      parts.replicas.purge(std::move(through), [&parts, before, done = std::move(done)](Result<> purged) mutable {
-        parts.table_reader->unpin_all();
-        purged ? done(before) : done(std::unexpected(std::move(purged).error()));
-      });
-    };
-    parts.bus.ask(parts.env.self, slices::ForgetHabits{}, kPurgeTimeout, std::move(purge_replicas));
+    // Slices go last, since a replica that had yet to apply a delete could write them again.
+    parts.replicas.purge(
+        std::move(request.through), [&parts, before = stamp(), done = std::move(done)](Result<> purged) mutable {
+          if (!purged) return done(std::unexpected(std::move(purged).error()));
+          parts.bus.ask(parts.env.self, slices::ForgetSlices{}, kPurgeTimeout,
+                        [before, done = std::move(done)](Result<bool> forgotten) mutable {
+                          forgotten ? done(before) : done(std::unexpected(std::move(forgotten).error()));
+                        });
+        });
   });
 }
 

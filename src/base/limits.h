@@ -144,13 +144,9 @@ struct Limits {
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
   OrZero<std::uint64_t> forecast_bytes = 2_MiB;       // Of recent top-K leaders on a coordinator. Zero: no forecasts.
-  OrZero<std::uint64_t> partial_cache_bytes = 1_GiB;  // Of slices. Zero turns all reuse off.
+  OrZero<std::uint64_t> partial_cache_bytes = 1280_MiB;  // Of slices. Zero turns all reuse off.
   Duration slicing_patience = 45s;    // How long a deploy or a change of leader waits for slices to be made ahead.
   std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/tree/sizes.h.
-  OrZero<std::uint64_t> table_copy_bytes = 256_MiB;  // Zero turns them off.
-  std::uint32_t table_copy_partitions = 9;           // A host with fewer reads their edges as quickly without a copy.
-  std::uint32_t table_copy_price = 8;                // A copy is made once scans have read its rows this many times.
-  std::uint32_t whole_tally_keys = 24576;            // Beyond this, a cached top holds only its leaders.
   // One in this many orders that slices or a copy answered is run again plainly, and a difference is logged and
   // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the caches. See
   // journal/adding-up.md.

@@ -101,9 +101,6 @@ void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::set_loading(bool loading) { parts_->reporter.set_loading(loading); }
 void Cluster::set_stocked(bool stocked) { parts_->reporter.set_stocked(stocked); }
 void Cluster::on_stocktaking(std::function<Stock()> take) { parts_->steward.on_stocktaking(std::move(take)); }
-void Cluster::on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) {
-  parts_->steward.on_leader_notice(std::move(prepare));
-}
 void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
   parts_->steward.on_coming_partitions(std::move(prepare));
 }

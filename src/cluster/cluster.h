@@ -68,9 +68,6 @@ class Cluster {
   void set_stocked(bool stocked);
   // `take` is asked with every sweep and report. A draining node is not removed while it has what others lack.
   void on_stocktaking(std::function<Stock()> take);
-  // Told, several times a second, all the partitions that this node will lead after a planned change. The change waits
-  // a while if it returns true.
-  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare);
   // `prepare` is told again and again of the partitions that this node is about to lead, and returns whether to wait.
   void on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare);
   // `fill_in` adds what higher modules know to this node's report.

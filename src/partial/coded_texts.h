@@ -17,20 +17,6 @@ struct CodedTexts {
   // The first `lasting_codes` have the same texts in all columns of this edition.
   std::uint64_t edition = 0;
   std::uint32_t lasting_codes = 0;
-
-  // Ascending. It takes no branch, since whether a code is used is a coin toss.
-  std::vector<std::uint32_t> used_codes() const {
-    std::vector<std::uint32_t> used(code_count);
-    for (const std::int64_t code : codes) used[code] = 1;
-    std::size_t count = 0;
-    for (std::uint32_t code = 0; code < code_count; ++code) {
-      const std::uint32_t is_used = used[code];
-      used[count] = code;
-      count += is_used;
-    }
-    used.resize(count);
-    return used;
-  }
 };
 
 }  // namespace th

@@ -2,6 +2,7 @@
 
 // Loops over a whole column, picked at run time for the CPU's vectors.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -17,6 +18,12 @@ struct Extremes {
 
 // There is at least one value.
 Extremes extremes_of(std::span<const std::int64_t> values);
+// At least the sum of their absolute values. There is at least one.
+inline __int128 magnitude_of(std::span<const std::int64_t> values) {
+  const auto [lowest, highest] = extremes_of(values);
+  return std::max(-__int128{lowest}, __int128{highest}) * values.size();
+}
+
 // It wraps around.
 std::int64_t sum_of(std::span<const std::int64_t> values);
 // Beyond this many groups, comparing each value's with all of them takes longer than adding to a sum in memory.

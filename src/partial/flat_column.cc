@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "partial/column_loops.h"
-#include "partial/seat_search.h"
 
 namespace th {
 namespace {

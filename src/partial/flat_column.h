@@ -33,6 +33,14 @@ class FlatColumn {
   void add(std::uint32_t cell, std::span<const std::int64_t> values);
   void add(const Groups& groups, std::span<const std::int64_t> values);
 
+  // These take values as a partial has them. The second is false if one is a minimum or maximum that its cell holds.
+  void add_stored(std::span<const std::uint32_t> cells, const abi::Ints& values);
+  bool subtract_stored(std::span<const std::uint32_t> cells, const abi::Ints& values);
+
+  // By cell. They are the sums themselves unless some has passed 64 bits.
+  std::span<const std::int64_t> lows() const { return lows_; }
+  bool has_carries() const { return !carries_.empty(); }
+
   // As a partial has it.
   abi::Wide operator[](std::size_t cell) const {
     if (merge_ == abi::Merge::sum) return {lows_[cell], cell < carries_.size() ? carries_[cell] : 0};
@@ -49,6 +57,7 @@ class FlatColumn {
 
   template <class CellOf>
   void add_each(CellOf cell_of, std::span<const std::int64_t> values);
+  void add_wide(std::size_t cell, Int128 value);
   void carry(std::size_t cell, std::int64_t value);
 
   abi::Merge merge_;

@@ -15,10 +15,6 @@ constexpr std::uint32_t kNone = FlatColumn::kNoCell;
 constexpr std::uint64_t kKeyBytes = 48;
 constexpr std::uint64_t kCellBytes = 12;
 
-// Pairs ascend by the key's number, and then by the index.
-std::int64_t pair_of(std::uint32_t number, std::int32_t index) {
-  return (std::int64_t{number} << 32) + (std::int64_t{index} - INT32_MIN);
-}
 std::uint32_t number_in(std::int64_t pair) { return static_cast<std::uint32_t>(pair >> 32); }
 std::int32_t index_in(std::int64_t pair) { return static_cast<std::int32_t>((pair & UINT32_MAX) + INT32_MIN); }
 
@@ -187,7 +183,7 @@ void FlatTally::write(TallyWriter& out, const abi::TallyHeader& header) const {
   }
   for (const Measure& measure : measures_) {
     if (measure.pairs) {
-      write_sparse(out, measure);
+      write_sparse(out, measure, first_rows(size()));
     } else {
       out.column(measure.cells.merge(), size(), [&](std::size_t number) { return measure.cells[number]; });
     }
@@ -195,7 +191,7 @@ void FlatTally::write(TallyWriter& out, const abi::TallyHeader& header) const {
 }
 
 // As in a merge, a sum of zero has no entry.
-void FlatTally::write_sparse(TallyWriter& out, const Measure& measure) const {
+void FlatTally::write_sparse(TallyWriter& out, const Measure& measure, std::span<const std::uint32_t> numbers) const {
   std::vector<std::pair<std::int64_t, std::uint32_t>> cells;
   for (std::uint32_t cell = 0; const std::int64_t pair : measure.pairs->integers()) {
     if (measure.cells.merge() != abi::Merge::sum || measure.cells[cell] != abi::Wide()) cells.emplace_back(pair, cell);
@@ -203,7 +199,9 @@ void FlatTally::write_sparse(TallyWriter& out, const Measure& measure) const {
   }
   std::ranges::sort(cells);
   auto next = cells.begin();
-  out.sparse_column(measure.cells.merge(), size(), [&](std::size_t number, auto emit) {
+  out.sparse_column(measure.cells.merge(), numbers.size(), [&](std::size_t row, auto emit) {
+    const std::uint32_t number = numbers[row];
+    while (next != cells.end() && number_in(next->first) < number) ++next;
     for (; next != cells.end() && number_in(next->first) == number; ++next)
       emit(index_in(next->first), measure.cells[next->second]);
   });

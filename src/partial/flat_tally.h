@@ -26,6 +26,15 @@ class FlatTally {
   void add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
            std::span<const std::int32_t> indexes);
 
+  // Between batches. The first takes in the keys of an encoded tally, and returns their numbers. One of the others may
+  // follow, if that tally starts with these measures. See FlatColumn for what cannot be subtracted.
+  std::span<const std::uint32_t> locate(const abi::TallyView& tally);
+  void add_located(const abi::TallyView& tally);
+  bool subtract_located(const abi::TallyView& tally);
+
+  const KeySet& keys() const { return keys_; }
+  const FlatColumn& cells(std::size_t measure) const { return measures_[measure].cells; }
+
   enum class Latest : std::uint8_t { complete, open };
   // Between batches, forgets all but the `count` keys that rank highest. If the key of the latest entry is open to more
   // values, it stays as well.
@@ -37,8 +46,9 @@ class FlatTally {
   // About how much memory it takes, once every measure has had the batch's keys.
   std::uint64_t size_bytes() const;
   void write(TallyWriter& out, const abi::TallyHeader& header) const;
+  // With these keys alone, which ascend, and without a name or a ranking. The caller writes the further columns.
+  void write(TallyWriter& out, std::span<const std::uint32_t> numbers, std::size_t further_columns) const;
 
-  const KeySet& keys() const { return keys_; }
   struct Cell {
     std::int64_t value = 0;
     std::uint32_t number = 0;  // Of its key.
@@ -53,13 +63,18 @@ class FlatTally {
     std::unique_ptr<KeySet> pairs;  // Of a sparse measure: the key and index of each cell.
   };
 
+  // Pairs ascend by the key's number, and then by the index.
+  static std::int64_t pair_of(std::uint32_t number, std::int32_t index) {
+    return (std::int64_t{number} << 32) + (std::int64_t{index} - INT32_MIN);
+  }
   template <class Insert>
   bool enter_if_few(std::span<const std::int64_t> keys, Insert insert);
   std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
   void add_sparse(Measure& measure, std::span<const std::uint32_t> numbers, std::span<const std::int64_t> values,
                   std::span<const std::int32_t> indexes);
   void retain(std::span<const std::uint32_t> numbers);
-  void write_sparse(TallyWriter& out, const Measure& measure) const;
+  std::span<const std::uint32_t> cells_for(Measure& measure, const abi::ColumnView& column);
+  void write_sparse(TallyWriter& out, const Measure& measure, std::span<const std::uint32_t> numbers) const;
 
   KeySet keys_;
   absl::InlinedVector<Measure, 2> measures_;

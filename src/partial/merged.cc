@@ -42,13 +42,13 @@ MergedTally::MergedTally(const abi::TallyView& like)
   for (const abi::ColumnView& column : like.columns) columns_.push_back({column.header});
 }
 
-Result<> MergedTally::add(const abi::TallyView& tally, std::uint32_t depth) {
+Result<> MergedTally::add(const abi::TallyView& tally) {
   TH_TRY(expect(tally));
   if (tally.size() == 0) return {};
   absl::FixedArray<std::uint32_t> rows(tally.size());
   keys_.insert(tally, rows);
   TH_TRY(absorb(tally, rows));
-  const std::uint32_t leaders = deepen(keep_, depth);
+  const std::uint32_t leaders = keep_;
   const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
   if (crowded) retain(best(all_rows(), leaders));
   return {};
@@ -190,7 +190,7 @@ void MergedTally::write(TallyWriter& out, std::span<const std::uint32_t> rows) c
 Result<> MergedTallies::add(std::span<const abi::TallyView> partial, const abi::Budget& budget) {
   TH_TRY(Footprint::of(partial).check(budget));
   TH_TRY(expect(partial));
-  for (std::size_t i = 0; i < partial.size(); ++i) TH_TRY(tallies_[i].add(partial[i], depth_));
+  for (std::size_t i = 0; i < partial.size(); ++i) TH_TRY(tallies_[i].add(partial[i]));
   return check(budget);
 }
 

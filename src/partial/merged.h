@@ -15,8 +15,8 @@ class MergedTally {
   // Starts empty, with the layout of `like`.
   explicit MergedTally(const abi::TallyView& like);
 
-  // A local top may be cut to `depth` times its `keep`.
-  Result<> add(const abi::TallyView& tally, std::uint32_t depth = 1);
+  // A local top may be cut to its `keep`.
+  Result<> add(const abi::TallyView& tally);
 
   // Fails unless the tally is laid out like the others.
   Result<> expect(const abi::TallyView& tally);
@@ -81,8 +81,6 @@ class MergedTally {
 // The running merge of whole partials. The first that has any tallies sets the layout.
 class MergedTallies {
  public:
-  MergedTallies() = default;
-  explicit MergedTallies(std::uint32_t depth) : depth_(depth) {}
 
   Result<> add(std::span<const abi::TallyView> partial, const abi::Budget& budget);
 
@@ -109,7 +107,6 @@ class MergedTallies {
 
  private:
   std::vector<MergedTally> tallies_;
-  std::uint32_t depth_ = 1;
 };
 
 }  // namespace th

@@ -110,8 +110,8 @@ struct FirstReply {
 
 }  // namespace
 
-Partial::Partial(std::uint32_t depth) : depth_(depth) {}
-Partial::Partial(std::shared_ptr<const Tallies> tallies) : depth_(1) {
+Partial::Partial() = default;
+Partial::Partial(std::shared_ptr<const Tallies> tallies) {
   if (!tallies->views().empty()) only_ = std::move(tallies);
 }
 Partial::Partial(Partial&&) noexcept = default;
@@ -129,7 +129,7 @@ Result<> Partial::add(std::shared_ptr<const Tallies> tallies, const abi::Budget&
     return Footprint::of(only_->views()).check(budget);
   }
   if (!merged_) {
-    merged_ = std::make_unique<MergedTallies>(depth_);
+    merged_ = std::make_unique<MergedTallies>();
     TH_TRY(merged_->add(std::exchange(only_, nullptr)->views(), budget));
   }
   return merged_->add(tallies->views(), budget);

@@ -79,8 +79,8 @@ inline constexpr std::uint32_t kUndisclosed = UINT32_MAX;
 // A host's merge of the partials that guests output for one call. Order and grouping never change the outcome.
 class Partial {
  public:
-  // Holds nothing, and merges with anything. Local tops hold `depth` times as many keys as they are to keep.
-  explicit Partial(std::uint32_t depth = 1);
+  // Holds nothing, and merges with anything.
+  Partial();
   // The tallies have been checked against the call's budget.
   explicit Partial(std::shared_ptr<const Tallies> tallies);
   Partial(Partial&&) noexcept;
@@ -96,9 +96,7 @@ class Partial {
                               Abridgement abridgement = {}, Declared declared = {}) &&;
 
  private:
-  friend class SlicePartial;
   friend class KeptTallies;
-  friend class RunningPartial;
 
   Result<std::shared_ptr<const Tallies>> freeze();
   Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);
@@ -106,7 +104,6 @@ class Partial {
   // At most one is set. A lone output is used as it came.
   std::shared_ptr<const Tallies> only_;
   std::unique_ptr<MergedTallies> merged_;
-  std::uint32_t depth_;
 };
 
 // The coordinator's side: merges the replies that the gate accepted, and leads top-K rounds until the result is exact.

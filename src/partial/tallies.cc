@@ -239,22 +239,4 @@ void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const s
   }
 }
 
-Bytes with_ranks(std::span<const abi::TallyView> tallies, std::span<const abi::Rank> ranks) {
-  Bytes bytes;
-  std::size_t size_bytes = kUsualPartialBytes;
-  for (const abi::TallyView& tally : tallies) size_bytes += tally.size() * bytes_per_key(tally);
-  bytes.reserve(size_bytes);
-  TallyWriter out(tallies.size(), {&bytes});
-  for (std::size_t position = 0; const abi::TallyView& tally : tallies) {
-    abi::TallyHeader header = tally.header;
-    header.keep = rank_at(ranks, position++).keep;
-    out.tally(header, tally.columns.size(), tally.size(), tally.keys, tally.key_bytes);
-    for (const abi::ColumnView& column : tally.columns) {
-      column.header.sparse ? write_sparse(out, column, all_rows(tally))
-                           : out.column(column.header.merge, tally.size(), column.values);
-    }
-  }
-  return bytes;
-}
-
 }  // namespace th

@@ -23,14 +23,6 @@ inline constexpr Int128 kAboveAll = Int128{1} << 120;
 
 inline constexpr std::size_t kUsualPartialBytes = 256;
 
-// A *depth* says how many times its `keep` a local top holds. At abi::kKeepAll it holds every key. At this one it does
-// too, and any top of one sum by integer keys may repeat a key.
-inline constexpr std::uint32_t kListRows = abi::kKeepAll - 1;
-
-constexpr std::uint32_t deepen(std::uint32_t keep, std::uint32_t depth) {
-  return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{keep} * depth, abi::kKeepAll));
-}
-
 // See abi::Plan::ranks.
 inline abi::Rank rank_at(std::span<const abi::Rank> ranks, std::size_t position) {
   return position < ranks.size() ? ranks[position] : abi::Rank();
@@ -112,8 +104,6 @@ void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t co
                 std::span<const std::uint32_t> rows);
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 
-// The same tallies, each saying to keep as many keys as its rank does.
-Bytes with_ranks(std::span<const abi::TallyView> tallies, std::span<const abi::Rank> ranks);
 
 // A partial of the rows that `choose` gives for each tally.
 template <class Choose>

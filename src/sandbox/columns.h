@@ -84,6 +84,8 @@ struct Emitted {
   std::span<const std::span<const std::int64_t>> keys;
   std::span<const EmittedValues> measures;  // The columns of all tallies, in order.
   EmittedTexts texts;
+  // For each tally, how many of its first entries the last Emitted had too, as their turn was under way. May be empty.
+  std::span<const std::uint32_t> repeated;
 };
 
 class EmitSink {

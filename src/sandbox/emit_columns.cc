@@ -91,7 +91,8 @@ Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Di
   dictionaries_.assign(dictionaries.begin(), dictionaries.end());
   dictionaries_.push_back({own.first_code, own.bounds, own.text});
   const EmittedTexts texts(dictionaries_, own.first_code + std::exchange(own.count, 0));
-  if (any) TH_TRY(sink.add({keys_, values_, texts}));
+  if (any) TH_TRY(sink.add({keys_, values_, texts, repeated_}));
+  repeated_.assign(slots != 0 ? keys_.size() : 0, 0);
   return keep_slots(texts, slots, key_bytes);
 }
 
@@ -123,6 +124,7 @@ Result<> EmitColumns::keep_slots(const EmittedTexts& texts, std::uint32_t slots,
     }
     turns_.slots[slot] = number << 16 | tally.count;
     tally.keys[tally.count++] = kept[slot];
+    ++repeated_[number];
   }
   return {};
 }

@@ -39,6 +39,7 @@ class EmitColumns {
   std::unique_ptr<char[]> key_text_;
   std::vector<ThTally> tallies_;
   std::vector<ThMeasure> measures_;
+  std::vector<std::uint32_t> repeated_;  // See Emitted.
 
   // Scratch space of hand_over().
   std::vector<std::span<const std::int64_t>> keys_;

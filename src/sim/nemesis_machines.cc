@@ -6,7 +6,21 @@ namespace th::sim {
 void Nemesis::crash() {
   const NodeId node = victim();
   bed_.host(node).crash();
+  spoil_slice_files(node);
   keep_down(node, any_span());
+}
+
+// Each is torn, left alone, or replaced by what any replica of its partition had at an earlier crash.
+void Nemesis::spoil_slice_files(NodeId node) {
+  fake::Disk& disk = bed_.host(node).disk();
+  for (const std::string& path : disk.paths("groups/")) {
+    if (!path.ends_with(".slices.derived")) continue;
+    const Bytes present = read_file(disk.files(), path).value_or(Bytes());
+    const Bytes earlier = std::exchange(earlier_slice_files_[path], present);
+    if (random_.chance(0.5)) continue;
+    const Bytes spoilt = earlier.empty() ? present.substr(0, random_.below(present.size() + 1)) : earlier;
+    if (const auto file = disk.files().open(path, FileSystem::Mode::create)) std::ignore = (*file)->write(0, spoilt);
+  }
 }
 
 void Nemesis::lose_power() {

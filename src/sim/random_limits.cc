@@ -56,11 +56,7 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(give_up_host_after, 0.2, 120ms);
   TH_SHRINK(scan_slice, 0.3, 0ms);
   TH_SHRINK(slice_rows, 0.8, 2, 8, 64);
-  TH_SHRINK(table_copy_partitions, 0.4, 1);
-  TH_SHRINK(table_copy_price, 0.8, 1, 2);
-  TH_SHRINK(whole_tally_keys, 0.7, 2, 16);
   limits.compare_reuse_one_in = 1;
-  TH_SHRINK(table_copy_bytes, 0.1, 32_KiB);
   TH_SHRINK(queued_orders, 0.1, 2);
 #undef TH_SHRINK
 }

@@ -192,7 +192,7 @@ class RandomRun {
     }
   }
 
-  // A spell of calls that differ only in their filters, which hosts serve from table copies.
+  // A spell of calls that differ only in their filters, which hosts serve from sheets.
   void browse() {
     constexpr int kCalls = 16;
     const auto k = random_.one_of<std::size_t>({0, 1, 1});

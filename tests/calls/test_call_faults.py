@@ -90,9 +90,10 @@ def test_a_purge_takes_the_values_that_calls_filtered_by(start_cluster: StartClu
         return [path for path in cluster.dir.glob("node-*/cluster/habits*") if name.encode() in path.read_bytes()]
 
     eventually(lambda: cluster.call("payments/paid", {"payees": [name]}).ok() == 3000 and holders(), "a habit")
+    eventually(lambda: list(cluster.dir.glob("node-*/groups/*/*.slices.derived")), "stored slices")
     cluster.retrying("DELETE", "/v1/tables/pay/rows?key=0").ok()
     cluster.retrying("POST", "/v1/tables/pay/purge").ok()
-    assert not holders()
+    assert not holders() and not list(cluster.dir.glob("node-*/groups/*/*.slices.derived"))
 
 
 def test_a_call_that_never_started_has_not_expired(start_cluster: StartCluster, wasm: Path) -> None:

@@ -32,10 +32,6 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     "compare_reuse_one_in": (0.7, [1, 4]),
     "partial_cache_bytes": (0.2, [0, "32KiB", "1MiB"]),
     "slice_rows": (0.8, [4, 16, 64, 256, 2048]),
-    "table_copy_partitions": (0.3, [1]),
-    "table_copy_bytes": (0.3, [0, 0, "256KiB"]),
-    "table_copy_price": (0.6, [1, 2]),
-    "whole_tally_keys": (0.6, [2, 16, 200]),
 }
 
 

@@ -18,6 +18,7 @@ from random import Random
 from typing import Any
 
 from tests import harness
+from tools.faultrun.slice_files import SliceFiles
 
 from .calls import Call
 from .limits import draw_limits
@@ -61,6 +62,7 @@ class Target:
         self.limits: dict[str, object] = {}
         self.cluster: harness.Cluster
         self._folder, self._partitions = folder, partitions
+        self._slice_files = SliceFiles(folder, partitions)
         self._defaults = {}
         for name, value in tomllib.loads(harness.tallyhost("node", "--show-config").stdout)["limits"].items():
             parts = value if isinstance(value, dict) else {"": value}
@@ -84,6 +86,7 @@ class Target:
         if random.random() < 0.5:
             self.cluster.kill(*self.cluster.ids)
         self.cluster.down()
+        self._slice_files.spoil()
         self._up(random)
 
     def restore(self, random: Random) -> None:

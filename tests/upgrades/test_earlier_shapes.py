@@ -8,8 +8,8 @@ from format_fixtures import FIXTURES
 
 MODULE = FIXTURES / "modules" / "marks-0.6.0.wasm.xz"
 PARTITIONS, ACCOUNTS, MEMBERS, SALES = 12, 100, 40, 20_000
-# Under these, a `row` stage would soon have slices and a table copy.
-LIMITS = {"slice_rows": 64, "table_copy_price": 1}
+# Under these, a `row` stage would soon have slices.
+LIMITS = {"slice_rows": 64}
 
 
 def test_marked_stages_run_plainly_and_two_loops_need_a_rebuild(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -26,7 +26,7 @@ def test_marked_stages_run_plainly_and_two_loops_need_a_rebuild(start_cluster: S
     for _ in range(20):
         assert cluster.call("old/accounts", {}).ok() == ACCOUNTS
         assert cluster.call("old/partitions", {}).ok() == PARTITIONS
-    assert cluster.metric("slice_orders_total", 1) == cluster.metric("table_copy_orders_total", 1) == 0
+    assert cluster.metric("slice_orders_total", 1) == 0
     assert cluster.call("old/of-members", {}).ok() == SALES * MEMBERS // ACCOUNTS
     refusal = cluster.call("old/two-loops", {})
     assert (refusal.status, refusal.json()["reason"]) == (500, "needs_rebuild")

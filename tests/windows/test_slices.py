@@ -11,7 +11,14 @@ from harness import RISK_SERVICE, ROOT, eventually, tallyhost
 START = datetime(2025, 1, 1, tzinfo=UTC)
 ROWS = 120_000
 # An order makes four times slice_rows by itself, and waits for the rest.
-LIMITS = {"slice_rows": 2048, "steady_after": "1s", "balance_above_percent": 100, "balance_from_rows": 10**9}
+LIMITS = {
+    "slice_rows": 2048,
+    "block_rows": 1024,
+    "memory_table_rows": 1024,
+    "steady_after": "1s",
+    "balance_above_percent": 100,
+    "balance_from_rows": 10**9,
+}
 COMPARING = {"compare_reuse_one_in": 1}
 
 
@@ -92,7 +99,7 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
     cluster.kill(3)
     year.ask_warm((1, 2))
 
-    # It has no habits of its own, and takes its partition back only once it has made their slices.
+    # It knows no families, and takes its partition back only once it has made their slices.
     cluster.wipe(3)
     cluster.start(3)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "the node to lead again")
@@ -105,14 +112,16 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
     cluster.down()
     cluster.up(LIMITS | COMPARING)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
-    year.await_round((1, 2, 3))
     year.ask_warm((1, 2, 3))
+    assert all(cluster.metric("slice_files_read_total", node) > 0 for node in (1, 2, 3))
+    year.await_round((1, 2, 3))
+    assert all(cluster.metric("slice_cold_replicas", node) == 0 for node in (1, 2, 3))
     eventually(lambda: all(cluster.metric("reuse_comparisons_total", n) > 0 for n in (1, 2, 3)), "plain runs")
     assert all(cluster.metric("reuse_differences_total", node) == 0 for node in (1, 2, 3))
 
 
-def test_a_new_node_runs_dry_before_it_leads_and_no_call_waits_after_a_resize(start_cluster):
-    limits = LIMITS | {"slice_rows": 1024, "table_copy_bytes": 0}
+def test_a_new_node_makes_its_slices_before_it_leads_and_no_call_waits_after_a_resize(start_cluster):
+    limits = LIMITS | {"slice_rows": 1024}
     cluster = start_cluster(partitions=12, limits=limits)
     year = Year(cluster)
 
@@ -127,7 +136,6 @@ def test_a_new_node_runs_dry_before_it_leads_and_no_call_waits_after_a_resize(st
     cluster.up(limits, nodes=4)
     eventually(lambda: 4 in leaders(cluster) and is_settled(), "the new node to lead")
     year.ask_warm((1, 2, 3, 4))
-    assert cluster.metric("dry_runs_total", 4) > 0
 
     cluster.cli("drain", 1)
     year.ask_warm((2, 3, 4))

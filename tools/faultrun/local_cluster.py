@@ -15,6 +15,7 @@ from typing import Any
 
 from .client import http_request
 from .record import RecordWriter
+from .slice_files import SliceFiles
 from .switchboard import Switchboard
 
 FIRST_PORT = int(os.environ.get("TALLYHOST_TEST_PORTS", "17001").partition("-")[0])
@@ -27,9 +28,7 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And slices, table copies, abridged tops and moves of leaders.
-    "table_copy_price": "1",
-    "whole_tally_keys": "64",
+    # And slices, abridged tops and moves of leaders.
     "slice_rows": "64",
     "compare_reuse_one_in": "16",
     "balance_from_rows": "1",
@@ -40,8 +39,6 @@ LIMITS = {
     "expire_rows_interval": "2s",
     "transfer_chunk_bytes": "64KiB",
 }
-# A host here leads too few partitions for a table copy. Every other one makes copies anyway, and the rest use slices.
-LIMITS_OF_ODD_NODES = {"table_copy_partitions": "1"}
 
 
 class Node:
@@ -51,6 +48,7 @@ class Node:
         self.host = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}.{number}"
         self.url = f"http://{self.host}:{CLIENT_PORT}"
         self.data = folder / f"node-{number}"
+        self.slice_files = SliceFiles(self.data, number)
         self.copy = folder / f"node-{number}.copy"
         self.log = folder / f"node-{number}.log"
         self.boot_memory = boot_folder / str(number)
@@ -142,8 +140,8 @@ class LocalCluster:
         command = [str(self._program), "node", f"--id={node.id}", f"--data-dir={node.data}", "--cores=1"]
         command += [f"--listen={node.host}:{CLIENT_PORT}", f"--peer-listen={node.host}:{PEER_PORT}"]
         command += [f"--advertise={node.host}:{RELAY_PORT}", f"--seeds={seeds}", f"--secret-file={self._secret}"]
-        limits = (LIMITS_OF_ODD_NODES if node.id % 2 else {}) | self._limits
-        command += [f"--set={name}={value}" for name, value in limits.items()]
+        command += [f"--set={name}={value}" for name, value in self._limits.items()]
+        node.slice_files.spoil()
         environment = {**os.environ, "TALLYHOST_BOOT_DIR": str(node.boot_memory)}
         with node.log.open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)

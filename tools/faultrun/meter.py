@@ -10,11 +10,8 @@ STARTED = "process_start_time_seconds"
 ALARMS = ("reuse_differences_total", "broken_assertions_total")
 COUNTERS = (
     "relay_orders_total",
-    "table_copies_total",
-    "table_copy_orders_total",
-    "partial_cache_hits_total",
     "slice_orders_total",
-    "slice_band_orders_total",
+    "slice_files_read_total",
     "slice_waits_total",
     "key_files_made_total",
     "row_cache_loads_total",

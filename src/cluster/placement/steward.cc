@@ -126,18 +126,7 @@ Beat Steward::hear(const News& news) {
 bool Steward::prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead) {
   const NodeId self = context_.env.self;
   const auto coming = to_lead.find(self);
-  const bool warming = reclaimer_.prepare(coming != to_lead.end() ? coming->second : std::vector<GroupId>());
-  if (to_lead.empty() || !prepare_) return warming;
-  std::set<PartitionId> next;
-  for (const GroupId group : context_.replicas.groups()) {
-    if (kind_of(group) == GroupKind::partition && context_.catalog->prefers(group, self))
-      next.insert(partition_of(group));
-  }
-  for (const auto& [node, groups] : to_lead) {
-    for (const GroupId group : groups)
-      node == self ? void(next.insert(partition_of(group))) : void(next.erase(partition_of(group)));
-  }
-  return prepare_({next.begin(), next.end()}) || warming;
+  return reclaimer_.prepare(coming != to_lead.end() ? coming->second : std::vector<GroupId>());
 }
 
 const Bulletin* Steward::bulletin() const {

@@ -31,7 +31,6 @@ class Steward {
   void on_stocktaking(std::function<Stock()> take) { stock_ = std::move(take); }
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
-  void on_leader_notice(Fn<bool(std::vector<PartitionId>)> prepare) { prepare_ = std::move(prepare); }
   void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
   void step_aside(Task done);
 
@@ -53,7 +52,6 @@ class Steward {
   Warmer warmer_;
   HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
-  Fn<bool(std::vector<PartitionId>)> prepare_;
   std::function<Stock()> stock_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;

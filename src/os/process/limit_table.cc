@@ -136,7 +136,7 @@ Limits limits_for_memory(std::uint64_t memory_bytes) {
     ((sizes = sizes / kUsualMiB * mib / 1_MiB * 1_MiB), ...);
   };
   shrink(limits.result_cache_bytes, limits.partial_cache_bytes, limits.cached_entry_bytes, limits.new_rows_bytes,
-         limits.write_bodies_bytes, limits.kept_tally_bytes, limits.bodies_in_flight_bytes, limits.table_copy_bytes);
+         limits.write_bodies_bytes, limits.kept_tally_bytes, limits.bodies_in_flight_bytes);
   // A load's rate is what it has in flight over the time of one write, so a large entry node may hold more.
   const std::uint64_t growth = std::clamp<std::uint64_t>(memory_mib / kUsualMiB, 1, 4);
   limits.write_bodies_bytes *= growth;

@@ -99,15 +99,9 @@ void RowSelector::open(std::span<const Stretch> stretches) {
   stretches_due_ = stretches;
 }
 
-void RowSelector::open_arrivals(const MemoryTable& table, Run run, Range within) {
-  keys_ = nullptr;
-  runs_.clear();
-  pages_.close();
-  fetched_ = 0;
-  window_ = whole_window_ & within;
-  memory_due_ = false;
+void RowSelector::open_memory(const TableVersion& version, Range within) {
+  open(version, nullptr, within);
   segments_due_ = 0;
-  if (run.size() > 0 && !window_.empty()) enter_arrivals(table, run, false);
 }
 
 Result<Piece> RowSelector::next(std::uint32_t most_rows) {
@@ -191,16 +185,13 @@ void RowSelector::enter_stretch() {
 }
 
 void RowSelector::enter_memory() {
-  enter_arrivals(*version_->memory, {0, version_->memory_rows}, window_.contains(version_->memory_order));
-  dead_ = version_->memory_dead.get();
-}
-
-void RowSelector::enter_arrivals(const MemoryTable& table, Run run, bool all_in_window) {
+  const MemoryTable& table = *version_->memory;
   leave();
   for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &table.column(positions_[at]);
   if (keys_ != nullptr && keys_ != &indexed_values_) key_column_ = &table.column(shape_->partition);
-  if (shape_->order && !all_in_window) order_column_ = &table.column(*shape_->order).values;
-  runs_.push_back(run);
+  if (shape_->order && !window_.contains(version_->memory_order)) order_column_ = &table.column(*shape_->order).values;
+  dead_ = version_->memory_dead.get();
+  runs_.push_back({0, version_->memory_rows});
 }
 
 Result<> RowSelector::enter_block(const Segment& segment) {

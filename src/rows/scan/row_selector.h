@@ -60,8 +60,8 @@ class RowSelector {
   Result<> open(const Segment& segment, Run rows);
   // For these rows in place of a version's. They outlive the scan.
   void open(std::span<const Stretch> stretches);
-  // For a run of a memory table alone, which has no dead rows.
-  void open_arrivals(const MemoryTable& table, Run run, Range within);
+  // For the memory table alone.
+  void open_memory(const TableVersion& version, Range within);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
   Result<Piece> next(std::uint32_t most_rows);
 
@@ -85,7 +85,6 @@ class RowSelector {
   Result<bool> next_run();
   void enter_stretch();
   void enter_memory();
-  void enter_arrivals(const MemoryTable& table, Run run, bool all_in_window);
   void leave();
   Result<> enter_block(const Segment& segment);
   Result<> enter_page();

@@ -68,6 +68,11 @@ Result<> TableScan::open(const Segment& segment, Run rows) {
   return selector_.open(segment, rows);
 }
 
+void TableScan::open_memory(const TableVersion& version, Range within) {
+  open(std::span<const Stretch>());
+  selector_.open_memory(version, within);
+}
+
 void TableScan::open(std::span<const Stretch> stretches) {
   located_ = false;
   forget_source();

@@ -30,6 +30,7 @@ class TableScan {
   void open(const KeySpan& span) { selector_.open(span); }
   Result<> open(const Segment& segment, Run rows);
   void open(std::span<const Stretch> stretches);
+  void open_memory(const TableVersion& version, Range within);
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
   void prefetch(std::span<const TableVersion* const> targets) { prefetcher_.run(targets); }

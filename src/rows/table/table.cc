@@ -25,7 +25,6 @@ std::uint32_t resting_rows(const Shape& shape) {
 
 TableVersion first_version(std::shared_ptr<const Layout> layout) {
   TableVersion version{.layout = std::move(layout), .journal = std::make_shared<Journal>()};
-  version.history = History(version.orders());
   return version;
 }
 
@@ -65,28 +64,6 @@ Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t
            places);
   }
   return places;
-}
-
-// Ranges that contain the orders of these rows, which are sorted. Caches hold recent rows, so those are read, and the
-// others get one range.
-std::vector<Range> orders_of(const TableVersion& version, std::span<const Place> places) {
-  constexpr std::size_t kMostRead = Removals::kRemembered / 4;
-  const std::uint32_t position = version.layout->shape->order.value_or(0);
-  RowReader reader(version);
-  std::vector<Range> orders;
-  Range others;
-  for (auto place = places.rbegin(); place != places.rend(); ++place) {
-    if (orders.size() < kMostRead) {
-      if (const Result<Value> order = reader.cell(*place, position)) {
-        orders.emplace_back().include(std::get<std::int64_t>(*order));
-        continue;
-      }
-    }
-    const bool in_memory = place->segment == Place::kMemory;
-    others = others | (in_memory ? version.memory_order : version.layout->segments[place->segment].order);
-  }
-  if (!others.empty()) orders.push_back(others);
-  return orders;
 }
 
 // The merged blocks, without the rows that were deleted from their sources meanwhile. `now` are those sources.
@@ -191,8 +168,6 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
     state_->version.memory_order.include(value);
     state_->version.position =
         state_->version.journal->add_row(state_->version.memory, state_->version.memory_rows - 1, {value, value});
-    const std::uint32_t most_late_rows = std::max(std::min(most_rows, resting_rows(shape())) / 2, kLeastMemoryRows);
-    state_->version.history.add(state_->version.layout->shape, row, value, hash, most_late_rows);
   } else {
     state_->version.memory_order = Range::all();
     state_->version.position =
@@ -250,7 +225,6 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
   }
   if (kept.size() < state_->version.layout->segments.size()) set_segments(std::move(kept));
   if (state_->version.live_rows() < rows_before) {
-    state_->version.history.expire(before);
     state_->version.position = state_->version.journal->add({.orders = {INT64_MIN, before - 1}});
   }
   return rows_before - state_->version.live_rows();
@@ -259,11 +233,6 @@ Result<std::uint64_t> Table::expire(std::int64_t before) {
 std::uint64_t Table::kill(std::vector<Place> places) {
   if (places.empty()) return 0;
   if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
-  if (shape().order && state_->version.history.watched()) {
-    state_->version.history.remove(orders_of(state_->version, places));
-  } else {
-    state_->version.history.start_epoch();
-  }
   places.erase(std::ranges::unique(places).begin(), places.end());
   for (auto place = places.begin(); place != places.end();) {
     Change change{.kind = Change::Kind::removed, .orders = state_->version.memory_order};
@@ -305,14 +274,12 @@ std::uint64_t Table::mark_dead(std::vector<Place> places) {
 void Table::reshape(std::shared_ptr<const Shape> shape) {
   if (unused_) return void(unused_ = unused_version(shape));
   seal();
-  state_->version.history.start_epoch();
   state_->version.layout = std::make_shared<const Layout>(std::move(shape), state_->version.layout->segments);
   if (auto& keys = state_->version.keys) keys = std::make_shared<TableKeys>(home_, state_->version.layout, keys.get());
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
   use();
-  state_->version.history.add_unseen(image.summary.order);
   state_->version.position = state_->version.journal->add({.orders = image.summary.order});
   std::vector<Segment> segments = state_->version.layout->segments;
   segments.push_back(
@@ -330,7 +297,6 @@ void Table::seal() {
   sealed_rows_ = state_->version.memory_rows;
   memory_ = nullptr;
   state_->version = {.layout = std::move(state_->version.layout),
-                     .history = std::move(state_->version.history),
                      .journal = std::move(state_->version.journal),
                      .position = state_->version.position,
                      .keys = std::move(state_->version.keys)};

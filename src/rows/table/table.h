@@ -11,7 +11,7 @@ namespace th::rows {
 //
 // A node may have a thousand tables in each of a thousand partitions, most of them without a row. Until its first, a
 // table is *unused*: it has no state of its own, and shares one version with all others of its shape. To those who
-// follow its history or its journal, the first row looks like a restore.
+// follow its journal, the first row looks like a restore.
 //
 // Errors are local faults, and leave the table as it was.
 class Table {
@@ -79,7 +79,7 @@ class Table {
   void start_using(std::shared_ptr<const Layout> layout);
   void use();
   void append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come);
-  // As kill(), for a caller who tells the history itself.
+  // As kill(), for a caller who tells the journal itself.
   std::uint64_t mark_dead(std::vector<Place> places);
   void set_segments(std::vector<Segment> segments);
 

@@ -2,7 +2,6 @@
 
 #include "rows/block/block.h"
 #include "rows/column/row_set.h"
-#include "rows/version/history.h"
 #include "rows/version/journal.h"
 #include "rows/version/memory_table.h"
 
@@ -47,7 +46,6 @@ struct TableVersion {
   DeadRows memory_dead;
   std::uint32_t memory_rows = 0;
   Range memory_order;
-  History history;  // Of a table with an order column.
   std::shared_ptr<Journal> journal;
   std::uint64_t position = 0;             // In the journal.
   std::shared_ptr<const TableKeys> keys;  // May be null.

@@ -132,10 +132,7 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
     for (Outcome& outcome : outcomes_) {
       if (!outcome.disclosure) return done_(std::move(outcome));
     }
-    if (outcomes_.size() > 1 && std::ranges::any_of(outcomes_, &Outcome::newer)) {
-      TH_CHECK(!std::exchange(part_.plain, true));
-      return run_windows();
-    }
+    TH_CHECK(!part_.exact_versions || std::ranges::none_of(outcomes_, &Outcome::newer));
     if (const double share = reach_ ? share_found() : 1; share < 1) {
       TH_PROBE("latest_rows.looked_further_back");
       return look_back(*reach_ * std::min(2 / share, kMostGrowth));

@@ -46,10 +46,10 @@ std::uint64_t seeds_or(std::uint64_t usual) {
   return seeds != nullptr ? std::stoull(seeds) : usual;
 }
 
-// Runs the job until it is served by a copy, and says whether it came to that.
-bool reaches_copy(Host& host, const Job& job, int orders = 60) {
+// Runs the job until it spares the function some rows, and says whether it came to that.
+bool reaches_reuse(Host& host, const Job& job, int orders = 60) {
   for (int i = 0; i < orders; ++i) {
-    if (host.expect_same_with_runner(job, host.versions()).on_copy) return true;
+    if (host.expect_same_with_runner(job, host.versions()).cached_rows > 0) return true;
     host.world().run_for(5ms);
   }
   return false;
@@ -121,9 +121,8 @@ TEST_F(DearOrders, AllRunWhileTheyHaveTime) {
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
-  const std::array probes{"table_copy.page_sorted",   "table_copy.lacks_partitions", "table_copy.pages_merged",
-                          "table_copy.ended",         "table_copy.trimmed",          "copy_cache.outgrown",
-                          "running_partial.abridged", "copy_run.tallied_in_full"};
+  const std::array probes{"slices.sheet_read",       "slices.sheet_sliced", "slices.window_moved",
+                          "slices.history_replaced", "slices.abridged",     "slices.bounds_too_loose"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
   for (std::uint64_t seed = 1; seed <= seeds_or(120) && !HasFailure(); ++seed) {
@@ -131,8 +130,7 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
     Host host(seed);
     Limits& limits = host.world().limits();
     limits.scan_slice = 60ms;
-    limits.table_copy_price = host.random().one_of<std::uint32_t>({1, 4});
-    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 256, 24576});
+    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 4096, 262144});
     if (host.random().chance(0.2)) limits.partial_cache_bytes = 256_KiB;
     const double lateness = host.random().one_of({0.05, 0.5});
     const double unrest = host.random().one_of({0.0, 0.01, 0.04});
@@ -156,7 +154,7 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
       }
       recent.push_back(host.versions(absent));
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
-      const int hit = outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+      const int hit = outcome.cached_rows > 0 ? 1 : 0;
       route_hits[route] += hit;
       filter_hits[kind] += hit;
       // Beside a copy that lacks a partition, old and new versions could mix.
@@ -177,8 +175,7 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
     Host host(seed);
     Limits& limits = host.world().limits();
     limits.scan_slice = 60ms;
-    limits.table_copy_price = 1;
-    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 262144});
     const auto end_or = [&](std::int64_t usual) {
       return host.random().chance(0.5) ? host.random().pick(kEnds) : usual;
     };
@@ -195,40 +192,43 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
         if (host.random().chance(0.5)) arguments += fmt::format(R"(,"{}":{})", name, end_or(usual));
       }
       const Job job = Host::job_for(seed % kRoutes, arguments);
-      hits += host.expect_same_with_runner(job, host.versions()).on_copy ? 1 : 0;
+      hits += host.expect_same_with_runner(job, host.versions()).reused ? 1 : 0;
       if (step % 10 == 0) host.expect_same_with_keys(job, {1, 2, 3, host.below(900)});
     }
   }
   EXPECT_GT(hits, 300);
 }
 
-TEST(OrderRunner, ACopyOutlastsManyLateRowsAndAnExpiryBeforeIt) {
+TEST(OrderRunner, AWindowsSumOutlastsManyLateRowsAndAnExpiryBeforeIt) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;
   host.world().limits().memory_table_rows = 256;
   const Job job = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan / 2));
-  ASSERT_TRUE(reaches_copy(host, job));
+  ASSERT_TRUE(reaches_reuse(host, job));
+  int moved = 0;
   for (int step = 0; step < 100; ++step) {
     for (int i = 0; i < 10; ++i) host.insert(1 + host.below(100));
     host.expire(step);
-    ASSERT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy) << step;
+    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
+    ASSERT_TRUE(outcome.reused) << step;
+    moved += outcome.cached_rows >= kSpan / 2 ? 1 : 0;
   }
+  EXPECT_GT(moved, 75) << "only a new winner has its window read again";
   host.expire(kSpan / 2 + 50);
-  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).on_copy);
+  EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).cached_rows, 0);
 }
 
 // Rows share orders, change twice between two orders, go before any order has seen them, and come back.
-TEST(OrderRunner, ACopyFollowsReplacesAndDeletes) {
+TEST(OrderRunner, ReuseFollowsReplacesAndDeletes) {
   int orders = 0;
-  int on_copy = 0;
+  int on_slices = 0;
   int on_partials = 0;
   for (std::uint64_t seed = 1; seed <= seeds_or(80) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
     Limits& limits = host.world().limits();
     limits.scan_slice = 60ms;
-    limits.table_copy_price = 1;
-    limits.whole_tally_keys = host.random().one_of<std::uint32_t>({32, 24576});
+    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 262144});
     const std::int64_t kind = host.below(kFilterKinds);
     for (int step = 0; step < 250; ++step) {
       for (std::int64_t i = host.below(12); i > 0; --i) host.insert(host.below(host.random().chance(0.1) ? kSpan : 3));
@@ -246,121 +246,89 @@ TEST(OrderRunner, ACopyFollowsReplacesAndDeletes) {
                                       random_filter(host, kind)));
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
       ++orders;
-      on_copy += outcome.on_copy ? 1 : 0;
-      on_partials += outcome.on_copy && outcome.cached_rows > 0 ? 1 : 0;
+      on_slices += outcome.reused ? 1 : 0;
+      on_partials += outcome.cached_rows > 0 ? 1 : 0;
     }
   }
-  EXPECT_GT(on_copy, orders / 2);
+  EXPECT_GT(on_slices, orders / 2);
   EXPECT_GT(on_partials, orders / 8);
-  for (const char* probe : {"table_copy.mended", "copy_cache.outdated", "table_copy.page_sorted"})
+  for (const char* probe : {"slices.subtracted", "slices.cannot_subtract", "slices.sheet_sliced"})
     EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
-TEST(OrderRunner, ARemovalEndsOnlyThePartialsThatCoverItAndAFloodEndsTheCopy) {
+TEST(OrderRunner, ARemovalCostsOnlyItsOwnRowsAndAFloodEndsNothing) {
+  constexpr std::uint32_t kSums = 1;
   Host host(1);
-  host.world().limits().scan_slice = 60ms;
   host.world().limits().memory_table_rows = 256;
-  const Job older = Host::job_for(kMixed, R"("k":5,"from":100,"to":900)");
-  const Job newer = Host::job_for(kMixed, R"("k":5,"from":1000)");
+  const Job older = Host::job_for(kSums, R"("k":5,"from":100,"to":900)");
+  const Job newer = Host::job_for(kSums, R"("k":5,"from":1000)");
   const auto cached_rows = [&](const Job& job) {
-    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
-    EXPECT_TRUE(outcome.on_copy);
-    return outcome.cached_rows;
+    return host.expect_same_with_runner(job, host.versions()).cached_rows;
   };
-  ASSERT_TRUE(reaches_copy(host, older) && reaches_copy(host, newer));
+  ASSERT_TRUE(reaches_reuse(host, older) && reaches_reuse(host, newer));
+
   host.replace(1500, 1500);
   EXPECT_EQ(cached_rows(older), 801);
-  EXPECT_EQ(cached_rows(newer), 0);
+  EXPECT_EQ(cached_rows(newer), 1001 - 2);
   host.erase(500);
   EXPECT_EQ(cached_rows(newer), 1001);
-  EXPECT_EQ(cached_rows(older), 0);
+  EXPECT_EQ(cached_rows(older), 800 - 1);
   EXPECT_EQ(cached_rows(older), 800);
 
-  bool on_copy = true;
-  for (int step = 0; step < 100 && on_copy; ++step) {
+  int reused = 0;
+  for (int step = 0; step < 100; ++step) {
     for (int i = 0; i < 20; ++i) host.erase(host.below(kSpan));
-    on_copy = host.expect_same_with_runner(newer, host.versions()).on_copy;
+    reused += cached_rows(newer) > 0 ? 1 : 0;
   }
-  EXPECT_FALSE(on_copy);
+  EXPECT_GT(reused, 90);
 }
 
-TEST(OrderRunner, AHostKeepsItsCopyAndPartialsWhileItStandsInForAnother) {
+TEST(OrderRunner, AHostKeepsItsSlicesWhenItGainsOrLosesAPartition) {
   Host host(1);
-  host.world().limits().scan_slice = 60ms;
-  const Job job = Host::job_for(kMixed, R"("k":5)");
-  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(job, host.versions(1));
-  host.world().run_for(1s);
-  ASSERT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
-  for (const std::optional<std::uint32_t> absent : {std::optional<std::uint32_t>(), std::optional(1U)}) {
+  host.world().limits().slice_rows = 256;
+  host.make_cold();
+  const Job job = Host::job_for(0, R"("k":40,"lowest_grade":20)");
+  for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions(1));
+  host.keep_slices();
+  const double waits = host.count("slice_waits_total");
+  for (const std::optional<std::uint32_t> absent :
+       {std::optional<std::uint32_t>(), std::optional(1U), std::optional(0U)}) {
     host.insert(5);
-    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions(absent));
-    EXPECT_TRUE(outcome.on_copy);
-    EXPECT_GT(outcome.cached_rows, kSpan / 2);
+    EXPECT_GT(host.expect_same_with_runner(job, host.versions(absent)).cached_rows, kSpan / 4);
   }
-  EXPECT_FALSE(host.expect_same_with_runner(job, host.versions(0)).on_copy);
+  EXPECT_EQ(host.count("slice_waits_total"), waits);
 }
 
-TEST(OrderRunner, ABurstOnAColdHostWaitsForTheCopyAndBuildsOnItself) {
-  int with_copy = 0;
+TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
+  int mostly_reused = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    host.world().limits().scan_slice = 60ms;
+    host.world().limits().slice_rows = 1024;
     std::vector<Job> jobs;
     for (int i = 0; i < 200; ++i) {
       const std::string window = fmt::format(R"("k":2,"from":{})", host.below(kSpan / 16));
       jobs.push_back(Host::job_for(seed % kRoutes, window + random_filter(host, 0)));
     }
     const auto outcomes = host.expect_same_in_a_burst(jobs);
-    if (!reaches_copy(host, jobs[0])) continue;  // It has too many labels, and the copy that they waited for failed.
-    ++with_copy;
-    EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& one) { return one.on_copy && one.cached_rows > 0; }), 130);
+    mostly_reused += std::ranges::count_if(outcomes, [](const auto& one) { return one.cached_rows > 0; }) > 130 ? 1 : 0;
   }
-  EXPECT_GT(with_copy, 10);
-  EXPECT_LT(with_copy, 20);
-}
-
-TEST(OrderRunner, TheCopyOfOtherPartitionsHasTheRowsAndColumnsOfTheLast) {
-  Host host(1);
-  host.world().limits().scan_slice = 60ms;
-  const Job rare = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
-  const Job usual = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan * 3 / 4));
-  ASSERT_TRUE(reaches_copy(host, rare));
-  const double copies = host.count("table_copies_total");
-  for (int i = 0; i < 60; ++i) host.expect_same_with_runner(usual, host.versions(1));
-  EXPECT_TRUE(host.expect_same_with_runner(rare, host.versions(1)).on_copy);
-  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
-}
-
-TEST(OrderRunner, ACopyThatWasMadeAheadServesTheFirstOrderWithTheRowsWrittenSince) {
-  Host host(1);
-  host.world().limits().scan_slice = 60ms;
-  const Job job = Host::job_for(kMixed, R"("k":5,"lowest_grade":50)");
-  EXPECT_FALSE(host.prepare_for(host.versions(1))) << "no copy is in use";
-  ASSERT_TRUE(reaches_copy(host, job));
-  const double copies = host.count("table_copies_total");
-  EXPECT_TRUE(host.prepare_for(host.versions(1)));
-  EXPECT_TRUE(host.world().run_until([&] { return !host.prepare_for(host.versions(1)); }));
-  for (int row = 0; row < 20; ++row) host.insert(row % 4 == 0 ? 10 : 0);
-  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).on_copy);
-  EXPECT_TRUE(host.expect_same_with_runner(job, host.versions(1)).on_copy);
-  EXPECT_EQ(host.count("table_copies_total"), copies + 1);
+  EXPECT_GT(mostly_reused, 15) << "only flat tops need all their rows";
 }
 
 TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;
   Job job = Host::job_for(kMixed, R"("k":5)");
-  ASSERT_TRUE(reaches_copy(host, job));
+  ASSERT_TRUE(reaches_reuse(host, job));
   for (const std::uint64_t rows : {kSpan * 2 / 3, kSpan / 6}) {
     job.budget.rows = rows;
-    EXPECT_FALSE(reaches_copy(host, job, 10));
+    EXPECT_FALSE(reaches_reuse(host, job, 10));
     EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).disclosure.has_value(), rows > kSpan / 2);
   }
   job = Host::job_for(kMixed, R"("k":5)");
-  host.world().limits().whole_tally_keys = 32;
   job.budget.keys = 200;
-  EXPECT_FALSE(reaches_copy(host, job, 10));
+  EXPECT_FALSE(reaches_reuse(host, job, 10));
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
 }
 
@@ -371,8 +339,6 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
   for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
     Host host(seed, /*cores=*/0, Limits().row_cache_bytes, Placement::as_in_a_cluster);
     host.world().limits().slice_rows = 256;
-    host.world().limits().table_copy_price = 1;
-    if (seed % 2 == 0) host.world().limits().table_copy_bytes = 0;
     for (int step = 0; step < 20; ++step) {
       host.insert(host.below(kSpan));
       if (step % 4 == 0) host.disturb();
@@ -395,28 +361,13 @@ TEST(OrderRunner, AReceiptCountsEachPartition) {
   Host host(1);
   host.world().limits().scan_slice = 60ms;
   Job job = Host::job_for(kMixed, R"("k":5)");
-  ASSERT_TRUE(reaches_copy(host, job));
+  ASSERT_TRUE(reaches_reuse(host, job));
   job.wants_receipt = true;
   const Versions versions = host.versions();
   const OrderRun::Outcome outcome = host.expect_same_with_runner(job, versions);
   for (std::size_t at = 0; at < versions.size(); ++at) {
     EXPECT_EQ(outcome.details[at].rows, versions[at]->stored_rows());
     EXPECT_EQ(outcome.details[at].index, versions[at]->index());
-  }
-}
-
-TEST(OrderRunner, HoldsNoCopyWhenIdleTurnedOffOrShortOfRoom) {
-  Host host(1);
-  host.world().limits().scan_slice = 60ms;
-  const Job job = Host::job_for(kMixed, R"("k":5)");
-  ASSERT_TRUE(reaches_copy(host, job));
-  EXPECT_GT(host.metric("table_copy_bytes"), 0);
-  host.world().run_for(81s);
-  EXPECT_EQ(host.metric("table_copy_bytes"), 0);
-  EXPECT_EQ(host.metric("partial_cache_bytes"), 0);
-  for (const std::uint64_t bytes : {0, 20'000}) {
-    host.world().limits().table_copy_bytes = bytes;
-    EXPECT_FALSE(reaches_copy(host, job));
   }
 }
 

@@ -48,61 +48,17 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       runner_(env, scheduler_,
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       comparison_(env, scheduler_),
-      standby_(env, bus, replicas, artifacts, runner_.slicer()),
-      dry_runs_(env, bus, std::bind_front(&ShardHost::run_dry, this)),
+      keeper_(env, bus, replicas, artifacts, runner_.slicer()),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch([this] { return scheduler_.busy(); });
-  bus.serve<slices::ForgetHabits>([this](NodeId /*from*/, slices::ForgetHabits /*order*/, Done<bool> done) {
-    dry_runs_.forget();
-    standby_.forget([done = std::move(done)](const Result<>& gone) mutable {
-      gone ? done(true) : done(std::unexpected(gone.error()));
-    });
-  });
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 
 ReplyBox& ShardHost::box(NodeId coordinator) {
   return boxes_.try_emplace(coordinator, env_, bus_, scheduler_, kept_, coordinator).first->second;
-}
-
-OrderRun::Setup ShardHost::setup_for(const std::vector<PartitionId>& partitions) const {
-  const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();
-  OrderRun::Setup setup{.order = {.sources = 1, .targets = {partitions}},
-                        .pinned = versions,
-                        .deadline = env_.loop.now() + env_.limits.slicing_patience,
-                        .worth_a_worker = kWorthABusyWorker};
-  for (const PartitionId partition : partitions) {
-    auto version = version_of(replicas_, group_of(partition));
-    if (!version) return {};
-    setup.shards.push_back({setup.shards.size(), versions->emplace_back(std::move(version)).get()});
-  }
-  return setup;
-}
-
-bool ShardHost::prepare_to_lead(std::vector<PartitionId> partitions) {
-  const OrderRun::Setup setup = setup_for(partitions);
-  if (setup.shards.empty()) return false;
-  const bool copying = runner_.copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
-  NodeId teacher;
-  bool changes = false;
-  for (const GroupId group : replicas_.groups()) {
-    if (kind_of(group) != GroupKind::partition) continue;
-    if (replicas_.leads(group) == std::ranges::binary_search(partitions, partition_of(group))) continue;
-    changes = true;
-    if (!replicas_.leads(group)) teacher = replicas_.hint(group).leader;
-  }
-  return copying || (changes && dry_runs_.prepare(std::move(partitions), teacher));
-}
-
-void ShardHost::run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done) {
-  OrderRun::Setup setup = setup_for(partitions);
-  setup.job = decode<Job>(job).value_or(Job());
-  setup.program = artifacts_.find(setup.job.native);
-  if (setup.shards.empty() || !setup.program) return done({});
-  runner_.run(std::move(setup), [done = std::move(done)](OrderRun::Outcome outcome) mutable { done(outcome.worked); });
 }
 
 void ShardHost::on_wave(NodeId from, Wave wave) {
@@ -209,9 +165,6 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  if (!accepted.order.targets.keys && can_reuse(*program, accepted.job) && accepted.job.windows.empty() &&
-      !accepted.job.latest_by)
-    dry_runs_.note(accepted.order.job);
   auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
                      wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
     complete(report, std::move(outcome), coordinator, deadline, wants_receipt);

@@ -6,13 +6,12 @@
 #include <memory>
 
 #include "deploy/deployer.h"
-#include "shard/host/dry_runs.h"
 #include "shard/host/kept_store.h"
 #include "shard/host/order_runner.h"
 #include "shard/host/own_pieces.h"
 #include "shard/host/reply_box.h"
 #include "shard/run/reuse_comparison.h"
-#include "shard/tree/standby.h"
+#include "shard/tree/keeper.h"
 
 namespace prometheus {
 class Counter;
@@ -39,9 +38,7 @@ class ShardHost {
   };
   void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   ReplyBox& box(NodeId coordinator);
-  // For the partitions, ascending, that this host is about to lead. Returns whether it is still at work.
-  bool prepare_to_lead(std::vector<PartitionId> partitions);
-  slices::Standby& standby() { return standby_; }
+  slices::Keeper& keeper() { return keeper_; }
   KeptStore& kept() { return kept_; }
 
  private:
@@ -55,9 +52,6 @@ class ShardHost {
     std::shared_ptr<const FencedWave> wave;
   };
 
-  // Lacks a job, and has no shards unless all those replicas are here.
-  OrderRun::Setup setup_for(const std::vector<PartitionId>& partitions) const;
-  void run_dry(const Bytes& job, const std::vector<PartitionId>& partitions, Fn<void(Duration)> done);
   void on_wave(NodeId from, Wave wave);
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
@@ -75,8 +69,7 @@ class ShardHost {
   OwnPieces pieces_;
   OrderRunner runner_;
   ReuseComparison comparison_;
-  slices::Standby standby_;
-  DryRuns dry_runs_;
+  slices::Keeper keeper_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;

@@ -18,7 +18,6 @@ class SlowOrders : public testing::Test {
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
     GTEST_SKIP() << "the sanitizers do not follow the simulator's switches between stacks";
 #endif
-    host_.world().limits().table_copy_bytes = 0;
     host_.world().limits().slice_rows = 32;
   }
   void TearDown() override {
@@ -45,9 +44,20 @@ class SlowOrders : public testing::Test {
 
 TEST_F(SlowOrders, AFamilyWhoseSlicesTakeTooLongGivesWayToThePlainRun) {
   const Job job = Host::job_for(kSums, R"("k":2)");
+  // Each order would make the slices of many blocks by itself.
+  host_.world().limits().slice_rows = 2048;
+  host_.world().limits().block_rows = host_.world().limits().memory_table_rows = 64;
+  for (int row = 0; row < 2000; ++row) host_.insert(0);
   let_each_invocation_take(100ms);
+  ASSERT_FALSE(run(job, 1min).reused);
   for (int lost = 0; lost < 2; ++lost) ASSERT_EQ(verdict(run(job, 250ms)), "slow_partitions");
   for (int later = 0; later < 5; ++later) EXPECT_EQ(verdict(run(job, 250ms)), "answered");
+}
+
+TEST_F(SlowOrders, AFewSlowSlicesCostNoCall) {
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  let_each_invocation_take(100ms);
+  for (int call = 0; call < 7; ++call) EXPECT_EQ(verdict(run(job, 250ms)), "answered");
 }
 
 TEST_F(SlowOrders, SlicesThatNobodyWantsAnyMoreHoldUpNoOthers) {
@@ -78,7 +88,6 @@ TEST_F(SlowOrders, AFunctionThatPassesItsCapOnColdBlocksIsToldSoInTheEnd) {
 TEST(Families, WithLongListsAreForgottenBeforeTheyFillTheMemory) {
   for (const std::size_t length : {10, 50'000}) {
     Host host(1);
-    host.world().limits().table_copy_bytes = 0;
     host.world().limits().slice_rows = 1024;
     const auto ask = [&](const Job& job) {
       host.world().run_for(1ms);

@@ -10,6 +10,7 @@
 #include "base/metrics.h"
 #include "partial/settle.h"
 #include "partition/test_rig.h"
+#include "replica/groups.h"
 #include "shard/host/order_runner.h"
 
 namespace th::rig::shard {
@@ -67,7 +68,6 @@ class Host {
     world_.limits().memory_table_rows = random().one_of<std::uint32_t>({16, 256, 2048});
     world_.limits().block_rows = random().one_of<std::uint32_t>({256, 131072});
     if (random().chance(0.3)) world_.limits().scan_slice = 0ms;
-    world_.limits().table_copy_partitions = 1;
     for (std::uint32_t i = 0; i < kPartitions; ++i) {
       replicas_.emplace_back(env_, store_, std::to_string(i));
       TH_CHECK(replicas_.back().apply(PutTable{kTable, 1, schema()}));
@@ -106,8 +106,9 @@ class Host {
     const rig::Row row{accounts_[id], id, std::int64_t{0}, std::int64_t{0}, std::string(), {}, Real::of(0)};
     TH_CHECK(owner(id).apply(DeleteRows{.table = kTable, .primary_keys = rig::batch_of(schema(), {row})}));
   }
-  void erase_account_of(std::int64_t id) {
-    TH_CHECK(owner(id).apply(DeleteRows{.table = kTable, .partition_keys = std::vector{accounts_[id]}}));
+  void erase_account_of(std::int64_t id) { erase_account(accounts_[id]); }
+  void erase_account(std::int64_t account) {
+    TH_CHECK(replicas_[home(account)].apply(DeleteRows{.table = kTable, .partition_keys = std::vector{account}}));
   }
 
   // Anything but an insert.
@@ -232,10 +233,24 @@ class Host {
   void make_cold() {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()));
   }
-  bool prepare_for(const Versions& versions) {
-    const OrderRun::Setup setup = setup_for({}, versions);
-    return runner().copy_keeper().prepare({setup.order.targets, setup.shards, setup.pinned});
+  // As a keeper's round does, for the families that are standing.
+  void keep_slices() {
+    slices::Slicer& slicer = runner().slicer();
+    for (std::uint32_t i = 0; i < kPartitions; ++i) {
+      std::vector<slices::Slicer::Loaded> recipes;
+      for (auto& [family, recipe] : slicer.shelf()->families.standing(env_.loop.now()))
+        recipes.push_back({std::move(recipe), program()});
+      TH_CHECK(env_.disk.make_folder(replica::folder_of(group_of(PartitionId(i)))));
+      bool done = false;
+      slicer.build(std::move(recipes), {PartitionId(i)}, slices::Builder::Pace::gentle,
+                   [&] { slicer.save(PartitionId(i), [&] { done = true; }); });
+      TH_CHECK(world_.run_until([&] { return done; }));
+    }
   }
+
+  // As a restart does, but for the rows.
+  void lose_memory() { runner_ = nullptr; }
+
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
@@ -244,6 +259,7 @@ class Host {
   OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
     OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
     setup.expected = random().one_of<Duration>({1ms, 5ms});
+    setup.order.sources = clock() % 2 == 0 ? 1 : 3;
     for (std::uint32_t i = 0; i < versions.size(); ++i) {
       setup.order.targets.partitions.emplace_back(i);
       if (versions[i]) setup.shards.push_back({i, versions[i].get()});
@@ -268,7 +284,8 @@ class Host {
   // Made when it is first needed, so that a test can set the limits before.
   OrderRunner& runner() {
     const auto version = [this](PartitionId id) { return replicas_[id.value].partition().version(); };
-    return runner_ ? *runner_ : runner_.emplace(env_, scheduler_, version);
+    if (runner_ == nullptr) runner_ = &runners_.emplace_back(env_, scheduler_, version);
+    return *runner_;
   }
 
   std::uint32_t home(std::int64_t account) const {
@@ -309,7 +326,8 @@ class Host {
   Env& env_;
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
-  std::optional<OrderRunner> runner_;
+  std::deque<OrderRunner> runners_;  // The earlier ones may still have tasks under way.
+  OrderRunner* runner_ = nullptr;
   std::deque<rig::Replica> replicas_;
   bool skewed_;
   double refunds_;

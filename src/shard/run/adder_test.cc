@@ -126,7 +126,7 @@ TEST(Adder, GivesWhatAMapGivesForEveryLayout) {
           std::pair(abi::Ranking::spanning, std::vector<abi::ColumnHeader>{{sum}});
     const abi::Stage stage = stage_with({layout});
     const std::array ranks{abi::Rank{3}};
-    Adder adder(stage, ranks, kBudget, {random.one_of({1U, kListRows})});
+    Adder adder(stage, ranks, kBudget);
     Cells expected;
     if (layout.scalar) expected[0];
     for (int batches = 0; batches < 4; ++batches) {
@@ -147,7 +147,7 @@ TEST(Adder, ALocalTopDropsOnlyKeysThatCannotWin) {
                                   .columns = {{std::array{sum, min, max}[seed % 3]}, {sum, /*sparse=*/true}}};
     const abi::Stage stage = stage_with({layout}, seed % 2 == 0 ? abi::Shape::key : abi::Shape::row);
     const std::array ranks{abi::Rank{random.one_of({1U, 5U})}};
-    Adder adder(stage, ranks, kBudget, {});
+    Adder adder(stage, ranks, kBudget);
     Cells all;
     for (std::int64_t key = 0; key < 4000; ++key) {
       const auto swing = random.one_of<std::int64_t>({-1'000'000, 1'000'000});
@@ -174,7 +174,7 @@ TEST(Adder, N3TakesExactlyTheCapOfKeysOrBytesAndRefusesOneMore) {
        {std::tuple(&abi::Budget::keys, 3, "keys"), std::tuple(&abi::Budget::partial_bytes, 3 * 24, "partial_bytes")}) {
     abi::Budget budget = kBudget;
     budget.*cap = amount;
-    Adder adder(stage, {}, budget, {});
+    Adder adder(stage, {}, budget);
     ASSERT_TRUE(give(adder, {{1, 2, 3, 2}, {{}}}));
     EXPECT_TRUE(Footprint::of(read_tallies(adder.finish()).value()).check(budget));
     EXPECT_EQ(give(adder, {{4}, {{}}}).error().reason, reason);
@@ -187,7 +187,7 @@ TEST(Adder, SparseEntriesAndTheLosersOfALocalTopCountAgainstMemory) {
   const std::array ranks{abi::Rank{1}};
   for (const bool sparse : {false, true}) {
     const abi::Stage stage = stage_with({{.ranking = abi::Ranking::local, .columns = {{sum}, {sum, /*sparse=*/true}}}});
-    Adder adder(stage, ranks, budget, {});
+    Adder adder(stage, ranks, budget);
     Result<> outcome;
     for (std::int32_t i = 0; outcome && i < 100'000; ++i)
       outcome = sparse ? give(adder, {{0}, {{}, {{1}, {0}, {i}}}}) : give(adder, {{i}, {{}, {}}});
@@ -198,14 +198,14 @@ TEST(Adder, SparseEntriesAndTheLosersOfALocalTopCountAgainstMemory) {
 
 TEST(Adder, N4ASumBeyond64BitsIsExact) {
   const abi::Stage stage = stage_with({{.scalar = true, .columns = {{sum}}}});
-  Adder adder(stage, {}, kBudget, {});
+  Adder adder(stage, {}, kBudget);
   ASSERT_TRUE(give(adder, {{}, {{{INT64_MAX, INT64_MAX, 2}}}}));
   EXPECT_TRUE(cells_of(adder.finish()).at(0).at({0, 0}) == Int128{1} << 64);
 }
 
 TEST(Adder, N6TheLowestIntegerIsAMaximumAndNoValueIsNone) {
   const abi::Stage stage = stage_with({{.columns = {{max}}}});
-  Adder adder(stage, {}, kBudget, {});
+  Adder adder(stage, {}, kBudget);
   ASSERT_TRUE(give(adder, {{1, 2}, {{{INT64_MIN}, {1}}}}));
   EXPECT_TRUE(cells_of(adder.finish()) == (Cells{{1, {}}, {2, {{{0, 0}, INT64_MIN}}}}));
 }
@@ -213,7 +213,7 @@ TEST(Adder, N6TheLowestIntegerIsAMaximumAndNoValueIsNone) {
 TEST(Adder, N7OneKeyInTwoTalliesStaysApartAndTwoCodesOfOneTextDoNot) {
   const abi::TallyLayout layout{.key_kind = abi::KeyKind::bytes, .columns = {{sum}}};
   const abi::Stage stage = stage_with({layout, layout});
-  Adder adder(stage, {}, kBudget, {});
+  Adder adder(stage, {}, kBudget);
   ASSERT_TRUE(give(adder, {{0, 1, 3}, {{{1, 2, 4}, {0, 1, 2}}}, {"ab", "a", "unused", "ab"}}, 2));
   const Bytes partial = adder.finish();
   for (const std::size_t tally : {0, 1})

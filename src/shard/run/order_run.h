@@ -55,9 +55,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool warmed = false;  // See Setup::warms.
     // Set by OrderRunner.
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
-    bool on_copy = false;
-    bool reused = false;  // Some of it came from a cache, and not from the shards' rows.
-    bool newer = false;   // It may hold later changes than the shards' versions do.
+    bool reused = false;            // Some of it came from a cache, and not from the shards' rows.
+    bool newer = false;             // It may hold later changes than the shards' versions do.
   };
 
   // Calls `done` on the loop.

@@ -8,10 +8,10 @@
 namespace th {
 
 // Runs a job's function over all that `rows` has, on this thread, and returns its partial, which is untrusted. A
-// `partition` stage is to get one whole partition, and makes its own partial whatever the form. `sums` are those of
+// `partition` stage is to get one whole partition, and makes its own partial. `sums` are those of
 // the Feed that `rows` reads.
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
-                        TopForm form = {}, SpanSums* sums = nullptr);
+                        SpanSums* sums = nullptr);
 
 // Whether the partials of any parts of a stage's rows add up to that of all, so that a host may keep them.
 bool can_reuse(const abi::Stage& stage);

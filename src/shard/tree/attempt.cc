@@ -5,114 +5,99 @@
 namespace th::slices {
 namespace {
 
-// An attempt that runs out of time sooner has spent it in the queue. A usual one takes a few milliseconds.
+// An attempt that runs out of time sooner has spent it in the queue. A usual one takes a few milliseconds at most.
 constexpr Duration kLongAttempt = 2 * Scheduler::kLongTask;
+// A first order costs less on the plain way while each worker reads at most this many turns.
+constexpr double kPlainTurns = 2;
 
-Scope scope_of(Shelf& shelf, const SliceOrder& order) {
-  const TableId table = order.family->table();
-  const auto& shards = order.setup.shards;
-  const Instant now = shelf.env.loop.now();
+Moment::Member member_of(const OrderRun::Setup& setup, std::size_t shard) {
+  const auto [position, version] = setup.shards[shard];
+  return {setup.order.targets.partitions[position], version->shared_from_this(),
+          version->find(setup.job.inputs[0].table)};
+}
+
+Scope scope_of(Shelf& shelf, const OrderRun::Setup& setup, const Family& family, Instant now) {
+  const TableId table = family.input().table;
+  const auto& shards = setup.shards;
   Timelines::Name name{table, std::vector<PartitionId>(shards.size())};
-  for (std::size_t at = 0; at < shards.size(); ++at) {
-    name.partitions[at] = order.setup.order.targets.partitions[shards[at].position];
-  }
+  for (std::size_t at = 0; at < shards.size(); ++at)
+    name.partitions[at] = setup.order.targets.partitions[shards[at].position];
   std::vector<Moment::Member> members(shards.size());
-  const auto fill_in = [&](std::size_t at) {
-    members[at] = {name.partitions[at], shards[at].version->shared_from_this(), shards[at].version->find(table)};
-  };
   // Few partitions change between two orders, and looking at the others would miss the CPU's cache at each.
   if (const auto timeline = shelf.timelines.find(name, now)) {
     const auto last = timeline->moment();
     for (std::size_t at = 0; at < shards.size(); ++at) {
-      if (shards[at].version != last->members()[at].version.get()) fill_in(at);
+      if (shards[at].version != last->members()[at].version.get()) members[at] = member_of(setup, at);
     }
-    if (auto moment = timeline->catch_up(members, order.family->columns(), now)) return {timeline, std::move(moment)};
+    if (auto moment = timeline->catch_up(members, family.columns(), now)) return {timeline, std::move(moment)};
   }
-  for (std::size_t at = 0; at < shards.size(); ++at) fill_in(at);
-  return shelf.timelines.reach(table, members, order.family->columns(), now);
-}
-
-Result<Slice> sum_and_remember(WindowSum& sums, const Scope& scope, Range window, std::span<const abi::Rank> ranks) {
-  Result<Slice> sum = sums.sum(scope, window);
-  if (sum && sums.rosters() == nullptr) sums.remember(scope, window, ranks, *sum);
-  return sum;
-}
-
-// A receipt has each partition's rows, so each is added up on its own.
-Result<Slice> sum_apart(WindowSum& sums, const Scope& scope, const SliceOrder& order,
-                        std::span<CoveredDetail> details) {
-  std::vector<SlicePartial> partials;
-  std::vector<const SlicePartial*> parts;
-  partials.reserve(details.size());
-  std::uint64_t rows = 0;
-  for (std::size_t member = 0; member < details.size(); ++member) {
-    const std::uint64_t read_before = sums.rows_read();
-    Slice alone = TH_TRY(sums.sum(sums.member_scope(scope, member), order.window));
-    details[member].served = Served::slices;
-    details[member].read_rows = sums.rows_read() - read_before;
-    rows += details[member].rows = alone.rows;
-    parts.push_back(&partials.emplace_back(std::move(alone.partial)));
-  }
-  return Slice{TH_TRY(SlicePartial::sum(parts, sums.rosters(), order.setup.job.budget)), rows};
+  for (std::size_t at = 0; at < shards.size(); ++at) members[at] = member_of(setup, at);
+  return shelf.timelines.reach(table, members, family.columns(), now);
 }
 
 // By the partitions' sizes. The rows add up.
-void share_out(const Moment& moment, std::optional<std::uint64_t> rows, Duration worked,
-               std::span<CoveredDetail> details) {
-  std::uint64_t rows_left = rows.value_or(0);
+void share_out(const Moment& moment, std::uint64_t rows, Duration worked, std::span<CoveredDetail> details) {
+  std::uint64_t rows_left = rows;
   for (std::size_t at = 0; at < details.size(); ++at) {
     const Moment::Member& member = moment.members()[at];
     const double share = static_cast<double>(member.rows) / static_cast<double>(moment.rows() + 1);
     const auto part = [share](auto whole) { return static_cast<std::uint64_t>(share * static_cast<double>(whole)); };
     details[at].index = member.index;
     details[at].run_us = part(worked.count());
-    if (rows) rows_left -= details[at].rows = std::min(rows_left, part(*rows));
+    rows_left -= details[at].rows = std::min(rows_left, part(rows));
   }
   details[0].rows += rows_left;
 }
 
-void learn_from(Shelf& shelf, Family& family, Range window, std::span<const abi::Rank> ranks, const Slice& whole) {
-  if (!family.learn(whole.partial, ranks, static_cast<double>(whole.rows))) return;
-  shelf.store.drop_if([&](const SliceStore::Key& key) {
-    return key.family == family.id() && key.era != 0 && window.contains(Range{key.min, key.max});
-  });
+// The pages of a table that is too large for the row cache would only push others out of it.
+rows::PassingPages* passing_for(const Shelf& shelf, const Moment& moment, rows::PassingPages& pages) {
+  return static_cast<double>(moment.rows()) > shelf.sizes.cached ? &pages : nullptr;
 }
 
 // For a top-K question that the listed keys cannot answer: the same moment again, with whole tallies.
-std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope,
-                                            double rows) {
-  return [shelf = std::move(shelf), family = order.family, program = order.setup.program, scope = std::move(scope),
-          window = order.window, band = order.band, budget = order.setup.job.budget, deadline = order.setup.deadline,
-          ranks = order.setup.job.ranks, rows]() -> Result<Partial> {
+std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope) {
+  const Job& job = order.setup.job;
+  return [shelf = std::move(shelf), question = order.question, program = order.setup.program, scope = std::move(scope),
+          job = Job{.stage = job.stage, .args = job.args, .budget = job.budget, .ranks = job.ranks},
+          deadline = order.setup.deadline]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
-    WindowSum sums(*shelf, scope, {*family, *program, budget, deadline, shelf->sizes.turn, band.get()});
-    const Result<Slice> whole = sum_and_remember(sums, scope, window, ranks);
-    family->note_failure(rows, whole ? Family::Failure::mended : Family::Failure::too_large_to_mend);
-    if (!whole) {
-      // The coordinator then orders the partitions again, and that order does not abridge.
-      family->keep_whole(window);
-      sums.forget(scope, window);
-      return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
-    }
-    learn_from(*shelf, *family, window, ranks, *whole);
-    return whole->partial.listed(ranks);
+    rows::PassingPages pages(rows::PassingPages::Holding::none);
+    Work work(*shelf, *program, job, deadline, passing_for(*shelf, *scope.moment, pages));
+    const Result<Shared> whole = WindowSum(work, {question.family, scope, question.window, job.ranks}).whole();
+    if (whole) return TH_TRY(as_partial((*whole)->slice, question.family->form(), job.ranks, job.budget)).first;
+    // The coordinator then orders the partitions again, and that order does not abridge.
+    question.family->keep_whole(question.window);
+    return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
   };
 }
 
-Attempt stall_of(WindowSum& sums, const Scope& scope) {
-  if (!sums.stall()) return Plainly{};
-  if (sums.stall()->timeline == scope.timeline) return Stalled{{scope.timeline}};
-  // If one partition lacks its own slices, the others do too.
-  Stalled stalled;
-  for (std::size_t member = 0; member < scope.moment->members().size(); ++member) {
-    stalled.timelines.push_back(sums.member_scope(scope, member).timeline);
-  }
-  return stalled;
+// Counts the order, and returns whether it is the first of its kind and small enough to cost less on the plain way,
+// which has all the workers. Short windows share slices whatever they ask of their axis.
+bool is_first_and_small(Shelf& shelf, const SliceOrder& order, double rows) {
+  Family& family = *order.question.family;
+  const std::size_t partitions = order.setup.shards.size();
+  ++shelf.orders;
+  if (rows >= shelf.sizes.many * static_cast<double>(partitions))
+    shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
+  std::uint64_t earlier = family.count_orders();
+  if (family.axis() != nullptr && rows <= shelf.sizes.turn) earlier += family.axis()->wider->count_orders();
+  const auto workers = std::min<std::size_t>(shelf.env.executor.width(Pool::scan), partitions);
+  return earlier == 0 && rows <= kPlainTurns * shelf.sizes.turn * static_cast<double>(workers);
 }
 
-// A cap on rows that a route has lowered is for the rows that match, read or not.
-bool may_pass_a_lowered_cap(const Limits& limits, const abi::Budget& budget, const Slice& sum) {
-  return budget.rows < limits.default_budget.rows && sum.rows > budget.rows;
+bool is_newer(const Moment& moment, const OrderRun::Setup& setup) {
+  return !std::ranges::equal(setup.shards, moment.members(), [&](const auto& shard, const auto& member) {
+    return shard.version == member.version.get() ||
+           shard.version->find(setup.job.inputs[0].table)->position == member.table->position;
+  });
+}
+
+Result<Disclosure> disclose(const std::shared_ptr<Shelf>& shelf, const SliceOrder& order, const Scope& scope,
+                            const Slice& sum) {
+  const Job& job = order.setup.job;
+  auto [partial, abridgement] = TH_TRY(as_partial(sum, order.question.family->form(), job.ranks, job.budget));
+  if (sum.abridged()) abridgement.whole = make_whole(shelf, order, scope);
+  return std::move(partial).disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement));
 }
 
 }  // namespace
@@ -120,68 +105,61 @@ bool may_pass_a_lowered_cap(const Limits& limits, const abi::Budget& budget, con
 Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const Loop& loop = shelf->env.loop;
   const Instant began = loop.now();
-  const Job& job = order.setup.job;
-  Family& family = *order.family;
-  const Scope scope = scope_of(*shelf, order);
-  const double rows = order.rows = scope.moment->guess_rows(order.window);
-  // Doubts go by this estimate, however poor, since the next such order will look them up by it.
-  const auto expected_rows = [&] { return rows * family.selectivity(); };
-  if (!order.abridges) order.abridges = family.should_abridge(expected_rows(), order.window);
-
-  WindowSum sums(
-      *shelf, scope,
-      {family, *order.setup.program, job.budget, order.setup.deadline, order.allowance_rows, order.band.get()});
-  const auto note_error = [&](const Error& error) {
-    const bool out_of_time = error.code == Code::deadline || error.reason == "cpu";
-    if (out_of_time && loop.now() - began > kLongAttempt) family.note_overrun(began, loop.now());
-  };
-  if (const Result<> ready = *order.abridges ? sums.abridge(scope, order.window) : Result<>(); !ready) {
-    note_error(ready.error());
-    return Plainly{};
+  const OrderRun::Setup& setup = order.setup;
+  const Job& job = setup.job;
+  const bool is_new = !order.question.family;
+  if (is_new) {
+    const rows::Shape& shape = *setup.shards[0].version->find(job.inputs[0].table)->layout->shape;
+    auto question = shelf->families.question_of(*setup.program, job, shape, began, setup.deadline - began);
+    if (!question) return Served::failed;
+    order.question = *std::move(question);
   }
-  std::vector<CoveredDetail> details(order.setup.shards.size());
-  const auto add_up = [&] {
-    return job.wants_receipt ? sum_apart(sums, scope, order, details)
-                             : sum_and_remember(sums, scope, order.window, job.ranks);
-  };
-  const auto recalled =
-      job.wants_receipt ? std::nullopt : sums.recall(scope, order.window, job.ranks).value_or(std::nullopt);
-  Result<Slice> sum = recalled ? *recalled : add_up();
-  sum ? family.note_answer() : note_error(sum.error());
-  if (!sum && sum.error().code == Code::deadline) return Plainly{};  // Which reports it.
-  if (sum && rows >= shelf->sizes.abridged) family.note_selectivity(static_cast<double>(sum->rows) / rows);
-  // Bounds that would not prove this host's own top will not prove that of all hosts.
-  if (sums.rosters() != nullptr &&
-      (sum ? !sum->partial.has_clear_winners(abi::Ranking::spanning, job.ranks) : !sums.stall())) {
-    TH_PROBE("slices.bounds_too_loose");
-    family.note_failure(expected_rows(), Family::Failure::mended);
-    order.abridges = false;
-    sums.stop_abridging();
-    sum = add_up();
-  }
-  if (!sum) return stall_of(sums, scope);
-  if (may_pass_a_lowered_cap(shelf->env.limits, job.budget, *sum)) return Plainly{};
-  if (sums.rosters() != nullptr && !recalled) family.note_success(static_cast<double>(sum->rows));
-  if (sums.rosters() == nullptr && !recalled) learn_from(*shelf, family, order.window, job.ranks, *sum);
+  const auto& [family, window] = order.question;
+  if (family->rests(began)) return Served::too_costly;
 
-  Abridgement abridgement = sum->partial.abridgement(sum->rows);
-  if (sum->partial.abridged()) abridgement.whole = make_whole(shelf, order, scope, expected_rows());
-  const auto disclose = [&]() -> Result<Disclosure> {
-    Partial listed = TH_TRY(sum->partial.listed(job.ranks));
-    return std::move(listed).disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement));
-  };
-  OrderRun::Outcome outcome{
-      .disclosure = disclose(),
-      .details = std::move(details),
-      .worked = loop.now() - began,
-      .cached_rows = sum->rows - std::min(sum->rows, sums.rows_read()),
-      .reused = true,
-      .newer = !std::ranges::equal(order.setup.shards, scope.moment->members(), [&](auto& shard, auto& member) {
-        return shard.version == member.version.get() ||
-               shard.version->find(family.table())->position == member.table->position;
-      })};
-  share_out(*scope.moment, job.wants_receipt ? std::nullopt : std::optional(sum->rows), outcome.worked,
-            outcome.details);
+  Scope scope = scope_of(*shelf, setup, *family, began);
+  const double rows = scope.moment->guess_rows(window);
+  if (is_new && is_first_and_small(*shelf, order, rows)) return Served::first_call;
+  if (setup.exact_versions && is_newer(*scope.moment, setup)) {
+    std::vector<Moment::Member> members(setup.shards.size());
+    for (std::size_t at = 0; at < members.size(); ++at) members[at] = member_of(setup, at);
+    scope = {nullptr, std::make_shared<const Moment>(std::move(members), scope.moment.get())};
+  }
+  if (job.wants_receipt) scope.timeline = nullptr;
+
+  const Proof proof = setup.order.sources <= 1    ? Proof::alone
+                      : rows <= shelf->sizes.turn ? Proof::spanning_only
+                                                  : Proof::among_hosts;
+  rows::PassingPages pages(rows::PassingPages::Holding::none);
+  Work work(*shelf, *setup.program, job, setup.deadline, passing_for(*shelf, *scope.moment, pages));
+  WindowSum sums(work, {family, scope, window, job.ranks, proof});
+  const Result<Shared> sum = family->keeps_whole(window) ? sums.whole() : sums.sum();
+  if (std::optional<Lack>& lack = sums.lack()) return *std::move(lack);
+  std::vector<CoveredDetail> details(setup.shards.size());
+  if (!sum) {
+    if (sum.error().code == Code::internal) return OrderRun::Outcome{std::unexpected(sum.error()), std::move(details)};
+    const bool out_of_time = sum.error().code == Code::deadline || sum.error().reason == "cpu";
+    if (out_of_time && loop.now() - began > kLongAttempt) family->note_overrun(began, loop.now());
+    return Served::failed;
+  }
+  family->note_answer();
+
+  const Slice& slice = (*sum)->slice;
+  // A cap on rows that a route has lowered is for the rows that match, read or not.
+  if (job.budget.rows < shelf->env.limits.default_budget.rows && slice.rows > job.budget.rows) return Served::failed;
+  OrderRun::Outcome outcome{.disclosure = disclose(shelf, order, scope, slice),
+                            .details = std::move(details),
+                            .worked = loop.now() - began,
+                            .cached_rows = slice.rows - std::min(slice.rows, work.read_rows()),
+                            .reused = true,
+                            .newer = is_newer(*scope.moment, setup)};
+  if (!outcome.disclosure) return Served::failed;
+  share_out(*scope.moment, slice.rows, outcome.worked, outcome.details);
+  for (std::size_t at = 0; at < sums.rows().size(); ++at) {
+    outcome.details[at].rows = sums.rows()[at].matching;
+    outcome.details[at].read_rows = sums.rows()[at].read;
+    outcome.details[at].served = Served::slices;
+  }
   return outcome;
 }
 

@@ -6,141 +6,101 @@
 namespace th::slices {
 namespace {
 
-// A turn makes one leaf for up to this many chores, in a tenth of a millisecond each.
-constexpr std::size_t kMostErrands = 96;
-constexpr Duration kUsualErrand = 100us;
-
-// A chore that has read its window this many times is losing its slices as fast as it makes them. Its family's orders
-// then scan for a while, which is long beside the turns that finding out again will cost.
-constexpr double kMostPasses = 3;
-constexpr Duration kRestWithoutRoom = 30s;
-constexpr int kGentleRest = 3;  // Times as long as the turn before it.
-
-// A window that is asked for this often is no one-off.
-constexpr int kRepeatedWishes = 2;
-// It stays so for this long after its last order's deadline, which leaves time for a retry or two.
-constexpr Duration kRepeatsLast = 3s;
-// Each turn looks at all of them. It is several for each habit of a busy host.
-constexpr std::size_t kMostChores = 512;
+constexpr int kGentleRestsForATurn = 3;
+// Newcomers go first, so that all fall into step, but a stream of them must not hold up the oldest for ever.
+constexpr std::uint64_t kOldestLeadsOneIn = 8;
+// A tree has fewer than two slices for each block. A chore that has made more than this is losing them to eviction.
+constexpr std::size_t kMostSlicesForABlock = 3;
 
 }  // namespace
-
-bool Builder::Chore::is_repeated(Instant now) const {
-  return wishes == kRepeatedWishes && wish.wanted_until > now - kRepeatsLast;
-}
 
 Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
-      rest_(shelf_->env.loop),
       worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
-                                            "Workers' time in making slices apart from any call")) {}
+                                            "Workers' time in making slices apart from any order")) {}
 
-void Builder::build(const Wish& wish, std::span<const std::shared_ptr<Timeline>> timelines, Task done) {
-  const auto waiter = std::make_shared<Waiter>(wish.window, wish.wanted_until, timelines.size(), std::move(done));
-  for (const std::shared_ptr<Timeline>& timeline : timelines) {
-    const Key next{wish.family->id(), timeline->id(), wish.abridges, ++last_number_};
-    const auto end = chores_.lower_bound(next);
-    const auto alike = std::find_if(chores_.lower_bound({next.family, next.timeline, next.abridges}), end,
-                                    [&](const auto& each) { return each.second.wish.window.overlaps(wish.window); });
-    Chore& chore = (alike != end ? alike : chores_.try_emplace(end, next, wish, timeline))->second;
-    chore.wish.window = chore.wish.window | wish.window;
-    chore.wish.pace = std::max(chore.wish.pace, wish.pace);
-    chore.wish.wanted_until = std::max(chore.wish.wanted_until, wish.wanted_until);
-    chore.wishes = std::min(chore.wishes + 1, kRepeatedWishes);
-    chore.waiters.push_back(waiter);
-  }
-  if (chores_.size() > kMostChores) drop_abandoned();
-  start_turns();
-}
-
-bool Builder::is_building(const Family& family, Range window) const {
-  return std::any_of(chores_.lower_bound({family.id()}), chores_.lower_bound({family.id() + 1}),
-                     [window](const auto& each) {
-                       return each.second.wish.pace == Pace::urgent && each.second.wish.window.overlaps(window);
-                     });
-}
-
-// Their waiters have all given up.
-void Builder::drop_abandoned() {
-  std::erase_if(chores_, [now = shelf_->env.loop.now()](const auto& each) {
-    return !each.second.running && !each.second.is_wanted(now);
-  });
-}
-
-void Builder::start_turns() {
-  Env& env = shelf_->env;
-  while (running_ < env.executor.width(Pool::scan) && !chores_.empty()) {
-    const auto urgency = [now = env.loop.now()](const auto& each) {
-      const Chore& chore = each.second;
-      return std::tuple(!chore.running, chore.wish.pace, chore.is_repeated(now), chore.is_wanted(now), chore.reached(),
-                        each.first.timeline);
-    };
-    const Chore& first = std::ranges::max_element(chores_, {}, urgency)->second;
-    if (first.running || (first.wish.pace == Pace::gentle && (running_ > 0 || rest_.pending()))) return;
-    start_turn(first);
-  }
-}
-
-void Builder::start_turn(const Chore& first) {
-  std::vector<Key> keys;
-  std::vector<Errand> errands;
-  const Instant now = shelf_->env.loop.now();
-  for (auto& [key, chore] : chores_) {
-    const bool in_the_way = first.is_wanted(now) && !chore.is_wanted(now);
-    const bool joins = !chore.running && !in_the_way && chore.next == first.next && keys.size() + 1 < kMostErrands;
-    if (!joins && &chore != &first) continue;
-    chore.running = true;
-    keys.push_back(key);
-    errands.push_back({chore.wish.family, chore.wish.program, chore.timeline, chore.wish.window, chore.wish.abridges,
-                       chore.wish.pace == Pace::gentle});
-  }
-  ++running_;
-  const Duration expected = kUsualErrand * std::ssize(errands);
-  auto turn = [this, shelf = shelf_, leaf = first.next, keys = std::move(keys),
-               errands = std::move(errands)]() mutable {
-    const Instant began = shelf->env.loop.now();
-    Swept swept = sweep(*shelf, leaf, errands);
-    shelf->env.loop.post([this, keys = std::move(keys), errands = std::move(errands), swept = std::move(swept),
-                          took = shelf->env.loop.now() - began] {
-      worked_s_.Increment(std::chrono::duration<double>(took).count());
-      rest_.start(kGentleRest * took, [this] { start_turns(); });
-      --running_;
-      std::vector<std::shared_ptr<Waiter>> served;
-      for (std::size_t at = 0; at < keys.size(); ++at) {
-        chores_.at(keys[at]).read_rows += swept.rows;
-        end_errand(keys[at], errands[at].window, swept.next[at], served);
-      }
-      start_turns();
-      for (const std::shared_ptr<Waiter>& waiter : served) {
-        if (--waiter->chores_left == 0) waiter->done();
-      }
+void Builder::build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, Task done) {
+  if (wishes.empty()) return shelf_->env.loop.post(std::move(done));
+  const auto waiter = std::make_shared<Waiter>(wanted_until, wishes.size(), std::move(done));
+  std::vector<Name> idle;
+  for (auto& [errand, member] : wishes) {
+    const Name name(principal_of(errand.job.flow), errand.family->input().table, member.partition, pace);
+    if (!crews_.contains(name)) idle.push_back(name);
+    Crew& crew = crews_[name];
+    crew.member = std::move(member);
+    auto chore = std::ranges::find_if(crew.chores, [&](const Chore& each) {
+      return each.errand->family == errand.family && each.errand->window.overlaps(errand.window) &&
+             each.errand->wanted.partial() == errand.wanted.partial();
     });
-  };
-  scheduler_.submit(kUpkeepFlow, expected, Scheduler::Place::back, std::move(turn));
+    if (chore == crew.chores.end()) chore = crew.chores.emplace(chore);
+    chore->waiters.emplace_back(errand.window.min, waiter);
+    if (chore->errand && chore->errand->window.contains(errand.window)) continue;
+    if (chore->errand) errand.window = errand.window | chore->errand->window;
+    chore->errand = std::make_shared<const Errand>(std::move(errand));
+  }
+  for (const Name& name : idle) start_turn(name);
 }
 
-void Builder::end_errand(const Key& key, Range window, Leaf next, std::vector<std::shared_ptr<Waiter>>& served) {
-  const Instant now = shelf_->env.loop.now();
-  Chore& chore = chores_.at(key);
-  chore.running = false;
-  chore.next = std::move(next);
-  if (const auto moment = chore.timeline->moment(); chore.next &&
-                                                    chore.read_rows > kMostPasses * moment->guess_rows(window) &&
-                                                    chore.read_rows > kMostPasses * moment->estimate_rows(window)) {
-    TH_PROBE("slices.no_room");
-    chore.wish.family->rest_until(now + kRestWithoutRoom);
-    chore.next.reset();
-    window = Range::all();
-  }
+void Builder::start_turn(const Name& name) {
+  Crew& crew = crews_.at(name);
+  std::vector<std::shared_ptr<const Errand>> errands(crew.chores.size());
+  std::vector<Progress> progress(crew.chores.size());
+  std::ranges::transform(crew.chores, errands.begin(), &Chore::errand);
+  std::ranges::transform(crew.chores, progress.begin(), &Chore::progress);
+  const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
+  auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
+               progress = std::move(progress), lead = crew.turns % kOldestLeadsOneIn == 0]() mutable {
+    const Instant began = shelf->env.loop.now();
+    make_pass(*shelf, member, errands, progress, lead);
+    shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
+                          worked = shelf->env.loop.now() - began] { end_turn(name, errands, progress, worked); });
+  };
+  scheduler_.submit(flow, {}, Scheduler::Place::front, std::move(turn));
+}
 
-  std::erase_if(chore.waiters, [&](const std::shared_ptr<Waiter>& waiter) {
-    if (waiter->wanted_until < now) return true;
-    if (!window.contains(waiter->window) || (chore.next && chore.reached() >= waiter->window.min)) return false;
-    served.push_back(waiter);
+void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
+                       std::span<const Progress> progress, Duration worked) {
+  worked_s_.Increment(std::chrono::duration<double>(worked).count());
+  Crew& crew = crews_.at(name);
+  for (std::size_t at = 0; at < errands.size(); ++at) {
+    Chore& chore = crew.chores[at];
+    chore.progress = progress[at];
+    if (chore.errand->window.min < errands[at]->window.min && progress[at].state == Progress::State::done) {
+      chore.progress.state = Progress::State::going;
+    }
+  }
+  std::vector<Task> served;
+  std::erase_if(crew.chores,
+                [&](Chore& chore) { return is_over(chore, crew.member.table->layout->segments.size(), served); });
+  if (crew.chores.empty()) {
+    crews_.erase(name);
+  } else if (std::get<Pace>(name) == Pace::gentle) {
+    shelf_->env.loop.start_timer(kGentleRestsForATurn * worked, [this, name] { start_turn(name); });
+  } else {
+    start_turn(name);
+  }
+  for (Task& done : served) done();
+}
+
+// Also lets go of the waiters that are served or have given up.
+bool Builder::is_over(Chore& chore, std::size_t blocks, std::vector<Task>& served) {
+  using enum Progress::State;
+  const Instant now = shelf_->env.loop.now();
+  Progress& progress = chore.progress;
+  Family& family = *chore.errand->family;
+  if (progress.state == going && progress.made_slices > kMostSlicesForABlock * (blocks + 1)) progress.state = failed;
+  if (progress.state == failed) family.rest(now);
+  const bool ended = progress.state == done || progress.state == failed;
+  std::erase_if(chore.waiters, [&](const auto& each) {
+    const auto& [start, waiter] = each;
+    if (!ended && start <= progress.reached) return waiter->wanted_until < now;
+    if (--waiter->chores_left == 0) served.push_back(std::move(waiter->done));
     return true;
   });
-  if (!chore.next && chore.waiters.empty()) chores_.erase(key);
+  if (ended || !chore.waiters.empty() || family.repeats()) return ended;
+  TH_PROBE("slices.building_abandoned");
+  return true;
 }
 
 }  // namespace th::slices

@@ -1,77 +1,84 @@
 #pragma once
 
-#include <functional>
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
-#include "base/hash.h"
-#include "env/loop.h"
+#include <set>
 
-namespace th {
+#include "rows/column/shape.h"
+#include "sandbox/program.h"
+#include "shard/tree/family.h"
+#include "shard/tree/recipe.h"
+#include "shard/tree/sizes.h"
 
-// The families of orders that a cache of partials knows, by name. It decides which orders may use the cache: a family
-// counts once it has been seen three times, rests for a number of orders when it has had too many set-backs, and is
-// forgotten when it is idle and holds nothing. Loop thread only.
-//
-// `Family` has a container `entries`, and `bool take_rest()`, which is true once for each rest that it has earned.
-template <class Family>
+namespace th::slices {
+
+// The families that a node knows. One that keeps being asked about long windows is *standing*. Safe from any thread.
 class Families {
  public:
-  // Each sweep first calls `drop_unused`, which is to drop the entries last used at or before the given time.
-  Families(Loop& loop, std::function<void(Instant)> drop_unused)
-      : loop_(loop), drop_unused_(std::move(drop_unused)), sweeper_(loop) {}
-
-  // Counts an order. Null if it is to run without the cache.
-  Family* admit(const Digest& name) {
-    if (known_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
-    if (known_.size() >= kMostFamilies && !known_.contains(name)) return nullptr;
-    Known& known = known_[name];
-    known.asked = loop_.now();
-    if (known.family.take_rest()) known.resting_orders = kRestOrders;
-    if (known.resting_orders > 0) {
-      --known.resting_orders;
-      return nullptr;
-    }
-    if (known.orders == kOrdersBeforeCaching) return &known.family;
-    ++known.orders;
-    return nullptr;
-  }
-
-  // Null if it is forgotten, which one with entries never is.
-  Family* find(const Digest& name) {
-    const auto found = known_.find(name);
-    return found == known_.end() ? nullptr : &found->second.family;
-  }
-
-  void for_each(const auto& visit) {
-    for (auto& [name, known] : known_) visit(known.family);
-  }
-
- private:
-  static constexpr std::uint32_t kOrdersBeforeCaching = 3;
-  static constexpr std::uint32_t kRestOrders = 400;
-  static constexpr Duration kIdleLife = 10s;  // Entries and families last one to two of these when unused.
-  static constexpr std::size_t kMostFamilies = 8192;
-
-  struct Known {
-    Family family;
-    Instant asked;
-    std::uint32_t orders = 0;
-    std::uint32_t resting_orders = 0;  // Still to run without the cache.
+  // A job, taken apart.
+  struct Question {
+    std::shared_ptr<Family> family;
+    rows::Range window = rows::Range::all();
   };
 
-  void sweep() {
-    const Instant idle_since = loop_.now() - kIdleLife;
-    drop_unused_(idle_since);
-    std::erase_if(known_, [&](const auto& each) {
-      return each.second.family.entries.empty() && each.second.asked <= idle_since;
-    });
-    if (!known_.empty()) sweeper_.start(kIdleLife, [this] { sweep(); });
-  }
+  struct Standing {
+    std::shared_ptr<Family> family;
+    Recipe recipe;
+  };
 
-  Loop& loop_;
-  std::function<void(Instant)> drop_unused_;
-  std::map<Digest, Known> known_;
-  Timer sweeper_;
+  explicit Families(const Sizes& sizes) : least_listed_(sizes.listed_keys) {}
+
+  // For a job that can_reuse(). It may run the guest. After an error, a plain run tells what is wrong.
+  Result<Question> question_of(const Program& program, const Job& job, const rows::Shape& shape, Instant now,
+                               Duration time_left);
+
+  void note_long_order(const Question& question, const Job& job, Instant now);
+  // Makes the recipe's family a standing one.
+  void adopt(const std::shared_ptr<Family>& family, const Recipe& recipe, Instant now);
+  std::vector<Standing> standing(Instant now) const;
+  // Rises whenever a family becomes a standing one.
+  std::uint64_t edition() const { return edition_; }
+  // They stay known, and further orders make them standing ones again.
+  void unseat_if(absl::FunctionRef<bool(const Recipe&)> unwanted);
+
+  // Forgets those that were last asked before then, and returns their ids.
+  std::set<std::uint64_t> forget_before(Instant then);
+  bool empty() const;
+
+ private:
+  struct Known {
+    std::shared_ptr<Family> family;
+    Instant asked;
+    std::uint64_t size_bytes = 0;
+  };
+
+  struct Seat {
+    std::shared_ptr<Family> family;
+    Recipe recipe;
+    Instant asked;
+    std::uint32_t long_orders = 0;
+  };
+
+  // What families that differ only in their filters share.
+  struct Function {
+    Bytes name;
+    std::span<const abi::TallyLayout> tallies;
+    std::vector<std::uint32_t> listed;
+    std::shared_ptr<const Form> form;  // Null until a new family needs it.
+  };
+
+  std::shared_ptr<Family> family_of(Function& function, ScanSpec input, const rows::Shape& shape, Instant now);
+  void make_room();
+  void seat(const std::shared_ptr<Family>& family, const Job& job, std::int64_t first, Instant asked,
+            std::uint32_t orders);
+
+  const std::uint32_t least_listed_;
+  std::atomic<std::uint64_t> edition_ = 0;
+  mutable std::mutex mutex_;                 // Guards the rest.
+  absl::flat_hash_map<Bytes, Known> known_;  // By what their digests are of.
+  std::map<std::uint64_t, Seat> seats_;      // By id: those of the known ones that have had long orders.
+  std::uint64_t size_bytes_ = 0;
+  std::uint64_t last_id_ = 0;
 };
 
-}  // namespace th
+}  // namespace th::slices

@@ -1,123 +1,95 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
+#include <map>
 #include <mutex>
-#include <set>
 
-#include "partial/slice_partial.h"
 #include "rows/column/packed.h"
-#include "rows/column/shape.h"
+#include "rows/column/scan_spec.h"
 #include "shard/run/protocol.h"
-#include "shard/tree/sizes.h"
+#include "shard/tree/slice.h"
 
 namespace th::slices {
-
-// A job, taken apart into its window of the order column and all else.
-struct Question {
-  // The first filter that is a bound on one side of a number.
-  struct Threshold {
-    std::size_t filter = 0;  // Among the input's.
-    std::uint32_t position = 0;
-    rows::Range passing;
-  };
-
-  // Nothing if the job does not fit the table, which a plain run then reports.
-  static std::optional<Question> of(const Job& job, const rows::Shape& shape, const Sizes& sizes);
-  // What `name` is to be, given the other members.
-  Bytes name_for(const Job& job) const;
-
-  rows::Range window = rows::Range::all();
-  ScanSpec input;                // Without the window.
-  std::vector<abi::Rank> ranks;  // Rounded up, so that tops of like sizes share their slices.
-  Bytes name;                    // The same for all the jobs of a family.
-  std::optional<Threshold> threshold;
-};
 
 // The jobs that differ only in their window and a little in their ranks, and so share slices. It also holds what their
 // orders have shown about the best way to slice them; none of that has any effect on an answer. Safe from any thread.
 class Family {
  public:
-  Family(std::uint64_t id, const Job& job, const Question& question, const rows::Shape& shape, const Sizes& sizes);
+  // A filter that passes one run of the rows, once they are sorted by its column.
+  struct Axis {
+    BoundFilter filter;
+    std::uint32_t position = 0;
+    std::shared_ptr<Family> wider;  // Without that filter.
+  };
 
-  std::uint64_t id() const { return id_; }
-  const Job& job() const { return job_; }
-  TableId table() const { return job_.inputs[0].table; }
-  // The positions of the columns that it reads or filters by, ascending.
-  std::span<const std::uint32_t> columns() const { return columns_; }
+  struct Identity {
+    std::uint64_t id = 0;  // Even. The next is that of its whole().
+    Digest digest{};       // Of all that decides its slices.
+    std::shared_ptr<const Form> form;
+    ScanSpec input;                      // Without a window.
+    std::vector<std::uint32_t> columns;  // The positions of those that it reads or filters by, ascending.
+    std::optional<Axis> axis;
+  };
 
-  // How large a slice of about this many rows was last time, or 0.
-  std::uint64_t slice_bytes(bool abridged, double rows) const { return slice_bytes_[abridged ? 1 : 0][octave(rows)]; }
-  void note_slice(bool abridged, double rows, std::uint64_t bytes) {
-    slice_bytes_[abridged ? 1 : 0][octave(rows)] = bytes;
-  }
-  // The share of the rows that pass its filters.
-  double selectivity() const { return selectivity_; }
-  void note_selectivity(double share) { selectivity_ = share; }
+  explicit Family(Identity identity) : is_(std::move(identity)) {}
 
-  // An *odd* window is long, is asked for once, and ends inside a leaf, whose rows it then has to read. `all` counts
-  // those of all the node's families. The few families with a good share of them get the children of their leaves too.
-  void note_odd_window(std::uint64_t all);
-  bool deserves_fine_slices(std::uint64_t all) const;
+  std::uint64_t id() const { return is_.id; }
+  const Digest& digest() const { return is_.digest; }
+  const Form& form() const { return *is_.form; }
+  const ScanSpec& input() const { return is_.input; }
+  std::span<const std::uint32_t> columns() const { return is_.columns; }
+  const Axis* axis() const { return is_.axis ? &*is_.axis : nullptr; }
+  // The same, but with no top abridged.
+  std::shared_ptr<Family> whole();
+
+  // A question that is asked once or twice is not worth keeping, or making on every replica.
+  static constexpr std::uint32_t kOrdersToRepeat = 3;
+  // Returns how many there were before.
+  std::uint64_t count_orders(std::uint32_t orders = 1) { return orders_.fetch_add(orders); }
+  bool repeats() const { return orders_ >= kOrdersToRepeat; }
 
   // While its slices do not fit the store, its orders scan.
+  static constexpr Duration kRest = 30s;
   bool rests(Instant now) const { return now < rests_until_.load(); }
-  void rest_until(Instant end) { rests_until_ = end; }
+  void rest(Instant now) { rests_until_ = now + kRest; }
   // An attempt that ran for long and then out of time. After two in a row the family rests, since a plain run has all
   // the workers. Attempts that ran side by side count as one, as a pause of the process ends them all.
   void note_overrun(Instant began, Instant ended);
   void note_answer() { overruns_ = 0; }
 
-  // Whether an order with about this many matching rows should abridge its tops. Counts the order.
-  bool should_abridge(double rows, rows::Range window);
   // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
   void keep_whole(rows::Range window);
-  // True from the first sample of its tops, and false from a failure over a long window until the next success.
-  bool abridges_long_windows() const { return abridges_long_; }
-  void note_success(double rows) {
-    if (rows >= sizes_.turn) abridges_long_ = true;
-  }
-  enum class Failure : std::uint8_t { mended, too_large_to_mend };
-  // Abridged tops of that size did not prove the answer.
-  void note_failure(double rows, Failure failure);
+  bool keeps_whole(rows::Range window) const;
 
-  struct Seeding {
-    std::shared_ptr<const Rosters> rosters;
-    std::vector<PartitionId> unsampled;  // The rosters may be used for the partitions only if this is empty.
-  };
-  Seeding rosters_for(std::span<const PartitionId> partitions);
-  // The sample is of `seeding.unsampled` alone. It does nothing if the rosters have changed meanwhile.
-  void seed(const Seeding& seeding, const SlicePartial& sample);
-  // From the whole tallies of an order with this many matching rows. Returns whether the window's abridged slices lack
-  // keys that it has learnt.
-  bool learn(const SlicePartial& whole, std::span<const abi::Rank> ranks, double rows);
+  // The leaders of one of its largest slices, of a partition or of the sheets. New slices list them too, since under a
+  // rare filter a winner is not among the best of every block. May be null.
+  static constexpr PartitionId kSheets{UINT32_MAX};
+  std::shared_ptr<const Bytes> leaders(PartitionId partition) const;
+  void note_slice(PartitionId partition, const Slice& slice);
+
+  // Calls `load` unless that was done lately, and returns whether it was. Other callers wait meanwhile.
+  bool load_once(PartitionId partition, Instant now, absl::FunctionRef<void()> load);
 
  private:
-  // Tables by size have an entry for each power of two.
-  static constexpr std::size_t kOctaves = 64;
-  static std::size_t octave(double rows);
-  std::optional<Rosters> better_rosters(const Rosters& old, const SlicePartial& whole, std::span<const abi::Rank> ranks,
-                                        double rows) const;
+  struct Leaders {
+    std::shared_ptr<const Bytes> keys;
+    std::uint64_t most_rows = 0;
+  };
 
-  const std::uint64_t id_;
-  const Sizes sizes_;
-  Job job_;
-  std::vector<std::uint32_t> columns_;
-  std::array<std::array<std::atomic<std::uint64_t>, kOctaves>, 2> slice_bytes_{};
-  std::atomic<double> selectivity_ = 1;
+  const Identity is_;
+  std::atomic<std::uint64_t> orders_ = 0;
   std::atomic<Instant> rests_until_;
-  std::atomic<std::uint64_t> odd_windows_ = 0;
-  std::atomic<std::uint64_t> all_odd_before_ = 0;  // Its first.
-  std::atomic<bool> abridges_long_ = false;
   std::atomic<int> overruns_ = 0;
 
-  std::mutex mutex_;  // Guards the rest.
+  std::mutex loading_;  // Guards the next.
+  std::map<PartitionId, Instant> loaded_;
+
+  mutable std::mutex mutex_;  // Guards the rest.
   Instant overran_at_;
-  std::array<int, kOctaves> doubts_{};
   std::deque<rows::Range> kept_whole_;  // The latest few.
-  std::shared_ptr<const Rosters> rosters_;
-  std::set<PartitionId> sampled_;
-  std::vector<PartitionId> last_served_;  // All among those.
-  bool owes_lesson_ = true;
+  std::map<PartitionId, Leaders> leaders_;
+  std::shared_ptr<Family> whole_;
 };
 
 }  // namespace th::slices

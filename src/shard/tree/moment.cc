@@ -2,12 +2,12 @@
 
 #include <numeric>
 
-#include "shard/tree/grid.h"
-
 namespace th::slices {
 namespace {
 
-// Levels differ by a factor of about 4, so a density that is off by a sixteenth seldom picks another.
+using rows::Range;
+
+// Widths differ by a factor of 2, so a density that is off by a sixteenth seldom picks another.
 constexpr std::uint64_t kMeasuredAgainAfterOneIn = 16;
 
 }  // namespace

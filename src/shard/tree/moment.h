@@ -4,6 +4,9 @@
 
 namespace th::slices {
 
+// How many orders the range has.
+inline double length(rows::Range range) { return range.empty() ? 0 : static_cast<double>(range.spread()) + 1; }
+
 // One version of each of some partitions, and about how one table's rows lie along its order column there. Immutable.
 // The estimates choose the sizes of slices, and have no effect on any answer.
 class Moment {

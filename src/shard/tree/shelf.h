@@ -1,8 +1,8 @@
 #pragma once
 
+#include "shard/tree/families.h"
 #include "shard/tree/sightings.h"
-#include "shard/tree/sizes.h"
-#include "shard/tree/slice_store.h"
+#include "shard/tree/slice_files.h"
 #include "shard/tree/timeline.h"
 
 namespace th::slices {
@@ -14,9 +14,13 @@ struct Shelf {
   Env& env;
   const Sizes sizes;
   SliceStore store;
+  SliceFiles files{env, store};
+  Families families{sizes};
+  Outlines outlines;
   Timelines timelines;
   Sightings sightings;
-  std::atomic<std::uint64_t> odd_windows = 0;  // Of all families; see Family::note_odd_window().
+  std::atomic<std::uint64_t> orders = 0;
+  std::atomic<std::uint64_t> sheets = 0;
 };
 
 }  // namespace th::slices

@@ -7,7 +7,7 @@
 namespace th::slices {
 namespace {
 
-// The entry, its place in the map, and the allocator's headers.
+// The entry, what it keeps, its place in the map, and the allocator's headers.
 constexpr std::uint64_t kEntryBytes = 320;
 
 }  // namespace
@@ -26,34 +26,32 @@ void SliceStore::confine(std::uint64_t budget_bytes) {
   }
 }
 
-SliceStore::Found SliceStore::find(const Key& key) {
+Shared SliceStore::find(const Key& key, Use use) {
   const std::lock_guard lock(mutex_);
   const auto place = places_.find(key);
-  if (place == places_.end()) return {};
+  if (place == places_.end()) return nullptr;
   Entry& entry = entries_[place->second];
-  entry.lives = entry.full_lives;
-  return entry.found;
+  if (use == Use::lasting) entry.lives = entry.full_lives;
+  return entry.kept;
 }
 
-void SliceStore::put(const Key& key, Found kept, double cost_rows) {
-  const std::uint64_t size_bytes = (kept.rosters ? kept.rosters->size_bytes() : 0) + kEntryBytes +
-                                   (kept.slice ? kept.slice->partial.size_bytes() : kept.page->size_bytes());
+Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
+  Bytes& tallies = kept.slice.tallies;
+  if (tallies.capacity() > tallies.size() + tallies.size() / 4 + kUsualPartialBytes) tallies.shrink_to_fit();
+  const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() +
+                                   (kept.dead ? std::span(*kept.dead).size_bytes() : 0) +
+                                   (kept.sheet ? kept.sheet->size_bytes() : 0);
+  auto shared = std::make_shared<const Kept>(std::move(kept));
+  Shared old;  // It is freed outside the lock.
   const std::lock_guard lock(mutex_);
   const auto [place, is_new] = places_.try_emplace(key, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back(key) : entries_[place->second];
-  if (entry.found.position > kept.position) return;
-  std::swap(entry.found, kept);  // The old one is freed outside the lock.
+  old = std::exchange(entry.kept, shared);
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
-  if (cost_rows > 0) {
-    entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
-  }
-  entry.lives = entry.full_lives;
+  entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
+  if (use == Use::lasting) entry.lives = entry.full_lives;
   while (!entries_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) step();
-}
-
-void SliceStore::slight(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  if (const auto place = places_.find(key); place != places_.end()) entries_[place->second].lives = 0;
+  return shared;
 }
 
 void SliceStore::step() {
@@ -73,11 +71,6 @@ void SliceStore::drop(std::size_t at) {
     places_[entries_[at].key] = at;
   }
   entries_.pop_back();
-}
-
-void SliceStore::erase(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  if (const auto place = places_.find(key); place != places_.end()) drop(place->second);
 }
 
 void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {

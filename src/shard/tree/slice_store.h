@@ -7,55 +7,57 @@
 #include <mutex>
 
 #include "base/memory_account.h"
-#include "partial/slice_partial.h"
-#include "shard/tree/page.h"
+#include "shard/tree/outline.h"
+#include "shard/tree/sheet.h"
+#include "shard/tree/slice.h"
 
 namespace th::slices {
 
-// What one family's function made of the rows in a range of the order column. Immutable.
-struct Slice {
-  SlicePartial partial;
-  std::uint64_t rows = 0;  // That passed the filters.
+// A slice or a sheet, and what it is of beyond its key. Immutable.
+struct Kept {
+  Slice slice;
+  // Of a part of a tree, its Outline::Part::stamp. Of a window or a sheet, its position on the timeline. Of a run of a
+  // sheet, that sheet's serial number.
+  std::uint64_t stamp = 0;
+  DeadList dead;  // Of a block or a leaf.
+  Range window;
+  std::unique_ptr<const Sheet> sheet;
 };
+using Shared = std::shared_ptr<const Kept>;
 
-// All the slices and pages of a node, within one budget. Safe from any thread.
+// All the slices and sheets of a node, within one budget. Safe from any thread.
 //
-// Eviction is a clock. Each use gives a slice a life for each row of work that it saves for each of its
-// bytes, and the hand takes one life at each pass.
+// Eviction is a generalised clock. A use gives an entry a life for each row of work that it saves for each of its
+// bytes, and the hand takes one life at each pass. Uses by a family that has not repeated give none, so a stream of
+// new questions pushes out only its own slices.
 class SliceStore {
  public:
+  enum class Kind : std::uint8_t { part, leaf, window, sheet, run_of_sheet };
+  enum class Use : std::uint8_t { lasting, in_passing };
+
   struct Key {
-    std::uint64_t family = 0;  // 0 for a page.
-    std::uint64_t timeline = 0;
-    std::uint64_t era = 0;  // Of the rosters, or 0 for whole tallies. For a page, it names the columns and the axis.
-    std::int64_t min = 0;
-    std::int64_t max = 0;
+    Kind kind = Kind::part;
+    std::uint64_t family = 0;  // 0 for a sheet.
+    std::uint64_t owner = 0;   // The partition of a part or a leaf, and otherwise the timeline.
+    std::uint64_t name = 0;
+    std::uint64_t detail = 0;
 
     bool operator==(const Key&) const = default;
     template <class Hash>
     friend Hash AbslHashValue(Hash hash, const Key& key) {
-      return Hash::combine(std::move(hash), key.family, key.timeline, key.era, key.min, key.max);
+      return Hash::combine(std::move(hash), key.kind, key.family, key.owner, key.name, key.detail);
     }
-  };
-  struct Found {
-    std::shared_ptr<const Slice> slice;  // At most one of these is set.
-    std::shared_ptr<const Page> page;
-    std::shared_ptr<const Rosters> rosters;  // Of the slice, if they are not its family's.
-    std::uint64_t position = 0;
   };
 
   explicit SliceStore(std::uint64_t budget_bytes);
 
-  Found find(const Key& key);
-  // Unless it has one of a later position. Making it again would cost about as much as scanning `cost_rows`; zero keeps
-  // the cost that is known.
-  void put(const Key& key, Found kept, double cost_rows = 0);
-  // Until its next use, it is among the first to go.
-  void slight(const Key& key);
-  void erase(const Key& key);
-  void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
+  // Null if there is none.
+  Shared find(const Key& key, Use use);
+  // Making it again would cost about as much as scanning `cost_rows`.
+  Shared put(const Key& key, Kept kept, double cost_rows, Use use);
 
-  // Moves the hand by this share of a turn, so that unused slices go even while there is room. `other_bytes` count
+  void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
+  // Moves the hand by this share of a turn, so that unused entries go even while there is room. `other_bytes` count
   // against the budget from now on.
   void age(double turns, std::uint64_t other_bytes);
   std::uint64_t size_bytes() const;
@@ -63,7 +65,7 @@ class SliceStore {
  private:
   struct Entry {
     Key key;
-    Found found;
+    Shared kept;
     std::uint64_t size_bytes = 0;
     std::uint8_t full_lives = 1;
     std::uint8_t lives = 1;

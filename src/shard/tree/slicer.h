@@ -2,7 +2,6 @@
 
 #include "shard/tree/attempt.h"
 #include "shard/tree/builder.h"
-#include "shard/tree/habit.h"
 
 namespace prometheus {
 class Gauge;
@@ -25,41 +24,34 @@ class Slicer {
   // Calls `done` on the loop, later.
   void run(Setup setup, Done done);
 
-  std::vector<Habit> habits() const;
-  // The slices stay, and further orders make habits of their families again.
-  void forget_habits();
-  // Makes the habit its own, and the habit's slices of these partitions. It returns true if it is to call `done`.
-  bool build(const Habit& habit, std::shared_ptr<const Program> program, std::span<const PartitionId> partitions,
-             Builder::Pace pace, Task done);
-  // Forgets the families of all other artifacts.
-  void keep_families_of(absl::FunctionRef<bool(const Digest& native)> wanted);
+  // The rest is for those who make slices ahead, and calls `done` in the same way.
+
+  struct Loaded {
+    Recipe recipe;
+    std::shared_ptr<const Program> program;
+  };
+  // Makes the recipes' families standing ones, and makes or loads their slices of these partitions.
+  void build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done);
+  // Brings the partition's files up to the slices that the standing families have in memory.
+  void save(PartitionId partition, Task done);
+  // No family is standing any more, until further orders make it so.
+  void end_standing();
+  const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
 
  private:
-  struct Known {
-    std::shared_ptr<Family> family;
-    Instant asked;
-    // Of its orders with long windows: how many, all that they covered, and how the longest was summed.
-    std::uint32_t long_orders = 0;
-    Range covered;
-    std::uint64_t longest = 0;
-    bool abridges = false;
-  };
   struct Pending {
     SliceOrder order;
-    Bytes family_name;
     Done done;  // Null once it has been called.
-    int stalls = 0;
+    int waits = 0;
     Loop::TimerId expiry = 0;
   };
 
-  Known* family_of(const Setup& setup, Question& question, std::optional<Band>& band, const rows::Shape& shape);
-  Known& add_family(const Job& job, const Question& question, const rows::Shape& shape);
-  void drop_families(absl::FunctionRef<bool(const Known&)> unwanted);
-  void note_habit(const Pending& pending);
-  double rows_of(const Setup& setup, Range window) const;
+  std::optional<Served> reason_against(const Setup& setup) const;
+  void run_plainly(Pending& pending, Served reason);
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
-  void wait_for_builder(std::shared_ptr<Pending> pending, const Stalled& stalled);
+  void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);
+  void start_tending();
   void tend();
 
   Env& env_;
@@ -68,14 +60,10 @@ class Slicer {
   std::function<void(Setup, Done)> run_plainly_;
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
-  Bands bands_{shelf_->sizes};
-  std::map<Bytes, Known> families_;  // By name.
-  std::uint64_t family_bytes_ = 0;
-  std::uint64_t last_family_ = 0;
   Timer tender_;
   bool tending_ = false;
+  std::uint64_t purges_ = 0;  // Calls of end_standing().
   prometheus::Counter& orders_;
-  prometheus::Counter& band_orders_;
   prometheus::Counter& waits_;
   prometheus::Gauge& size_gauge_;
 };

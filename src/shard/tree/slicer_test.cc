@@ -11,10 +11,7 @@ constexpr std::uint32_t kRoutes = 6;
 constexpr std::uint32_t kTotals = 0;
 constexpr std::uint32_t kSums = 1;
 
-void slice_by(Host& host, std::uint32_t slice_rows) {
-  host.world().limits().table_copy_bytes = 0;
-  host.world().limits().slice_rows = slice_rows;
-}
+void slice_by(Host& host, std::uint32_t slice_rows) { host.world().limits().slice_rows = slice_rows; }
 
 std::uint64_t seeds_or(std::uint64_t usual) {
   const char* const seeds = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe)
@@ -82,13 +79,13 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
   for (const int count : reused) EXPECT_GT(count, 500);
   for (const char* probe :
        {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
-        "slices.bounds_too_loose", "slices.leaders_learnt", "slices.evicted", "slices.order_waited",
-        "slices.changes_forgotten", "slices.history_replaced", "slices.fixed_window_recalled", "slices.rows_taken"}) {
+        "slices.bounds_too_loose", "slices.contenders_looked_up", "slices.evicted", "slices.order_waited",
+        "slices.changes_forgotten", "slices.history_replaced", "slices.window_moved"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }
 
-// Their leaves are made side by side, and those of the family with the most odd windows from finer slices.
+// The slices of their blocks are made side by side.
 // Up to `repeats` orders of each burst may have to be ordered once more.
 void start_families_together(std::uint64_t seed, int repeats) {
   SCOPED_TRACE(seed);
@@ -116,8 +113,7 @@ TEST(Slices, OneRepeatOfAnOrderIsEnough) {
 
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
   for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
-  for (const char* probe : {"slices.leaf_shared", "slices.leaf_made_finely"})
-    EXPECT_GT(probe_counter(probe), 0) << probe;
+  for (const char* probe : {"slices.block_shared"}) EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
 // The rows that the function got.
@@ -148,7 +144,7 @@ std::string random_threshold(Host& host, std::uint64_t kind) {
   }
 }
 
-TEST(Slices, BandsAndPagesGiveWhatAScanGivesWhileRowsChange) {
+TEST(Slices, SheetsGiveWhatAScanGivesWhileRowsChange) {
   int orders = 0;
   int reused = 0;
   for (std::uint64_t seed = 1; seed <= seeds_or(50) && !HasFailure(); ++seed) {
@@ -171,12 +167,12 @@ TEST(Slices, BandsAndPagesGiveWhatAScanGivesWhileRowsChange) {
     }
   }
   EXPECT_GT(reused, orders / 4);
-  for (const char* probe : {"slices.band_cut", "slices.band_read", "slices.page_read"}) {
+  for (const char* probe : {"slices.sheet_sliced", "slices.sheet_read"}) {
     EXPECT_GT(probe_counter(probe), 100) << probe;
   }
 }
 
-TEST(Slices, AThresholdThatNeverRepeatsCostsABand) {
+TEST(Slices, AThresholdThatNeverRepeatsCostsAStepOfEachSheet) {
   Host host(1);
   slice_by(host, 4096);
   std::uint64_t rows = 0;
@@ -188,7 +184,7 @@ TEST(Slices, AThresholdThatNeverRepeatsCostsABand) {
     if (step >= 0) rows += read;
   }
   // Half of the rows match.
-  EXPECT_LT(rows / 100, kSpan / 10);
+  EXPECT_LT(rows / 100, kSpan / 7);
 }
 
 TEST(Slices, AWindowCostsItsEdgesAndACorrectionWhatItTouches) {
@@ -211,6 +207,7 @@ TEST(Slices, AWindowCostsItsEdgesAndACorrectionWhatItTouches) {
 TEST(Slices, ThoseOfAPartitionOutliveAChangeOfTheHostsPartitions) {
   Host host(1);
   slice_by(host, 256);
+  host.make_cold();
   const Job job = last_rows(host, kTotals, kSpan);
   for (int i = 0; i < 3; ++i) rows_read(host, job);
   const double waits = host.count("slice_waits_total");
@@ -222,9 +219,13 @@ TEST(Slices, AFamilyWhoseSlicesDoNotFitIsScanned) {
   Host host(1);
   slice_by(host, 4);
   host.world().limits().partial_cache_bytes = 16_KiB;
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 4;
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
   const Job job = last_rows(host, kTotals, kSpan);
   for (int i = 0; i < 3; ++i) EXPECT_EQ(rows_read(host, job), kSpan);
-  EXPECT_EQ(host.count("slice_waits_total"), 1);
+  const double waits = host.count("slice_waits_total");
+  EXPECT_EQ(rows_read(host, job), kSpan);
+  EXPECT_TRUE(waits > 0 && host.count("slice_waits_total") == waits);
 }
 
 TEST(Slices, ALoweredCapCountsTheRowsThatMatch) {
@@ -250,7 +251,7 @@ TEST(Slices, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
 
 TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
   constexpr std::uint32_t kNames = 10;
-  const std::uint64_t taken_before = probe_counter("slices.texts_taken");
+  const std::uint64_t abridged_before = probe_counter("slices.abridged");
   for (std::uint64_t seed = 1; seed <= seeds_or(12) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
@@ -260,7 +261,7 @@ TEST(Slices, OfTopsByStringsGiveWhatAScanGives) {
       host.expect_same_with_runner(Host::job_for(kNames, R"("k":1)" + random_window(host, kSpan)), host.versions());
     }
   }
-  EXPECT_GT(probe_counter("slices.texts_taken"), taken_before);
+  EXPECT_GT(probe_counter("slices.abridged"), abridged_before);
 }
 
 TEST(Slices, ServeTopsOfLikeSizes) {
@@ -273,6 +274,116 @@ TEST(Slices, ServeTopsOfLikeSizes) {
       EXPECT_GT(host.expect_same_with_runner(job_with(k), host.versions()).cached_rows, 0) << route;
     host.expect_same_with_runner(job_with(9), host.versions());
   }
+}
+
+TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
+  const std::uint64_t before = probe_counter("slices.made_from_a_stricter");
+  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, 64);
+    host.make_cold();
+    std::vector<Job> jobs(24);
+    for (Job& job : jobs)
+      job = Host::job_for(seed % kRoutes, R"("k":2)" + random_threshold(host, seed / kRoutes + host.below(2)));
+    host.expect_same_in_a_burst(jobs, INT_MAX);
+  }
+  EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);
+}
+
+std::map<std::string, Bytes> slice_files(Host& host) {
+  std::map<std::string, Bytes> files;
+  for (const std::string& path : host.world().host(NodeId(1)).disk().paths("groups/"))
+    files[path] = read_file(host.env().disk, path).value();
+  return files;
+}
+
+TEST(Slices, FilesOfAnyAgeOrDamageGiveWhatAScanGives) {
+  constexpr std::array<std::uint32_t, 8> kRowRoutes{0, 1, 2, 3, 4, 5, 7, 10};
+  const std::uint64_t read_before = probe_counter("slices.file_read");
+  for (std::uint64_t seed = 1; seed <= seeds_or(16) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({16, 128}));
+    std::map<std::string, std::vector<Bytes>> earlier;
+    for (int step = 0; step < 8 && !HasFailure(); ++step) {
+      host.make_cold();
+      for (int i = 0; i < 5; ++i)
+        host.expect_same_with_runner(Host::job_for(kRowRoutes[seed % 8], R"("k":2)" + random_window(host, kSpan)),
+                                     host.versions());
+      host.world().run_for(11min);
+      host.keep_slices();
+      host.lose_memory();
+      for (auto [path, bytes] : slice_files(host)) {
+        earlier[path].push_back(bytes);
+        const std::int64_t fault = bytes.empty() ? -1 : host.below(6);
+        if (fault == 0) bytes.resize(host.below(std::ssize(bytes)));
+        if (fault == 1) bytes[host.below(std::ssize(bytes))] ^= 4;
+        if (fault == 2) bytes = earlier.begin()->second.back();
+        if (fault == 3) bytes = host.random().pick(earlier[path]);
+        ASSERT_TRUE(write_file(host.env().disk, path, bytes));
+      }
+      for (int i = 0; i < 10; ++i) change_rows(host, 0.6);
+    }
+  }
+  EXPECT_GT(probe_counter("slices.file_read"), read_before + 50);
+  EXPECT_GT(probe_counter("slices.file_refused"), 10);
+}
+
+TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
+  constexpr std::uint32_t kNames = 10;
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  const Job totals = Host::job_for(kTotals, R"("k":40)");
+  const Job names = Host::job_for(kNames, R"("k":2)");
+  for (int i = 0; i < 3; ++i) rows_read(host, totals), rows_read(host, names);
+  host.keep_slices();
+  host.lose_memory();
+  EXPECT_EQ(rows_read(host, totals), 0);
+
+  for (int i = 0; i < 3; ++i) rows_read(host, names);
+  const auto named_accounts = [&] {
+    host.keep_slices();
+    std::set<std::int64_t> accounts;
+    const auto files = slice_files(host);
+    for (std::int64_t account = 100; account < 900; ++account) {
+      const std::string name = std::string(account % 23, '#') + std::to_string(account);
+      const auto has_it = [&](const auto& file) { return file.second.contains(name); };
+      // No shorter name starts like it.
+      if (account % 23 > std::max(account / 10 % 23, account / 100) && std::ranges::any_of(files, has_it))
+        accounts.insert(account);
+    }
+    return accounts;
+  };
+  const std::set<std::int64_t> erased = named_accounts();
+  ASSERT_FALSE(erased.empty());
+  for (const std::int64_t account : erased) host.erase_account(account);
+  host.world().run_for(11min);
+  for (const std::int64_t account : named_accounts()) EXPECT_FALSE(erased.contains(account)) << account;
+}
+
+TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler());
+  Families families{Sizes(host.world().limits())};
+  const auto version = host.versions()[0];
+  const Moment::Member member{PartitionId(0), version, version->find(kTable)};
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  const auto [family, window] = families.question_of(*program(), job, *member.table->layout->shape, {}, 1min).value();
+  const auto build = [&] {
+    const std::uint64_t before = probe_counter("slices.building_abandoned");
+    builder.build({{{family, program(), job, window}, member}}, Builder::Pace::urgent, host.env().loop.now() - 1us,
+                  [] {});
+    host.world().run_for(1min);
+    return probe_counter("slices.building_abandoned") - before;
+  };
+  EXPECT_EQ(build(), 1);
+  family->count_orders(Family::kOrdersToRepeat);
+  EXPECT_EQ(build(), 0);
 }
 
 TEST(Slices, StayWithinTheirBudget) {

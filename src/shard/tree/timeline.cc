@@ -112,7 +112,7 @@ std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members membe
   known.reached = now;
   if (known.timeline && known.timeline.get() != outdated) return known.timeline;
   auto timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
-  if (members.size() > 1) make_room();
+  make_room();
   return timeline;
 }
 
@@ -123,19 +123,10 @@ Scope Timelines::reach(TableId table, Timeline::Members members, std::span<const
   }
 }
 
-Scope Timelines::reach_alone(TableId table, const Moment::Member& member, std::span<const std::uint32_t> columns,
-                             Instant now) {
-  Scope scope = reach(table, {&member, 1}, columns, now);
-  if (scope.moment->members()[0].version != member.version) {
-    scope.moment = std::make_shared<const Moment>(std::vector{member}, scope.moment.get());
-  }
-  return scope;
-}
-
 void Timelines::make_room() {
   std::map<TableId, std::vector<decltype(known_)::iterator>> sets;
   for (auto each = known_.begin(); each != known_.end(); ++each) {
-    if (each->first.partitions.size() > 1) sets[each->first.table].push_back(each);
+    sets[each->first.table].push_back(each);
   }
   for (const auto& [table, of_table] : sets) {
     const auto reached = [](auto each) { return each->second.reached; };
@@ -145,12 +136,6 @@ void Timelines::make_room() {
 
 std::vector<std::pair<Timelines::Name, std::shared_ptr<Timeline>>> Timelines::keep_since(Instant then) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, known] : known_) {
-    for (const PartitionId partition : name.partitions) {
-      const auto alone = known_.find({name.table, {partition}});
-      if (alone != known_.end()) alone->second.reached = std::max(alone->second.reached, known.reached);
-    }
-  }
   std::erase_if(known_, [then](const auto& each) { return each.second.reached < then; });
   std::vector<std::pair<Name, std::shared_ptr<Timeline>>> kept;
   for (const auto& [name, known] : known_) kept.emplace_back(name, known.timeline);

@@ -8,8 +8,8 @@
 
 namespace th::slices {
 
-// Follows one table in some partitions: their newest moment, and the changes that led to it. Slices belong to a
-// timeline, and each has a position on it. Safe from any thread.
+// Follows one table in some partitions: their newest moment, and the changes that led to it. Sheets and the
+// sums of windows belong to a timeline, and each has a position on it. Safe from any thread.
 class Timeline {
  public:
   using Members = std::span<const Moment::Member>;
@@ -49,8 +49,7 @@ struct Scope {
   std::shared_ptr<const Moment> moment;
 };
 
-// A node's timelines: one for each set of partitions that orders come for, and one for each partition that has slices
-// of its own. Safe from any thread.
+// A node's timelines: one for each set of partitions that orders come for. Safe from any thread.
 class Timelines {
  public:
   struct Name {
@@ -61,16 +60,10 @@ class Timelines {
 
   // Null if there is none. Otherwise it counts as reached.
   std::shared_ptr<Timeline> find(const Name& name, Instant now);
-  // At whatever moment it has. It starts a timeline if there is none.
-  std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
-                                 const Timeline* outdated = nullptr);
   // At least as new as the members. It starts a timeline if none has their history.
   Scope reach(TableId table, Timeline::Members members, std::span<const std::uint32_t> columns, Instant now);
-  // At exactly this version.
-  Scope reach_alone(TableId table, const Moment::Member& member, std::span<const std::uint32_t> columns, Instant now);
 
-  // Ends those that were last reached before then, unless they are of one partition that a longer-lived one has.
-  // Returns the others.
+  // Ends those that were last reached before then, and returns the others.
   std::vector<std::pair<Name, std::shared_ptr<Timeline>>> keep_since(Instant then);
   void end(const Name& name, const Timeline& timeline);
 
@@ -80,6 +73,8 @@ class Timelines {
     Instant reached;
   };
 
+  std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
+                                 const Timeline* outdated = nullptr);
   void make_room();
 
   mutable std::mutex mutex_;

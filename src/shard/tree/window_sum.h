@@ -1,111 +1,80 @@
 #pragma once
 
-#include "shard/tree/bands.h"
-#include "shard/tree/pager.h"
-#include "shard/tree/row_sum.h"
+#include "shard/tree/sheet_sum.h"
 
 namespace th::slices {
 
-// One worker's turn at the partial of a window. It takes the slices that there are, brings them to the scope's moment,
-// and makes and keeps those that are missing, the newest first. One thread.
+// More slices than one turn may make.
+struct Lack {
+  struct In {
+    Moment::Member member;
+    Wanted wanted;
+  };
+
+  std::shared_ptr<Family> family;
+  std::vector<In> partitions;
+};
+
+// One worker's turn at the partial of a window in some partitions. It moves the kept sum of a window that is nearly the
+// same, or else adds the window up from sheets and from the partitions' trees. One thread.
 class WindowSum {
  public:
   struct Setup {
-    Family& family;
-    const Program& program;
-    const abi::Budget& budget;
-    Instant deadline;
-    double allowance_rows = 0;   // It stops once it has read this many for new slices.
-    const Band* band = nullptr;  // Its rows are added to the family's.
-    rows::PassingPages* shared_pages = nullptr;
-    bool stands_by =
-        false;  // No order has asked for the window here, so the children of its slices are not needed yet.
-  };
-  // The slice at which it stopped, which has to be made from rows. No later one is missing, and no work is lost.
-  struct Stall {
-    std::shared_ptr<Timeline> timeline;
-    Range leaf;
-    double rows = 0;  // About.
-
-    bool operator==(const Stall& other) const {
-      return timeline == other.timeline && leaf.min == other.leaf.min && leaf.max == other.leaf.max;
-    }
+    std::shared_ptr<Family> family;
+    Scope scope;  // Without a timeline, it takes only the partitions' trees, and counts the rows of each.
+    Range window;
+    std::span<const abi::Rank> ranks;
+    Proof proof = Proof::alone;
   };
 
-  // `scope` tells how large the table is.
-  WindowSum(Shelf& shelf, const Scope& scope, Setup setup);
+  struct Rows {
+    std::uint64_t matching = 0;
+    std::uint64_t read = 0;
+  };
 
-  // Abridges tops from now on, if the family has any. It may first have to sample the scope.
-  Result<> abridge(const Scope& scope, Range window);
-  void stop_abridging() { rosters_ = nullptr; }
-  const Rosters* rosters() const { return rosters_.get(); }
+  // The work outlives it.
+  WindowSum(Work& work, Setup setup);
 
-  // After an error, either stall() is set or the window cannot be had from slices.
-  Result<Slice> sum(const Scope& scope, Range window);
-  // See fixed_windows.cc. `whole` is a sum() without rosters.
-  Result<std::optional<Slice>> recall(const Scope& scope, Range window, std::span<const abi::Rank> ranks);
-  void remember(const Scope& scope, Range window, std::span<const abi::Rank> ranks, const Slice& whole);
-  void forget(const Scope& scope, Range window);
-  // Only makes the slices that sum() needs.
-  Result<> prepare(const Scope& scope, Range window);
-  // For a caller who makes a stall's leaf by itself. There is nothing to begin if it is made.
-  Result<std::optional<RowSum>> begin_leaf(const Scope& scope, Range leaf);
-  Result<> end_leaf(const Scope& scope, Range leaf, RowSum& rows);
-  // Whether that caller is to make the leaf's children instead, which have about this many rows each.
-  bool wants_fine_slices(double rows) const {
-    return fine_ && rows >= Sizes::kRowsLikeAnInvocation && is_worth_keeping(rows);
-  }
+  // If it is abridged, its winners are clear. After an error, either lack() is set or the window cannot be had this
+  // way.
+  Result<Shared> sum();
+  Result<Shared> whole();
 
-  const Scope& member_scope(const Scope& scope, std::size_t member);
-  const std::optional<Stall>& stall() const { return stall_; }
-  std::uint64_t rows_read() const { return runner_.rows(); }
+  std::optional<Lack>& lack() { return lack_; }
+  // By member, if the scope has no timeline.
+  std::span<const Rows> rows() const { return rows_; }
 
  private:
-  using Shared = std::shared_ptr<const Slice>;
-  // What a range adds up from.
-  struct Terms {
-    absl::InlinedVector<Shared, 16> slices;
-    Stretches newer;  // Rows that the slices lack.
-    absl::InlinedVector<Range, 2> edges;
+  struct Plan {
+    std::vector<Terms> of_members;  // Empty if the sheets have it all.
+    Terms of_sheets;
+    double unsliced_rows = 0;
   };
 
-  SliceStore::Key key_of(const Scope& scope, Range range, bool abridged) const;
-  bool is_worth_keeping(double rows) const;
-  bool is_quick_to_scan(double rows) const;
-  Level lowest_base_level(const Moment& moment) const;
-  std::size_t owners_of(const Moment& moment, Level level) const;
-  Result<> add_inside(const Scope& scope, Range range, Level level, int tiers, Terms& sum);
-  Result<bool> add_neighbour(const Scope& scope, Range inside, Level level, Terms& terms);
-  Result<> cover(const Scope& scope, Range range, Level level, Terms& terms);
-  Result<> add_slices(const Scope& scope, Range slices, Level level, Terms& terms);
-  Result<> add_slice(const Scope& scope, Range range, Level level, Terms& sum);
-  Result<bool> add_kept(const Scope& scope, Range range, Terms& terms);
-  std::pair<SliceStore::Key, SliceStore::Found> find(const Scope& scope, Range range) const;
-  Result<Shared> patched(const Scope& scope, const Shared& old, ChangeLog::Patch patch, const Rosters* rosters);
-  void slight_children(const Scope& scope, Range range, Level level);
-  Shared keep(const Scope& scope, Range range, Slice made, double rows, double cost_rows);
-  Result<Slice> add_up(const Scope& scope, Terms terms, Range banded = {});
-  Result<Slice> plus(const Slice& base, const Slice& further, const Rosters* rosters) const;
+  Shared find_kept();
+  Result<Shared> move_kept();
+  Result<> add_between(Range orders, Terms& terms);
+  Result<Plan> plan(const std::shared_ptr<Family>& family, Using slices);
+  Result<std::unique_ptr<Total>> add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices);
+  Result<Shared> settle_whole(Total& total);
+  Result<std::unique_ptr<Total>> whole_total();
+  bool is_clear(const Slice& slice) const;
+  Shared keep(Slice slice);
 
+  Work& work_;
   Shelf& shelf_;
-  const Sizes& sizes_;
   const Setup setup_;
-  const ScanSpec& input_;
-  rows::PassingPages own_pages_{rows::PassingPages::Holding::none};
-  StageRunner runner_;
-  Pager pager_{shelf_};
-  const bool fine_ = !setup_.stands_by && sizes_.many >= Sizes::kRowsLikeAnInvocation &&
-                     setup_.family.deserves_fine_slices(shelf_.odd_windows);
-  double edge_rows_ = sizes_.edge;  // Smaller slices are not used.
-  std::shared_ptr<const Rosters> rosters_;
-  std::vector<Scope> member_scopes_;
-  std::optional<Slice> blank_;  // Of no rows.
-  bool slides_ = false;         // The family has had a window of just this length before.
-  // Whole tallies of a short window, in a family whose longer ones are abridged. A second tree of slices for those
-  // would take more memory than the first, so it has nothing above the leaves, and those only if they are small.
-  bool scans_ = false;
-  double spent_rows_ = 0;
-  std::optional<Stall> stall_;
+  const Moment& moment_;
+  const Form& form_;
+  Range window_;  // Without an end that no row lies beyond.
+  SliceStore::Key key_;
+  std::uint64_t key_width_ = 1;  // Its ends are multiples of this.
+  bool has_crossed_ = false;     // The kept sum was under another key.
+  SheetSum sheets_;
+  std::vector<Wanted> wanted_;  // By member, and then for the sheets. Empty if no key is.
+  bool visited_ = false;        // Some plan has taken the partitions' trees.
+  std::optional<Lack> lack_;
+  std::vector<Rows> rows_;
 };
 
 }  // namespace th::slices

@@ -1,0 +1,224 @@
+#include "shard/tree/keeper.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/metrics.h"
+
+namespace th::slices {
+namespace {
+
+constexpr const char* kPath = "cluster/habits";
+constexpr std::uint32_t kFormat = 2;
+// Time for a node to load its services and catch up.
+constexpr Duration kFirstRoundAfter = 1s;
+// A busy partition fills a block in minutes, so a new leader lacks at most one.
+constexpr Duration kBetweenRounds = 10s;
+constexpr Duration kAskTimeout = 500ms;
+// For this long after a purge, a node learns nothing from its peers, whom the same purge may not have reached yet.
+constexpr Duration kDeafAfterForgetting = 1min;
+
+bool reads_alike(const abi::Stage& a, const abi::Stage& b) {
+  return a.name == b.name && b.shape == abi::Shape::row && encode(a.inputs) == encode(b.inputs);
+}
+
+}  // namespace
+
+Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Slicer& slicer)
+    : env_(env),
+      bus_(bus),
+      replicas_(replicas),
+      artifacts_(artifacts),
+      slicer_(slicer),
+      shelf_(*slicer.shelf()),
+      started_(env.loop.now()),
+      next_round_(env.loop),
+      rounds_(env.metrics.counter("slice_rounds_total",
+                                  "Passes that made the slices of repeated calls ahead on every replica here")),
+      cold_gauge_(env.metrics.gauge("slice_cold_replicas",
+                                    "Replicas that have yet to make or load the slices of some repeated call")),
+      files_gauge_(env.metrics.gauge("slice_file_bytes", "Disk held by slices")) {
+  saved_ = read_sealed(env.disk, kPath, kFormat).value_or(encode(std::vector<Recipe>()));
+  inherited_ = decode<std::vector<Recipe>>(saved_).value_or(std::vector<Recipe>());
+  for (Recipe& recipe : inherited_) recipe.idle_us = 0;
+  bus.serve<AskRecipes>(
+      [this](NodeId /*from*/, AskRecipes /*ask*/, Done<AskRecipes::Reply> reply) { reply(recipes()); });
+  bus.serve<ForgetSlices>(
+      [this](NodeId /*from*/, ForgetSlices /*order*/, Done<bool> done) { forget(std::move(done)); });
+  artifacts.on_successor(std::bind_front(&Keeper::prepare_successor, this));
+  next_round_.start(kFirstRoundAfter, [this] { start_round(); });
+}
+
+bool Keeper::is_warm(PartitionId partition) const {
+  const auto found = warm_for_.find(partition);
+  return found != warm_for_.end() ? found->second == shelf_.families.edition() : recipes().empty();
+}
+
+std::vector<PartitionId> Keeper::held_partitions() const {
+  std::vector<PartitionId> held;
+  for (const GroupId group : replicas_.groups()) {
+    if (kind_of(group) == GroupKind::partition) held.push_back(partition_of(group));
+  }
+  std::ranges::sort(held);
+  return held;
+}
+
+std::vector<Recipe> Keeper::recipes() const {
+  std::vector<Recipe> all;
+  std::set<Bytes> jobs;
+  for (auto& [family, recipe] : shelf_.families.standing(env_.loop.now())) {
+    if (!inherited_.empty()) jobs.insert(encode(recipe.job));
+    all.push_back(std::move(recipe));
+  }
+  std::ranges::copy_if(inherited_, std::back_inserter(all),
+                       [&](const Recipe& each) { return jobs.insert(encode(each.job)).second; });
+  return all;
+}
+
+void Keeper::build(std::vector<Recipe> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done) {
+  std::vector<Slicer::Loaded> loaded;
+  for (Recipe& recipe : recipes) {
+    if (auto program = artifacts_.find(recipe.job.native)) loaded.push_back({std::move(recipe), std::move(program)});
+  }
+  loaded.empty() ? done() : slicer_.build(std::move(loaded), std::move(partitions), pace, std::move(done));
+}
+
+void Keeper::warm(const std::vector<PartitionId>& partitions, Builder::Pace pace, Task done) {
+  // Inherited families become standing ones on the way.
+  const auto edition = inherited_.empty() ? std::optional(shelf_.families.edition()) : std::nullopt;
+  build(recipes(), partitions, pace, [this, partitions, edition, done = std::move(done)]() mutable {
+    for (const PartitionId partition : partitions) warm_for_[partition] = edition.value_or(shelf_.families.edition());
+    done();
+  });
+}
+
+bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
+  std::erase_if(coming_, [&](const auto& each) { return !contains(partitions, each.first); });
+  const Instant now = env_.loop.now();
+  const auto preparation = std::make_shared<Preparation>(now);
+  std::vector<PartitionId> unprepared;
+  for (const PartitionId partition : partitions) {
+    if (coming_.try_emplace(partition, preparation).second) unprepared.push_back(partition);
+  }
+  if (!unprepared.empty()) {
+    ask_for_recipes(unprepared[0], [this, unprepared, preparation] {
+      warm(unprepared, Builder::Pace::urgent, [preparation] { preparation->done = true; });
+    });
+  }
+  return std::ranges::any_of(coming_, [&](const auto& each) {
+    return !each.second->done && now < each.second->began + env_.limits.slicing_patience;
+  });
+}
+
+// A node that leads nothing sees no orders.
+void Keeper::ask_for_recipes(PartitionId partition, Task done) {
+  const NodeId leader = replicas_.hint(group_of(partition)).leader;
+  const bool leads =
+      std::ranges::any_of(held_partitions(), [this](PartitionId each) { return replicas_.leads(group_of(each)); });
+  if ((leads && !recipes().empty()) || !leader || leader == env_.self) return done();
+  bus_.ask(leader, AskRecipes{}, kAskTimeout, [this, done = std::move(done)](Result<AskRecipes::Reply> theirs) mutable {
+    if (theirs && !theirs->empty() && env_.loop.now() >= deaf_until_) inherited_ = *std::move(theirs);
+    done();
+  });
+}
+
+void Keeper::prepare_successor(const Digest& live, const Digest& next, Task done) {
+  const auto old_program = artifacts_.find(live);
+  const auto new_program = artifacts_.find(next);
+  if (!old_program || !new_program) return done();
+  std::vector<Recipe> carried;
+  for (auto& [family, recipe] : shelf_.families.standing(env_.loop.now())) {
+    if (recipe.job.native != live) continue;
+    const std::vector<abi::Stage>& stages = new_program->manifest().stages;
+    const auto heir = std::ranges::find_if(stages, [&](const abi::Stage& stage) {
+      return reads_alike(old_program->manifest().stages[recipe.job.stage], stage);
+    });
+    if (heir == stages.end()) continue;
+    TH_PROBE("slices.made_for_a_deploy");
+    recipe.job.native = next;
+    recipe.job.stage = static_cast<std::uint32_t>(heir - stages.begin());
+    carried.push_back(std::move(recipe));
+  }
+  std::vector<PartitionId> led = held_partitions();
+  std::erase_if(led, [this](PartitionId partition) { return !replicas_.leads(group_of(partition)); });
+  build(std::move(carried), std::move(led), Builder::Pace::urgent, std::move(done));
+}
+
+void Keeper::start_round() {
+  const auto lacks_artifact = [this](const Recipe& recipe) { return artifacts_.find(recipe.job.native) == nullptr; };
+  shelf_.families.unseat_if(lacks_artifact);
+  awaits_artifacts_ =
+      env_.loop.now() < started_ + env_.limits.slicing_patience && std::ranges::any_of(inherited_, lacks_artifact);
+  std::vector<PartitionId> partitions = held_partitions();
+  // From the back: first those that it leads.
+  const auto led =
+      std::ranges::stable_partition(partitions, [this](PartitionId each) { return !replicas_.leads(group_of(each)); });
+  if (partitions.empty() || !led.empty()) return continue_round(std::move(partitions));
+  ask_for_recipes(partitions[0], [this, partitions] { continue_round(partitions); });
+}
+
+// One partition at a time, so that its families share the decoding of its rows.
+void Keeper::continue_round(std::vector<PartitionId> partitions) {
+  cold_gauge_.Set(
+      static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
+  may_have_files_ = may_have_files_ || !recipes().empty();
+  if (partitions.empty() || !may_have_files_) return end_round();
+  const PartitionId partition = partitions.back();
+  partitions.pop_back();
+  const bool is_urgent = replicas_.leads(group_of(partition)) && !inherited_.empty();
+  warm({partition}, is_urgent ? Builder::Pace::urgent : Builder::Pace::gentle,
+       [this, partition, partitions = std::move(partitions)] {
+         Task go_on = [this, partitions] { continue_round(partitions); };
+         // It would take the files of families whose artifacts are still being loaded for leftovers.
+         awaits_artifacts_ ? next_round_.start(0us, std::move(go_on)) : slicer_.save(partition, std::move(go_on));
+       });
+}
+
+void Keeper::end_round() {
+  const bool awaits = awaits_artifacts_;
+  if (!awaits) inherited_.clear();
+  std::vector<Recipe> all = recipes();
+  for (Recipe& recipe : all) recipe.idle_us = 0;
+  if (Bytes bytes = encode(all); bytes != saved_ && !saving_ && !awaits)
+    write(std::move(bytes), [](const Result<>&) {});
+  if (!all.empty()) rounds_.Increment();
+  if (std::exchange(may_have_files_, !all.empty() || shelf_.files.size_bytes() > 0)) {
+    std::vector<PartitionId> held = held_partitions();
+    std::erase_if(warm_for_, [&](const auto& each) { return !std::ranges::binary_search(held, each.first); });
+    offload(
+        env_, Pool::storage, [shelf = slicer_.shelf(), held = std::move(held)] { shelf->files.keep_track_of(held); },
+        [this] { files_gauge_.Set(static_cast<double>(shelf_.files.size_bytes())); });
+  }
+  next_round_.start(awaits ? kFirstRoundAfter : kBetweenRounds, [this] { start_round(); });
+}
+
+void Keeper::forget(Done<bool> done) {
+  slicer_.end_standing();
+  inherited_.clear();
+  deaf_until_ = env_.loop.now() + kDeafAfterForgetting;
+  if (saving_) return forgetting_.push_back(std::move(done));
+  write(encode(std::vector<Recipe>()), [this, done = std::move(done)](const Result<>& written) mutable {
+    if (!written) return done(std::unexpected(written.error()));
+    offload(
+        env_, Pool::storage,
+        [shelf = slicer_.shelf()]() -> Result<bool> {
+          TH_TRY(shelf->files.remove_all());
+          return true;
+        },
+        std::move(done));
+  });
+}
+
+void Keeper::write(Bytes recipes, Done<> done) {
+  saving_ = true;
+  saved_ = recipes;
+  offload(
+      env_, Pool::storage,
+      [&disk = env_.disk, recipes = std::move(recipes)] { return write_sealed(disk, kPath, kFormat, recipes); },
+      [this, done = std::move(done)](Result<> written) mutable {
+        saving_ = false;
+        done(std::move(written));
+        for (Done<bool>& waiting : std::exchange(forgetting_, {})) forget(std::move(waiting));
+      });
+}
+
+}  // namespace th::slices

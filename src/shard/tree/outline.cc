@@ -1,0 +1,119 @@
+#include "shard/tree/outline.h"
+
+#include "base/check.h"
+#include "base/hash.h"
+
+namespace th::slices {
+namespace {
+
+// As much as the slice of a top takes. The scrub rewrites a block with dead rows once an hour.
+constexpr std::size_t kMostListedDead = 1024;
+// A group has four children on average, at which a window has about as many parts as a correction has to add up.
+constexpr int kBitsOfALevel = 2;
+constexpr std::size_t kLevels = 64 / kBitsOfALevel + 1;
+
+std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
+  return rows::mix_key(rows::mix_key(hash, 1), static_cast<std::int64_t>(more));
+}
+
+}  // namespace
+
+Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes& sizes, const Outline* earlier)
+    : layout_(layout), least_block_(sizes.least_block) {
+  const auto blocks = static_cast<std::uint32_t>(layout->segments.size());
+  parts_.reserve(2 * std::size_t{blocks});
+  for (const rows::Segment& segment : layout->segments) add_block(segment, earlier);
+
+  std::array<std::vector<std::uint32_t>, kLevels> open;
+  std::array<std::int64_t, 2> last_starts{INT64_MIN, INT64_MIN};
+  for (std::uint32_t block = 0; block < blocks; ++block) {
+    // A block of corrections reaches far back, and no window would contain its groups.
+    if (parts_[block].rows < least_block_ || parts_[block].orders.min < std::ranges::min(last_starts)) {
+      roots_.push_back(block);
+      continue;
+    }
+    last_starts = {last_starts[1], parts_[block].orders.min};
+    open[0].push_back(block);
+    for (int level = 0; level < std::countr_zero(parts_[block].name) / kBitsOfALevel; ++level) {
+      open[level + 1].push_back(add_group(open[level]));
+      open[level].clear();
+    }
+  }
+  for (const std::vector<std::uint32_t>& level : open) roots_.insert(roots_.end(), level.begin(), level.end());
+}
+
+void Outline::add_block(const rows::Segment& segment, const Outline* earlier) {
+  static const DeadList kNone = std::make_shared<std::vector<std::uint32_t>>();
+  const auto at = static_cast<std::uint32_t>(parts_.size());
+  Part& part = parts_.emplace_back(Part{.name = mixed(segment.block->summary().sum, segment.rows),
+                                        .orders = segment.order,
+                                        .rows = segment.rows,
+                                        .segment = at,
+                                        .dead = kNone});
+  if (!dead_.emplace_back(segment.dead)) return;
+  if (earlier != nullptr && at < earlier->dead_.size() && earlier->dead_[at] == segment.dead) {
+    std::tie(part.stamp, part.dead) = std::tie(earlier->parts_[at].stamp, earlier->parts_[at].dead);
+    return;
+  }
+  std::vector<std::uint32_t> dead;
+  segment.dead->list(0, dead);
+  part.stamp = checksum({reinterpret_cast<const char*>(dead.data()), std::span(dead).size_bytes()});
+  part.dead = dead.size() <= kMostListedDead ? std::make_shared<std::vector<std::uint32_t>>(std::move(dead)) : nullptr;
+}
+
+std::uint32_t Outline::add_group(std::span<const std::uint32_t> children) {
+  TH_CHECK(!children.empty());
+  if (children.size() == 1) return children[0];
+  Part group{.children = {children.begin(), children.end()}};
+  for (const std::uint32_t child : children) {
+    group.name = mixed(group.name, parts_[child].name);
+    group.stamp = mixed(group.stamp, parts_[child].stamp);
+    group.orders = group.orders | parts_[child].orders;
+    group.rows += parts_[child].rows;
+  }
+  parts_.push_back(std::move(group));
+  return static_cast<std::uint32_t>(parts_.size() - 1);
+}
+
+Outline::Cover Outline::cover(Range window) const {
+  Cover found;
+  for (const std::uint32_t root : roots_) cover(parts_[root], window, found);
+  std::ranges::sort(found.inside, std::greater(), [](const Part* part) { return std::pair(part->orders.max, part); });
+  return found;
+}
+
+void Outline::cover(const Part& part, Range window, Cover& found) const {
+  if (!window.overlaps(part.orders)) return;
+  if (window.contains(part.orders) && part.rows >= least_block_) return found.inside.push_back(&part);
+  if (part.is_block()) return found.cut.push_back(&part);
+  for (const std::uint32_t child : part.children) cover(parts_[child], window, found);
+}
+
+std::shared_ptr<const Outline> Outlines::of(PartitionId partition, const std::shared_ptr<const rows::Layout>& layout,
+                                            const Sizes& sizes) {
+  const std::pair name(layout->shape->table, partition);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Outline> earlier = latest_[name];
+  if (earlier && earlier->is_of(layout)) return earlier;
+  lock.unlock();
+  auto outline = std::make_shared<const Outline>(layout, sizes, earlier.get());
+  lock.lock();
+  return latest_[name] = std::move(outline);
+}
+
+void Outlines::drop_past() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(latest_, [](const auto& each) { return !each.second || each.second->is_past(); });
+}
+
+Steps::Steps(rows::Run run, std::uint32_t step_rows, std::uint32_t all_rows) : before(run) {
+  TH_CHECK(run.begin <= run.end && run.end <= all_rows && step_rows > 0);
+  const std::uint32_t begin = (run.begin + step_rows - 1) / step_rows * step_rows;
+  const std::uint32_t end = run.end == all_rows ? all_rows : run.end / step_rows * step_rows;
+  if (begin >= end) return;
+  before.end = begin;
+  whole = {begin, end};
+  after = {end, run.end};
+}
+
+}  // namespace th::slices

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <mutex>
+
+#include "rows/version/table_version.h"
+#include "shard/tree/sizes.h"
+
+namespace th::slices {
+
+using rows::Range;
+
+// The dead rows of a block, ascending. Null if they are too many to be worth subtracting.
+using DeadList = std::shared_ptr<const std::vector<std::uint32_t>>;
+
+// The shape of the tree over one layout's blocks, which is the same for all families. Immutable.
+//
+// It is a skip list: a group of level n ends with each block whose name ends in 2n zero bits. So a block that comes or
+// goes changes only the groups above it. If the blocks a to g have 0, 1, 0, 0, 2, 0 and 0 such pairs of bits, the
+// roots are ((a b) (c d e)), f and g.
+class Outline {
+ public:
+  struct Part {
+    bool is_block() const { return children.empty(); }
+
+    std::uint64_t name = 0;   // A hash of its blocks.
+    std::uint64_t stamp = 0;  // A hash of their dead rows.
+    Range orders;
+    std::uint64_t rows = 0;  // Dead ones too.
+    absl::InlinedVector<std::uint32_t, 6> children;
+    std::uint32_t segment = 0;  // Of a block, like the next.
+    DeadList dead;
+  };
+
+  // Each block that overlaps the window is in exactly one of these.
+  struct Cover {
+    absl::InlinedVector<const Part*, 24> inside;  // The largest parts that lie wholly inside, the newest first.
+    absl::InlinedVector<const Part*, 8> cut;      // The blocks that reach outside, and those too small for a slice.
+  };
+
+  // `earlier` is null, or spares listing the dead rows that have not changed.
+  Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes& sizes, const Outline* earlier);
+
+  bool is_of(const std::shared_ptr<const rows::Layout>& layout) const {
+    return !layout_.owner_before(layout) && !layout.owner_before(layout_);
+  }
+  bool is_past() const { return layout_.expired(); }
+
+  // The blocks in the order of the layout, and then the groups.
+  std::span<const Part> parts() const { return parts_; }
+  Cover cover(Range window) const;
+
+ private:
+  void add_block(const rows::Segment& segment, const Outline* earlier);
+  std::uint32_t add_group(std::span<const std::uint32_t> children);
+  void cover(const Part& part, Range window, Cover& found) const;
+
+  std::weak_ptr<const rows::Layout> layout_;
+  std::uint32_t least_block_;
+  std::vector<Part> parts_;
+  std::vector<rows::DeadRows> dead_;  // By block.
+  std::vector<std::uint32_t> roots_;
+};
+
+// The latest outline of each table in each partition. Safe from any thread.
+class Outlines {
+ public:
+  std::shared_ptr<const Outline> of(PartitionId partition, const std::shared_ptr<const rows::Layout>& layout,
+                                    const Sizes& sizes);
+  void drop_past();
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<TableId, PartitionId>, std::shared_ptr<const Outline>> latest_;
+};
+
+// A run of rows as whole steps, and what is left before and after them. The last step of all may be short.
+struct Steps {
+  Steps(rows::Run run, std::uint32_t step_rows, std::uint32_t all_rows);
+
+  rows::Run before;  // All of the run, if no step fits.
+  rows::Run whole;
+  rows::Run after;
+};
+
+}  // namespace th::slices

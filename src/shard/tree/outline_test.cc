@@ -1,0 +1,57 @@
+#include "shard/tree/outline.h"
+
+#include "shard/host/test_host.h"
+
+namespace th::slices {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+void list_blocks(const Outline& outline, const Outline::Part& part, std::vector<std::uint32_t>& blocks) {
+  if (part.is_block()) blocks.push_back(part.segment);
+  for (const std::uint32_t child : part.children) list_blocks(outline, outline.parts()[child], blocks);
+}
+
+TEST(Outline, CoversEachBlockOfAWindowOnceWithFewPartsThatOutliveWrites) {
+  Host host(1);
+  Limits& limits = host.world().limits();
+  limits.slice_rows = limits.block_rows = limits.memory_table_rows = 32;
+  for (int i = 0; i < 5 * kSpan; ++i) host.insert(0);
+  const auto layout_now = [&] { return host.versions()[0]->find(kTable)->layout; };
+  const auto layout = layout_now();
+  const Outline outline(layout, Sizes(limits), nullptr);
+  std::size_t parts = 0;
+  std::size_t all_blocks = 0;
+  for (int step = 0; step < 200; ++step) {
+    const Range window{host.below(host.clock() / 2), host.clock() - host.below(host.clock() / 2)};
+    const Outline::Cover cover = outline.cover(window);
+    std::vector<std::uint32_t> blocks;
+    for (const Outline::Part* part : cover.inside) {
+      EXPECT_TRUE(window.contains(part->orders));
+      list_blocks(outline, *part, blocks);
+    }
+    for (const Outline::Part* part : cover.cut) blocks.push_back(part->segment);
+    std::vector<std::uint32_t> expected;
+    for (std::uint32_t at = 0; at < layout->segments.size(); ++at) {
+      if (layout->segments[at].order.overlaps(window)) expected.push_back(at);
+    }
+    std::ranges::sort(blocks);
+    ASSERT_EQ(blocks, expected);
+    parts += cover.inside.size() + cover.cut.size();
+    all_blocks += blocks.size();
+  }
+  EXPECT_LT(parts, all_blocks / 2);
+
+  for (int i = 0; i < 200; ++i) host.insert(0);
+  for (int id = 3 * kSpan; id < 3 * kSpan + 20; ++id) host.erase(id);
+  const Outline later(layout_now(), Sizes(limits), &outline);
+  const auto changed = std::ranges::count_if(outline.parts(), [&](const Outline::Part& old) {
+    return std::ranges::none_of(later.parts(),
+                                [&](const auto& part) { return part.name == old.name && part.stamp == old.stamp; });
+  });
+  EXPECT_GT(changed, 0);
+  EXPECT_LT(changed, 15);
+}
+
+}  // namespace
+}  // namespace th::slices

@@ -1,0 +1,126 @@
+#include "shard/tree/sheet.h"
+
+#include <numeric>
+#include <ranges>
+
+namespace th::slices {
+namespace {
+
+using rows::ColumnValues;
+using rows::Range;
+using rows::SharedDictionary;
+
+// One word of a filter's mask.
+constexpr std::uint32_t kFenceRows = 64;
+
+// The rows by ascending value. A radix sort, which takes a tenth of the time of comparisons here.
+std::vector<std::uint32_t> ascending(std::span<const std::int64_t> values) {
+  constexpr int kDigitBits = 10;
+  const Range all = Range::of(values);
+  std::vector<std::uint32_t> rows(values.size());
+  std::vector<std::uint32_t> spare(values.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  for (int shift = 0; std::cmp_less(shift, std::bit_width(all.spread())); shift += kDigitBits) {
+    std::array<std::uint32_t, 1 << kDigitBits> starts{};
+    const auto digit = [&](std::int64_t value) { return (Range{all.min, value}.spread() >> shift) % starts.size(); };
+    for (const std::int64_t value : values) ++starts[digit(value)];
+    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+    for (const std::uint32_t row : rows) spare[starts[digit(values[row])]++] = row;
+    rows.swap(spare);
+  }
+  return rows;
+}
+
+void append(std::vector<std::int64_t>& numbers, const rows::Packed& from, const rows::Piece& piece) {
+  const std::size_t before = numbers.size();
+  numbers.resize(before + piece.selected + rows::kVectorSlackBytes / sizeof numbers[0]);
+  copy_values(from, piece.run, piece.mask, sizeof numbers[0], reinterpret_cast<std::byte*>(&numbers[before]));
+  numbers.resize(before + piece.selected);
+}
+
+// Strings that have no shared code get the codes after those. Returns their size.
+std::size_t append(ColumnValues& column, const rows::ColumnView& from, const rows::Piece& piece, bool nullable) {
+  append(column.numbers, from.values, piece);
+  if (nullable) append(column.nulls, from.nulls, piece);
+  std::size_t text_bytes = 0;
+  for (std::int64_t& code : std::span(column.numbers).last(from.own_codes ? piece.selected : 0)) {
+    column.texts.resize(std::max<std::size_t>(column.texts.size(), SharedDictionary::kMaxCodes));
+    text_bytes += column.texts.emplace_back(from.text + from.bounds[code], from.text + from.bounds[code + 1]).size();
+    code = std::ssize(column.texts) - 1;
+  }
+  return text_bytes;
+}
+
+}  // namespace
+
+std::unique_ptr<const Sheet> Sheet::make(const Moment& moment, Range orders, std::span<const std::uint32_t> columns,
+                                         std::uint32_t axis, double most_rows, std::uint64_t serial) {
+  const auto& shape = moment.members()[0].table->layout->shape;
+  const auto lacks_one = [&](const Moment::Member& it) { return it.table->layout->shape->columns() <= columns.back(); };
+  if (std::ranges::any_of(moment.members(), lacks_one) || !std::ranges::binary_search(columns, axis)) return nullptr;
+
+  const Column& sorted_by = shape->schema.columns[axis];
+  const BoundFilter has_a_value{sorted_by.id, abi::Compare::not_null};
+  rows::RowSelector selector(shape, columns, {&has_a_value, sorted_by.nullable ? 1U : 0U});
+  std::vector<ColumnValues> values(columns.size());
+  std::vector<std::shared_ptr<const void>> text_owners;
+  for (const Moment::Member& member : moment.members()) {
+    selector.open(*member.table, nullptr, orders);
+    while (true) {
+      const Result<rows::Piece> piece = selector.next(rows::kMaskRows);
+      if (!piece || most_rows < 0) return nullptr;
+      if (piece->selected == 0) break;
+      most_rows -= piece->selected;
+      for (std::size_t at = 0; at < columns.size(); ++at) {
+        const rows::ColumnView& from = *selector.columns()[at];
+        if (from.own_codes && columns[at] == axis) return nullptr;
+        const std::size_t text_bytes = append(values[at], from, *piece, shape->schema.columns[columns[at]].nullable);
+        most_rows -= static_cast<double>(text_bytes) / shape->memory_row_bytes;
+        if (from.own_codes) text_owners.push_back(selector.owner());
+      }
+    }
+  }
+
+  auto sheet = std::make_unique<Sheet>();
+  sheet->positions_.assign(columns.begin(), columns.end());
+  sheet->axis_ = axis;
+  sheet->serial_ = serial;
+  const std::vector<std::int64_t>& along = values[std::ranges::find(columns, axis) - columns.begin()].numbers;
+  const std::vector<std::uint32_t> sorted = along.empty() ? std::vector<std::uint32_t>() : ascending(along);
+  sheet->rows_ = static_cast<std::uint32_t>(sorted.size());
+  for (std::uint32_t row = 0; row < sheet->rows_; row += kFenceRows) sheet->fences_.push_back(along[sorted[row]]);
+  sheet->views_.resize(columns.back() + 1);
+  sheet->columns_.reserve(columns.size());
+  for (std::size_t at = 0; at < columns.size(); ++at) {
+    SharedDictionary* const dictionary = shape->dictionaries[columns[at]].get();
+    std::vector<std::string_view>& texts = values[at].texts;
+    for (std::uint32_t code = 0; dictionary != nullptr && code < dictionary->codes(); ++code) {
+      (code < texts.size() ? texts[code] : texts.emplace_back()) = dictionary->text(code);
+    }
+    rows::OwnedColumn& column = sheet->columns_.emplace_back(std::move(values[at]), dictionary);
+    column.reorder(sorted);
+    sheet->views_[columns[at]] = column.view();
+  }
+  return sheet;
+}
+
+rows::Run Sheet::run_of(Range values) const {
+  const auto first_not = [this](auto is_before) {
+    const auto fence = static_cast<std::uint32_t>(std::ranges::partition_point(fences_, is_before) - fences_.begin());
+    const auto near = std::views::iota((std::max(fence, 1U) - 1) * kFenceRows, std::min(fence * kFenceRows, rows_));
+    const auto value_at = [this](std::uint32_t row) { return views_[axis_].values[row]; };
+    return *near.begin() +
+           static_cast<std::uint32_t>(std::ranges::partition_point(near, is_before, value_at) - near.begin());
+  };
+  if (values.empty() || rows_ == 0) return {};
+  return {first_not([=](std::int64_t value) { return value < values.min; }),
+          first_not([=](std::int64_t value) { return value <= values.max; })};
+}
+
+std::uint64_t Sheet::size_bytes() const {
+  std::uint64_t total = sizeof *this + views_.size() * sizeof views_[0] + fences_.capacity() * sizeof fences_[0];
+  for (const rows::OwnedColumn& column : columns_) total += column.size_bytes();
+  return total;
+}
+
+}  // namespace th::slices

@@ -1,0 +1,181 @@
+#include "shard/tree/slice.h"
+
+#include <algorithm>
+
+#include "base/ensure.h"
+
+namespace th::slices {
+namespace {
+
+// Under Zipf's law the first key left out then has an eighth of the last winner's total.
+constexpr std::uint32_t kKeysForAWinner = 8;
+// A longer top would list more keys than a block has rows.
+constexpr std::uint32_t kLongestAbridged = 16384;
+// Forecasts let the hosts' ceilings come to this share of the last winner at most (partial/forecast.cc).
+constexpr int kClearPercent = 65;
+// Keys this close to contending are looked up as well, as they would contend in the next window.
+constexpr int kContendingPercent = 80;
+
+bool is_laid_out(const abi::TallyView& view, const abi::TallyLayout& layout, bool abridged) {
+  const std::size_t columns = layout.columns.size();
+  const auto is_narrow = [](const abi::ColumnView& column) {
+    return !column.header.sparse && column.values.width() <= 8;
+  };
+  return view.header.key_kind == layout.key_kind && view.columns.size() == columns + (abridged ? 1 : 0) &&
+         std::ranges::equal(std::span(view.columns).first(columns), layout.columns, {}, &abi::ColumnView::header) &&
+         (layout.scalar ? view.size() == 1
+                        : std::ranges::all_of(std::span(view.columns).subspan(columns - 1), is_narrow));
+}
+
+// The views of a partial that was made here. They last until this thread's next call.
+std::span<const abi::TallyView> views_of(std::string_view partial) {
+  thread_local std::vector<abi::TallyView> views;
+  if (!read_tallies(partial, views)) views.clear();
+  return views;
+}
+
+// This share of the `keep`-th highest score, or 0 if there are fewer.
+Int128 bar_of(std::vector<Int128>& scores, std::uint32_t keep, int percent) {
+  if (scores.size() < keep) return 0;
+  std::ranges::nth_element(scores, scores.begin() + (keep - 1), std::greater());
+  return scores[keep - 1] * percent / 100;
+}
+
+bool is_clear(const abi::TallyView& tally, std::int64_t floor, std::uint32_t keep, int percent) {
+  const Listing listing(tally, floor);
+  Int128 ceiling = floor;
+  for (std::size_t row = 0; row < tally.size(); ++row)
+    ceiling = std::max(ceiling, listing.doubt(row) != 0 ? listing.upper(row) : 0);
+  const Int128 bar = ceiling * 100 / percent;
+  std::uint32_t above = 0;
+  for (std::size_t row = 0; row < tally.size(); ++row) above += listing.score(row) > bar ? 1 : 0;
+  return above >= keep;
+}
+
+// None if the tally is flat.
+TallyRows contenders_in(const abi::TallyView& tally, std::int64_t floor, std::uint32_t keep, int percent) {
+  const Listing listing(tally, floor);
+  std::vector<Int128> scores(tally.size());
+  for (std::size_t row = 0; row < tally.size(); ++row) scores[row] = listing.score(row);
+  const Int128 bar = bar_of(scores, keep, percent);
+  const Int128 close = floor + (bar - floor) * kContendingPercent / 100;
+  TallyRows rows;
+  for (std::uint32_t row = 0; bar > floor && row < tally.size(); ++row) {
+    if (listing.doubt(row) != 0 && listing.upper(row) >= close) rows.push_back(row);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Form::Form(std::span<const abi::TallyLayout> stage_tallies, std::vector<std::uint32_t> listed_keys)
+    : tallies(stage_tallies.begin(), stage_tallies.end()), listed(std::move(listed_keys)) {
+  for (std::size_t at = 0; at < tallies.size(); ++at) {
+    if (!tallies[at].scalar) tallies[at].columns.push_back({abi::Merge::sum});
+    abridges_any = abridges_any || listed[at] != 0;
+    abridges_local = abridges_local || abridges(at, abi::Ranking::local);
+  }
+}
+
+std::vector<std::uint32_t> Form::listed_for(std::span<const abi::TallyLayout> tallies, std::span<const abi::Rank> ranks,
+                                            std::uint32_t least) {
+  std::vector<std::uint32_t> listed(tallies.size());
+  for (std::size_t at = 0; at < tallies.size(); ++at) {
+    const abi::TallyLayout& tally = tallies[at];
+    const std::uint32_t keep = rank_at(ranks, at).keep;
+    const bool by_a_sum =
+        !tally.scalar && !tally.columns.empty() && tally.columns[0] == abi::ColumnHeader{abi::Merge::sum};
+    if (tally.ranking != abi::Ranking::none && by_a_sum && keep != 0 && keep <= kLongestAbridged)
+      listed[at] = std::max(least, kKeysForAWinner * std::bit_ceil(keep));
+  }
+  return listed;
+}
+
+Result<> read_slice(const Slice& slice, const Form& form, std::vector<abi::TallyView>& views) {
+  TH_TRY(read_tallies(slice.tallies, views));
+  TH_ENSURE(views.size() == form.tallies.size(), "a slice has the tallies of its stage");
+  TH_ENSURE(!slice.abridged() || slice.floors.size() == views.size(), "an abridged slice has a floor for each tally");
+  for (std::size_t at = 0; at < views.size(); ++at) {
+    const std::int64_t floor = slice.floor(at);
+    TH_ENSURE(floor == 0 || (floor > 0 && form.listed[at] != 0), "only a top by a sum is abridged");
+    TH_ENSURE(is_laid_out(views[at], form.tallies[at], floor != 0), "a slice has the columns of its stage");
+  }
+  return {};
+}
+
+Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> ranks, Proof proof) {
+  if (!slice.abridged()) return {};
+  const auto views = views_of(slice.tallies);
+  std::vector<TallyRows> contenders;
+  for (std::size_t at = 0; at < views.size(); ++at) {
+    const bool local = form.abridges(at, abi::Ranking::local);
+    const int percent = local || proof == Proof::alone ? 100 : kClearPercent;
+    const std::uint32_t keep = rank_at(ranks, at).keep;
+    if (slice.floor(at) == 0 || (local && proof == Proof::spanning_only)) continue;
+    if (is_clear(views[at], slice.floor(at), keep, percent)) continue;
+    contenders.resize(views.size());
+    contenders[at] = contenders_in(views[at], slice.floor(at), keep, percent);
+    if (contenders[at].empty() || contenders[at].size() > form.listed[at] / 2) return {Verdict::Kind::flat};
+  }
+  if (contenders.empty()) return {};
+  return {Verdict::Kind::contended,
+          rewrite(views, [&](const abi::TallyView& tally) { return contenders[&tally - views.data()]; })};
+}
+
+Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,
+                                                   std::span<const abi::Rank> ranks, const abi::Budget& budget) {
+  thread_local std::vector<abi::TallyView> views;
+  TH_TRY(read_slice(slice, form, views));
+  Abridgement abridgement;
+  Bytes bytes;
+  bytes.reserve(slice.tallies.size() + kUsualPartialBytes);
+  TallyWriter out(views.size(), {&bytes});
+  for (std::size_t at = 0; at < views.size(); ++at) {
+    const abi::TallyLayout& layout = form.tallies[at];
+    abi::TallyView& tally = views[at];
+    TallyRows rows = all_rows(tally);
+    if (Int128 ceiling = slice.floor(at); ceiling != 0) {
+      const Listing listing(tally, slice.floor(at));
+      std::erase_if(rows, [&](std::uint32_t row) {
+        if (listing.doubt(row) == 0) return listing.count(row) == 0;
+        ceiling = std::max(ceiling, listing.upper(row));
+        return true;
+      });
+      abridgement.unlisted.resize(at + 1);
+      abridgement.unlisted[at] = {ceiling, slice.rows};
+    }
+    const std::uint32_t keep = rank_at(ranks, at).keep;
+    tally.header = {layout.name, layout.key_kind, keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, keep};
+    tally.columns.resize(layout.columns.size() - (layout.scalar ? 0 : 1));
+    write_rows(out, tally, rows);
+  }
+  Partial partial;
+  TH_TRY(partial.add(std::move(bytes), budget));
+  return std::pair(std::move(partial), std::move(abridgement));
+}
+
+Bytes leaders_of(const Slice& slice, const Form& form) {
+  const auto views = views_of(slice.tallies);
+  return rewrite(views, [&](const abi::TallyView& tally) {
+    const auto at = static_cast<std::size_t>(&tally - views.data());
+    return slice.floor(at) != 0 ? best_rows(tally, form.listed[at] / 2) : TallyRows();
+  });
+}
+
+Wanted::Wanted(Bytes partial) : partial_(std::move(partial)) {
+  for (const abi::TallyView& tally : views_of(partial_)) keys_.emplace_back(tally.header.key_kind).insert(tally);
+}
+
+bool Wanted::are_in(const Slice& slice) const {
+  if (keys_.empty() || !slice.abridged()) return true;
+  const auto views = views_of(slice.tallies);
+  for (std::size_t at = 0; at < std::min(views.size(), keys_.size()); ++at) {
+    if (slice.floor(at) == 0) continue;
+    const Listing listing(views[at], slice.floor(at));
+    const auto is_exact = [&](std::uint32_t row) { return listing.doubt(row) == 0; };
+    if (std::cmp_less(std::ranges::count_if(keys_[at].find(views[at]).rows, is_exact), keys_[at].size())) return false;
+  }
+  return true;
+}
+
+}  // namespace th::slices

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/memory_account.h"
+#include "partial/flat_tally.h"
+#include "sandbox/columns.h"
+#include "shard/tree/slice.h"
+
+namespace th::slices {
+
+// A slice while it is added up, from other slices and from what a function emits. One thread.
+class Total final : public EmitSink {
+ public:
+  // Both outlive it.
+  Total(const Form& form, const abi::Budget& budget);
+
+  const Form& form() const { return form_; }
+  std::uint64_t rows() const { return rows_; }
+  bool is_whole() const;
+
+  Result<> add(const Emitted& emitted) override;
+  void count_rows(std::uint64_t rows) { rows_ += rows; }
+  Result<> add(const Slice& slice);
+  // The slice is whole, and its rows have been added. False if one of them may have held a minimum or a maximum, and
+  // then this is of no more use.
+  Result<bool> subtract(const Slice& slice);
+
+  // A key of a local top lies in one partition, so the floors of the others need not add to its doubt. The first says
+  // that what was added since the last call is of this partition, or of some that do not come again. The second follows
+  // the last of those.
+  static constexpr std::uint32_t kSeveral = UINT32_MAX - 1;
+  void end_partition(std::uint32_t partition);
+  void end_partitions();
+  // The partial without the keys that are known to lie in other partitions.
+  Bytes keys_in(std::uint32_t partition, std::string_view partial) const;
+
+  // It also lists the keys of the partials `also`, unless they are very many. A top that is whole, and has at most
+  // `whole_keys`, stays so.
+  Slice abridged(std::span<const std::string_view> also = {}, std::size_t whole_keys = 0);
+  Slice unabridged() { return cut({}, SIZE_MAX, SIZE_MAX); }
+
+ private:
+  static constexpr std::uint32_t kUnknown = UINT32_MAX;
+
+  struct Tally {
+    std::int64_t doubt(std::size_t key) const { return floor - (key < listed_by.size() ? listed_by[key] : 0); }
+
+    FlatTally flat;
+    std::int64_t floor = 0;
+    std::vector<std::int64_t> listed_by;  // By key: the part of the floor that is no doubt of it. It may end early.
+
+    // Of a local top, for the partitions that have ended.
+    std::int64_t highest_floor = 0;
+    std::vector<std::uint32_t> homes;  // By key, like the next.
+    std::vector<std::int64_t> doubts_at_home;
+    TallyRows homeless;
+  };
+
+  Result<> check_caps();
+  std::span<const std::int64_t> counts_of(std::size_t tally) const;
+  Slice cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys);
+  std::int64_t choose_keys(std::size_t at, TallyRows& keys) const;
+
+  const Form& form_;
+  const abi::Budget& budget_;
+  std::vector<Tally> tallies_;
+  std::uint64_t rows_ = 0;
+  MemoryAccount::Lease lease_;
+};
+
+}  // namespace th::slices

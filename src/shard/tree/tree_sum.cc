@@ -1,0 +1,212 @@
+#include "shard/tree/tree_sum.h"
+
+#include <ranges>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace th::slices {
+namespace {
+
+// Reading one row decodes a page of each column, which costs as much as tallying this share of a full block.
+constexpr double kShareOfADeadRow = 1.0 / 64;
+// Only a block that is far larger than slice_rows would have more.
+constexpr std::uint32_t kMostLeaves = 32;
+
+}  // namespace
+
+TreeSum::TreeSum(Work& work, Family& family, PartitionId partition, const rows::TableVersion& table,
+                 const Wanted& wanted)
+    : work_(work),
+      shelf_(work.shelf()),
+      family_(family),
+      partition_(partition),
+      table_(table),
+      wanted_(wanted),
+      outline_(shelf_.outlines.of(partition, table.layout, shelf_.sizes)) {}
+
+SliceStore::Key TreeSum::key_of(const Part& part) const {
+  return {SliceStore::Kind::part, family_.id(), partition_.value, part.name};
+}
+
+bool TreeSum::serves(const Shared& kept, const Part& part) const {
+  return kept && (kept->stamp == part.stamp || planted(PlantedFault::stale_slice)) && wanted_.are_in(kept->slice);
+}
+
+bool TreeSum::can_patch(const Shared& kept, const Part& block) const {
+  return kept && kept->dead && block.dead && wanted_.are_in(kept->slice) &&
+         static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*block.dead))) * kShareOfADeadRow < 1;
+}
+
+bool TreeSum::needs_all_rows(const Part& part) const {
+  const Shared kept = shelf_.store.find(key_of(part), use_);
+  return part.is_block() && !serves(kept, part) && !can_patch(kept, part);
+}
+
+bool TreeSum::load() {
+  return family_.load_once(partition_, shelf_.env.loop.now(),
+                           [this] { shelf_.files.load(family_, partition_, *outline_); });
+}
+
+double TreeSum::missing_rows(Range window) {
+  const Outline::Cover cover = outline_->cover(window);
+  const auto count = [&] {
+    double rows = 0;
+    for (const Part* part : cover.inside) rows += rows <= shelf_.sizes.turn ? missing_rows(*part) : 0;
+    return rows;
+  };
+  const double rows = count();
+  return rows > shelf_.sizes.scale && load() ? count() : rows;
+}
+
+// It stops counting beyond a turn.
+double TreeSum::missing_rows(const Part& part) const {
+  const Shared kept = shelf_.store.find(key_of(part), use_);
+  if (serves(kept, part)) return 0;
+  if (part.is_block()) {
+    const auto changed = [&] {
+      return static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*part.dead)));
+    };
+    return static_cast<double>(part.rows) * (can_patch(kept, part) ? changed() * kShareOfADeadRow : 1);
+  }
+  double rows = 0;
+  for (const std::uint32_t child : part.children)
+    rows += rows <= shelf_.sizes.turn ? missing_rows(outline_->parts()[child]) : 0;
+  return rows;
+}
+
+const TreeSum::Part* TreeSum::next_missing(Range window) {
+  for (const Part* part : outline_->cover(window).inside) {
+    if (const Part* missing = next_missing(*part)) return missing;
+  }
+  return nullptr;
+}
+
+const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
+  if (serves(shelf_.store.find(key_of(part), use_), part)) return nullptr;
+  for (const std::uint32_t child : part.children | std::views::reverse) {
+    if (const Part* missing = next_missing(outline_->parts()[child])) return missing;
+  }
+  return &part;
+}
+
+Result<> TreeSum::add(Range window, Using slices, Terms& terms) {
+  const Outline::Cover cover = outline_->cover(window);
+  for (const Part* part : cover.inside) {
+    if (slices == Using::whole_ones) {
+      TH_TRY(add_whole(*part, terms));
+    } else {
+      terms.slices.push_back(TH_TRY(slice_of(*part)));
+    }
+  }
+  for (const Part* block : cover.cut) TH_TRY(add_edge(*block, window, slices, terms));
+  if (table_.memory_order.overlaps(window)) {
+    terms.added.push_back({&family_.input(), &table_, Reading::OfMemory{window}});
+    terms.unsliced_rows += table_.memory_rows;
+  }
+  return {};
+}
+
+Result<> TreeSum::add_whole(const Part& part, Terms& terms) {
+  if (Shared kept = shelf_.store.find(key_of(part), use_); serves(kept, part) && !kept->slice.abridged()) {
+    terms.slices.push_back(std::move(kept));
+    return {};
+  }
+  if (part.is_block()) add_rows(part, {0, static_cast<std::uint32_t>(part.rows)}, terms);
+  for (const std::uint32_t child : part.children) TH_TRY(add_whole(outline_->parts()[child], terms));
+  return {};
+}
+
+// Leaves cost half as much again as reading their rows, so they are made once a block has been cut twice.
+Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms& terms) {
+  const rows::Segment& segment = table_.layout->segments[block.segment];
+  const bool is_small = block.rows < shelf_.sizes.leaf;
+  const rows::Run run = TH_TRY(
+      rows::BlockReader(*segment.block, rows::Grain::pages, is_small ? nullptr : work_.passing()).rows_within(window));
+  const std::uint32_t leaf_rows = std::max(shelf_.sizes.leaf, segment.rows / kMostLeaves);
+  const Steps steps(run, leaf_rows, segment.rows);
+  if (slices != Using::all || is_small || steps.whole.size() == 0) return add_rows(block, run, terms), Result<>();
+
+  const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});
+  add_rows(block, steps.before, terms);
+  for (std::uint32_t begin = steps.whole.begin; begin < steps.whole.end; begin += leaf_rows) {
+    const SliceStore::Key key{SliceStore::Kind::leaf, family_.id(), partition_.value, block.name, begin};
+    const rows::Run leaf = rows::Run{begin, steps.whole.end}.first(leaf_rows);
+    if (const Shared old = shelf_.store.find(key, use_); old || makes) {
+      terms.slices.push_back(TH_TRY(slice_of(key, old, block, leaf)));
+    } else {
+      add_rows(block, leaf, terms);
+    }
+  }
+  add_rows(block, steps.after, terms);
+  return {};
+}
+
+Reading TreeSum::reading_of(const Part& block, rows::Run run) const {
+  TH_CHECK(block.is_block() && run.end <= block.rows);
+  return {&family_.input(), &table_, Reading::OfBlock{table_.layout->segments[block.segment], run}};
+}
+
+void TreeSum::add_rows(const Part& block, rows::Run run, Terms& terms) const {
+  if (run.size() == 0) return;
+  terms.unsliced_rows += run.size();
+  auto* last = terms.added.empty() ? nullptr : std::get_if<Reading::OfBlock>(&terms.added.back().source);
+  if (last != nullptr && last->run.end == run.begin &&
+      last->segment.block == table_.layout->segments[block.segment].block) {
+    last->run.end = run.end;
+  } else {
+    terms.added.push_back(reading_of(block, run));
+  }
+}
+
+Result<Shared> TreeSum::slice_of(const Part& part) {
+  const SliceStore::Key key = key_of(part);
+  Shared old = shelf_.store.find(key, use_);
+  if (part.is_block()) return slice_of(key, old, part, {0, static_cast<std::uint32_t>(part.rows)});
+  if (serves(old, part)) return old;
+  Total total(family_.form(), work_.budget());
+  for (const std::uint32_t child : part.children | std::views::reverse) {
+    const Shared kept = TH_TRY(slice_of(outline_->parts()[child]));
+    TH_TRY(total.add(kept->slice));
+  }
+  return keep(part, total);
+}
+
+Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run) {
+  if (serves(old, block)) return old;
+  if (can_patch(old, block)) {
+    const Terms terms = changes_since(old, block, run);
+    if (terms.added.empty() && terms.removed.empty() && key.kind == SliceStore::Kind::leaf) return old;
+    TH_PROBE("slices.patched");
+    Total patched(family_.form(), work_.budget());
+    if (TH_TRY(work_.add_up(terms, patched))) return keep(key, block, run.size(), patched);
+  }
+  Total total(family_.form(), work_.budget());
+  TH_TRY(work_.read(std::array{reading_of(block, run)}, total));
+  return keep(key, block, run.size(), total);
+}
+
+// The slice may be of a later version than this one, and then lacks rows.
+Terms TreeSum::changes_since(const Shared& old, const Part& block, rows::Run run) const {
+  rows::Segment all_alive = table_.layout->segments[block.segment];
+  all_alive.dead = nullptr;
+  const auto only_in = [&](const DeadList& these, const DeadList& others) {
+    std::vector<std::uint32_t> rows;
+    std::ranges::set_difference(*these, *others, std::back_inserter(rows));
+    std::vector<Reading> readings;
+    for (const std::uint32_t row : rows) {
+      if (run.begin <= row && row < run.end)
+        readings.push_back({&family_.input(), &table_, Reading::OfBlock{all_alive, {row, row + 1}}});
+    }
+    return readings;
+  };
+  return {{old}, only_in(old->dead, block.dead), only_in(block.dead, old->dead)};
+}
+
+Shared TreeSum::keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total) {
+  TH_CHECK(total.rows() <= rows);
+  Slice slice = work_.cut(total, family_, partition_, rows, wanted_, shelf_.store.find(key, use_).get());
+  return shelf_.store.put(key, {std::move(slice), part.stamp, part.dead}, static_cast<double>(rows), use_);
+}
+
+}  // namespace th::slices

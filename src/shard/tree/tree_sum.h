@@ -1,0 +1,53 @@
+#pragma once
+
+#include "shard/tree/work.h"
+
+namespace th::slices {
+
+// One family's tree over one version of one partition. It takes the slices that there are, brings them to the version's
+// dead rows, and makes and keeps those that are missing. One thread, for one turn.
+class TreeSum {
+ public:
+  using Part = Outline::Part;
+
+  // All outlive it.
+  TreeSum(Work& work, Family& family, PartitionId partition, const rows::TableVersion& table, const Wanted& wanted);
+
+  // About how many rows add() would read to make slices. It first looks into the family's file, if that may help.
+  double missing_rows(Range window);
+  Result<> add(Range window, Using slices, Terms& terms);
+
+  // For a caller who goes step by step. The newest part inside the window that lacks its slice, though all its children
+  // have theirs. Null if there is none.
+  const Part* next_missing(Range window);
+  bool needs_all_rows(const Part& part) const;
+  Result<Shared> slice_of(const Part& part);
+  Reading reading_of(const Part& block, rows::Run run) const;
+  // The total is of the part's rows.
+  Shared keep(const Part& part, Total& total) { return keep(key_of(part), part, part.rows, total); }
+
+ private:
+  SliceStore::Key key_of(const Part& part) const;
+  bool serves(const Shared& kept, const Part& part) const;
+  bool can_patch(const Shared& kept, const Part& block) const;
+  double missing_rows(const Part& part) const;
+  const Part* next_missing(const Part& part) const;
+  bool load();
+  Result<> add_whole(const Part& part, Terms& terms);
+  Result<> add_edge(const Part& block, Range window, Using slices, Terms& terms);
+  void add_rows(const Part& block, rows::Run run, Terms& terms) const;
+  Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run);
+  Terms changes_since(const Shared& old, const Part& block, rows::Run run) const;
+  Shared keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total);
+
+  Work& work_;
+  Shelf& shelf_;
+  Family& family_;
+  const PartitionId partition_;
+  const rows::TableVersion& table_;
+  const Wanted& wanted_;
+  const SliceStore::Use use_ = use_by(family_);
+  const std::shared_ptr<const Outline> outline_;
+};
+
+}  // namespace th::slices

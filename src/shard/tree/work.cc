@@ -1,0 +1,91 @@
+#include "shard/tree/work.h"
+
+#include "base/ensure.h"
+
+namespace th::slices {
+namespace {
+
+// Under a rare filter the winners of weeks are single large values, which only whole tallies prove. So a top stays
+// whole at up to eight times the usual keys, if each of them spares reading this many rows.
+constexpr std::uint64_t kRowsForAWholeKey = 32;
+constexpr std::uint64_t kLongerIfWhole = 8;
+
+}  // namespace
+
+void Terms::append(Terms more) {
+  std::ranges::move(more.slices, std::back_inserter(slices));
+  std::ranges::move(more.added, std::back_inserter(added));
+  std::ranges::move(more.removed, std::back_inserter(removed));
+  unsliced_rows += more.unsliced_rows;
+}
+
+bool Terms::has_abridged() const {
+  return std::ranges::any_of(slices, [](const Shared& kept) { return kept->slice.abridged(); });
+}
+
+Result<> Work::read(std::span<const Reading> readings, Total& total) {
+  if (readings.empty()) return {};
+  const Duration time_left = deadline_ - shelf_.env.loop.now();
+  if (time_left <= 0us) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
+  unopened_ = readings;
+  scan_ = nullptr;
+  opened_ = false;
+  const std::uint64_t rows_before = read_rows_;
+  TH_TRY(program_.run_shaped(job_.stage, job_.args, *this, total, {job_.budget, time_left}));
+  TH_ENSURE(unopened_.empty() && scan_ == nullptr, "a `row` function has had all its rows");
+  total.count_rows(read_rows_ - rows_before);
+  return {};
+}
+
+Result<> Work::add(const Terms& terms, Total& total) {
+  for (const Shared& kept : terms.slices) TH_TRY(total.add(kept->slice));
+  return read(terms.added, total);
+}
+
+Result<bool> Work::add_up(const Terms& terms, Total& total) {
+  TH_TRY(add(terms, total));
+  if (terms.removed.empty()) return true;
+  Total removed(total.form(), job_.budget);
+  TH_TRY(read(terms.removed, removed));
+  return removed.rows() == 0 ? true : total.subtract(removed.unabridged());
+}
+
+Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
+                const Kept* old) const {
+  const std::shared_ptr<const Bytes> leaders = family.leaders(partition);
+  const std::string_view none;
+  const std::array<std::string_view, 3> also{wanted.partial(), leaders ? *leaders : none,
+                                             old != nullptr ? old->slice.tallies : none};
+  Slice slice = total.abridged(also, std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys));
+  family.note_slice(partition, slice);
+  return slice;
+}
+
+Result<> Work::open(const Reading& reading) {
+  const auto& shape = reading.table->layout->shape;
+  auto bound = std::ranges::find_if(
+      scans_, [&](const Bound& each) { return each.input == reading.input && &each.scan->shape() == shape.get(); });
+  if (bound == scans_.end())
+    bound = scans_.insert(bound, {reading.input, TH_TRY(rows::TableScan::bind(*reading.input, shape, 0))});
+  scan_ = bound->scan.get();
+  const auto* of_block = std::get_if<Reading::OfBlock>(&reading.source);
+  scan_->pass_pages_to(of_block != nullptr ? passing_ : nullptr);
+  if (of_block != nullptr) return scan_->open(of_block->segment, of_block->run);
+  if (const auto* orders = std::get_if<Range>(&reading.source)) return scan_->open(*reading.table, nullptr, *orders);
+  const auto* of_memory = std::get_if<Reading::OfMemory>(&reading.source);
+  of_memory != nullptr ? scan_->open_memory(*reading.table, of_memory->orders)
+                       : scan_->open(std::get<Stretches>(reading.source));
+  return {};
+}
+
+Result<std::uint32_t> Work::next_chunk(std::uint32_t /*input*/, std::span<std::byte> buffer) {
+  for (; scan_ != nullptr || !unopened_.empty(); scan_ = nullptr) {
+    if (scan_ == nullptr) TH_TRY(open(std::exchange(unopened_, unopened_.subspan(1)).front()));
+    const std::uint32_t rows = TH_TRY(scan_->next(buffer, [](std::uint32_t) { return false; }));
+    read_rows_ += rows;
+    if (rows > 0) return rows;
+  }
+  return 0;
+}
+
+}  // namespace th::slices

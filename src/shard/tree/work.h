@@ -1,0 +1,92 @@
+#pragma once
+
+#include "rows/scan/table_scan.h"
+#include "shard/tree/shelf.h"
+#include "shard/tree/total.h"
+
+namespace th::slices {
+
+// Rows for the function: of some source, those that pass the input's filters.
+struct Reading {
+  struct OfBlock {
+    rows::Segment segment;
+    rows::Run run;
+  };
+  struct OfMemory {
+    Range orders;
+  };
+
+  const ScanSpec* input;
+  const rows::TableVersion* table;  // For stretches, any of that table.
+  std::variant<Stretches, Range, OfBlock, OfMemory> source;
+};
+
+// What some rows add up from.
+struct Terms {
+  void append(Terms more);
+  bool has_abridged() const;
+
+  std::vector<Shared> slices;
+  std::vector<Reading> added;
+  std::vector<Reading> removed;  // They are among the rows of the other two.
+  double unsliced_rows = 0;      // About, in the readings.
+};
+
+// One worker's turn with one job's function. One thread.
+class Work final : RowSource {
+ public:
+  // All outlive it, and so do the inputs of its readings. `passing` may be null, and takes the pages of runs of blocks.
+  Work(Shelf& shelf, const Program& program, const Job& job, Instant deadline, rows::PassingPages* passing)
+      : shelf_(shelf), program_(program), job_(job), deadline_(deadline), passing_(passing) {}
+
+  // For inputs that do not outlive this one.
+  Work anew() const { return {shelf_, program_, job_, deadline_, passing_}; }
+
+  Shelf& shelf() const { return shelf_; }
+  const abi::Budget& budget() const { return job_.budget; }
+  rows::PassingPages* passing() const { return passing_; }
+  // That the function has got.
+  std::uint64_t read_rows() const { return read_rows_; }
+
+  Result<> read(std::span<const Reading> readings, Total& total);
+  // But for the removed rows.
+  Result<> add(const Terms& terms, Total& total);
+  // False as from Total::subtract().
+  Result<bool> add_up(const Terms& terms, Total& total);
+
+  // The slice that is to be kept of a total over this many stored rows. `old` is null, or what it replaces.
+  Slice cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
+            const Kept* old) const;
+
+ private:
+  struct Bound {
+    const ScanSpec* input;
+    std::unique_ptr<rows::TableScan> scan;
+  };
+
+  Result<bool> next_partition() override { return !std::exchange(opened_, true); }
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
+  Result<> open(const Reading& reading);
+
+  Shelf& shelf_;
+  const Program& program_;
+  const Job& job_;
+  const Instant deadline_;
+  rows::PassingPages* const passing_;
+  absl::InlinedVector<Bound, 2> scans_;  // One for each input and shape.
+  std::uint64_t read_rows_ = 0;
+
+  // Of the current run.
+  std::span<const Reading> unopened_;
+  rows::TableScan* scan_ = nullptr;
+  bool opened_ = false;
+};
+
+inline SliceStore::Use use_by(const Family& family) {
+  return family.repeats() ? SliceStore::Use::lasting : SliceStore::Use::in_passing;
+}
+
+// Which slices a sum may be made of. Other rows are read.
+enum class Using : std::uint8_t { all, no_leaves, whole_ones, none };
+
+}  // namespace th::slices
