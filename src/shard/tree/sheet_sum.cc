@@ -29,15 +29,21 @@ int width_bits_for(const Moment& moment, double rows) {
   return rows > moment.density() ? std::min(std::ilogb(rows / moment.density()), kMostWidthBits) : 0;
 }
 
-SheetSum::SheetSum(Work& work, Family& family, const Scope& scope)
-    : work_(work), shelf_(work.shelf()), family_(family), scope_(scope), moment_(*scope.moment) {}
+SheetSum::SheetSum(Work& work, Family& family, const Scope& scope, Range window)
+    : work_(work),
+      shelf_(work.shelf()),
+      family_(family),
+      scope_(scope),
+      moment_(*scope.moment),
+      narrow_bits_(width_bits_for(moment_, shelf_.sizes.leaf / 2.0)) {
+  if (moment_.guess_rows(window) < shelf_.sizes.many * 2) narrow_bits_ = std::max(narrow_bits_ - kWiderBits, 0);
+}
 
 Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted& wanted, Terms& terms) {
   const Range filled = window & moment_.orders() & moment_.dense();
   if (!moment_.ordered() || filled.empty() || moment_.density() * length(filled) > shelf_.sizes.turn)
     return Ranges{window};
 
-  const int narrow_bits = width_bits_for(moment_, shelf_.sizes.leaf / 2.0);
   const auto cell_at = [](std::int64_t order, int bits) {
     const std::int64_t mask = (std::int64_t{1} << bits) - 1;
     return Cell{{order & ~mask, order | mask}, bits};
@@ -45,13 +51,13 @@ Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted&
   Ranges rest;
   Range ahead = window;
   for (std::int64_t order = filled.min;;) {
-    Cell cell = cell_at(order, narrow_bits + kWiderBits);
+    Cell cell = cell_at(order, narrow_bits_ + kWiderBits);
     // Cutting a sheet by time needs it sorted by time, and then it has no slices for an axis.
     const bool suits = family_.axis() != nullptr ? window.contains(cell.orders & moment_.orders())
-                                                 : (cell.orders & filled).spread() >> narrow_bits > 1;
+                                                 : (cell.orders & filled).spread() >> narrow_bits_ > 1;
     const bool starts = order == cell.orders.min || order == filled.min;
     bool added = suits && starts && TH_TRY(add_cell(cell, window, slices, wanted, terms));
-    if (!added) added = TH_TRY(add_cell(cell = cell_at(order, narrow_bits), window, slices, wanted, terms));
+    if (!added) added = TH_TRY(add_cell(cell = cell_at(order, narrow_bits_), window, slices, wanted, terms));
     if (added && ahead.min < cell.orders.min) rest.push_back({ahead.min, cell.orders.min - 1});
     if (added) ahead = cell.orders.max < window.max ? Range{cell.orders.max + 1, window.max} : Range();
     if (cell.orders.max >= filled.max) break;

@@ -11,8 +11,8 @@ class SheetSum {
  public:
   using Ranges = absl::InlinedVector<Range, 2>;
 
-  // All outlive it, and the scope has a timeline.
-  SheetSum(Work& work, Family& family, const Scope& scope);
+  // All outlive it, and the scope has a timeline. The widths are chosen for windows like this one.
+  SheetSum(Work& work, Family& family, const Scope& scope, Range window);
 
   // Adds what sheets have of the window, and returns the rest of it.
   Result<Ranges> add(Range window, Using slices, const Wanted& wanted, Terms& terms);
@@ -34,6 +34,7 @@ class SheetSum {
   Family& family_;
   const Scope& scope_;
   const Moment& moment_;
+  int narrow_bits_;
   double made_rows_ = 0;
   bool subtracts_ = true;
 };

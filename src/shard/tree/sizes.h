@@ -21,8 +21,10 @@ struct Sizes {
   std::uint32_t least_block;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.
   double cached;
-  // 1,024. The slices of a sheet start and end at multiples of this, or of a 32nd of its rows.
-  std::uint32_t step = std::max(leaf / 16, 2U);
+  // 512. Fewer rows are tallied in the time that it takes to set up a Spill.
+  std::uint32_t spilt = leaf / 32;
+  // 256. The slices of a sheet start and end at multiples of this, or of a 32nd of its rows.
+  std::uint32_t step = std::max(leaf / 64, 2U);
   // 256. An abridged top lists at least this many keys.
   std::uint32_t listed_keys = scale / 1024;
   // 32,768. Among fewer rows, the winners of a top are often single large values, which only whole tallies prove. A

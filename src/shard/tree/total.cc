@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "base/ensure.h"
 #include "base/limits.h"
+#include "partial/column_loops.h"
+#include "rows/column/kernels.h"
 
 namespace th::slices {
 namespace {
@@ -16,6 +18,10 @@ constexpr std::uint64_t kUnleasedBytes = 4_MiB;
 constexpr std::size_t kMostUncheckedIndexes = 16384;
 // A tally whose floor would be higher lists all its keys, so that a thousand floors still add up in 64 bits.
 constexpr std::int64_t kHighestFloor = std::int64_t{1} << 52;
+// A larger value is tallied, so that spilling raises a floor by little, and its key can contend.
+constexpr std::int64_t kFloorOverASpiltGain = 8;
+// Merits that differ by less than one part in 500 may count as equal.
+constexpr std::int32_t kFinestMerit = 1 << 14;
 
 constexpr auto kOnes = [] {
   std::array<std::int64_t, Emitted::kMostRows> ones{};
@@ -33,45 +39,54 @@ std::vector<abi::TallyView>& scratch_views() {
   return views;
 }
 
-// The `count` keys that are likeliest to lead in a longer window: by their score, or by what their entries would
-// usually come to, since one large refund should not hide a busy key.
-TallyRows likeliest(std::span<const std::int64_t> scores, std::span<const std::int64_t> counts, std::size_t count) {
-  constexpr std::size_t kSamples = 256;
-  constexpr int kClassShift = 21;  // Leaves the exponent of a float and two more bits.
-  const std::size_t stride = scores.size() / kSamples + 1;
-  float gains = 0;
-  float entries = 1;
-  for (std::size_t key = 0; key < scores.size(); key += stride) {
-    gains += std::max(static_cast<float>(scores[key]), 0.0F);
-    entries += std::max(static_cast<float>(counts[key]), 0.0F);
+// How likely a key is to lead in a longer window: by its score, or by what its entries would usually come to, since one
+// large refund should not hide a busy key.
+class Merit {
+ public:
+  Merit(std::span<const std::int64_t> scores, std::span<const std::int64_t> counts) : scores_(scores), counts_(counts) {
+    constexpr std::size_t kSamples = 128;
+    double entries = 1;
+    for (std::size_t key = 0; key < scores.size(); key += scores.size() / kSamples + 1) {
+      usual_gain_ += std::max(static_cast<double>(scores[key]), 0.0);
+      entries += std::max(static_cast<double>(counts[key]), 0.0);
+    }
+    usual_gain_ /= entries;
   }
 
-  // Floats that are not negative sort as their bits do.
-  const auto merits = std::make_unique_for_overwrite<std::uint32_t[]>(scores.size());
-  std::array<std::uint32_t, 1 << (31 - kClassShift)> classes{};
-  for (std::size_t key = 0; key < scores.size(); ++key) {
-    const auto by_score = std::bit_cast<std::int32_t>(static_cast<float>(scores[key]));
-    const auto by_count = std::bit_cast<std::int32_t>(static_cast<float>(counts[key]) * (gains / entries));
-    merits[key] = static_cast<std::uint32_t>(std::max({by_score, by_count, 0}));
-    ++classes[merits[key] >> kClassShift];
+  double operator()(std::size_t key) const {
+    return std::max(static_cast<double>(scores_[key]), static_cast<double>(counts_[key]) * usual_gain_);
   }
-  std::size_t lowest = classes.size();
-  std::size_t candidates = 0;
-  while (candidates < count && lowest > 0) candidates += classes[--lowest];
 
-  TallyRows keys(candidates + 1);
-  for (std::uint32_t key = 0, found = 0; key < scores.size(); ++key) {
-    keys[found] = key;
-    found += merits[key] >> kClassShift >= lowest ? 1 : 0;
+  // About twice `count` keys, and a score that no other key is above.
+  std::pair<TallyRows, std::int64_t> candidates(std::size_t count) const {
+    // The bar is this sample from the top, so that it leaves too few keys in one case of 2,000.
+    constexpr std::size_t kSamplesAbove = 32;
+    const std::size_t stride = std::max<std::size_t>(2 * count / kSamplesAbove, 1);
+    if (scores_.size() <= 3 * count) return {first_rows(scores_.size()), 0};
+    std::vector<double> samples;
+    samples.reserve(scores_.size() / stride + 1);
+    for (std::size_t key = 0; key < scores_.size(); key += stride) samples.push_back((*this)(key));
+    const auto last = samples.begin() + std::ptrdiff_t(2 * count / stride);
+    std::ranges::partial_sort(samples, last + 1, std::greater());
+    const auto whole = [](double value) {
+      return static_cast<std::int64_t>(std::clamp<double>(value, 0, kHighestFloor));
+    };
+    const std::int64_t most_score = whole(*last);
+    const std::int64_t most_count = whole(*last / usual_gain_);
+    TallyRows keys;
+    keys.reserve(3 * count);
+    for (std::uint32_t key = 0; key < scores_.size(); ++key) {
+      if (scores_[key] > most_score || counts_[key] > most_count) [[unlikely]]
+        keys.push_back(std::uint32_t{key});
+    }
+    return {std::move(keys), most_score};
   }
-  keys.pop_back();
-  if (candidates > count + count / 8) {
-    std::ranges::nth_element(keys, keys.begin() + std::ptrdiff_t(count), std::greater(),
-                             [&](auto key) { return merits[key]; });
-    keys.resize(count);
-  }
-  return keys;
-}
+
+ private:
+  std::span<const std::int64_t> scores_;
+  std::span<const std::int64_t> counts_;
+  double usual_gain_ = 1;
+};
 
 }  // namespace
 
@@ -91,14 +106,29 @@ std::span<const std::int64_t> Total::counts_of(std::size_t tally) const {
 Result<> Total::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
   const auto text_of = [&](std::int64_t code) { return emitted.texts[code]; };
-  for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    form_.tallies[at].key_kind == abi::KeyKind::integer
-        ? tallies_[at].flat.enter(emitted.keys[at])
-        : tallies_[at].flat.enter(CodedTexts{emitted.keys[at], emitted.texts.size(), text_of});
+  absl::InlinedVector<EmittedValues, 8> all_values(emitted.measures.begin(), emitted.measures.end());
+  absl::InlinedVector<std::span<const std::uint16_t>, 8> new_entries;
+  for (std::size_t at = 0, measure = 0; at < tallies_.size(); ++at) {
+    const abi::TallyLayout& layout = form_.tallies[at];
+    Tally& tally = tallies_[at];
+    std::span<const std::int64_t> keys = emitted.keys[at];
+    const std::uint32_t repeated = emitted.repeated.empty() ? 0 : emitted.repeated[at];
+    if (tally.spill && repeated == 0 && all_values[measure].values.size() == keys.size() &&
+        count_up(all_values[measure].entries)) {
+      const Spill::Rows kept = tally.spill->sift({keys, all_values[measure].values});
+      keys = kept.keys;
+      all_values[measure] = {kept.values, std::span(kEachEntry).first(keys.size())};
+    }
+    layout.key_kind == abi::KeyKind::integer
+        ? tally.flat.enter(keys)
+        : tally.flat.enter(
+              CodedTexts{keys, emitted.texts.size(), text_of, emitted.texts.edition(), emitted.texts.lasting_codes()});
+    new_entries.push_back(std::span(kEachEntry).first(keys.size()).subspan(repeated));
+    measure += layout.columns.size() - (layout.scalar ? 0 : 1);
   }
   // Before the new keys get their cells, of which a wide tally has a thousand each.
   TH_TRY(check_caps());
-  const EmittedValues* values = emitted.measures.data();
+  const EmittedValues* values = all_values.data();
   for (std::size_t at = 0, indexes = 0; at < tallies_.size(); ++at) {
     const abi::TallyLayout& layout = form_.tallies[at];
     const std::size_t measures = layout.columns.size() - (layout.scalar ? 0 : 1);
@@ -108,11 +138,8 @@ Result<> Total::add(const Emitted& emitted) {
       indexes = 0;
       TH_TRY(check_caps());
     }
-    if (layout.scalar) continue;
-    const auto entries = std::span(kEachEntry)
-                             .first(emitted.keys[at].size())
-                             .subspan(emitted.repeated.empty() ? 0 : emitted.repeated[at]);
-    tallies_[at].flat.add(measures, std::span(kOnes).first(entries.size()), entries, {});
+    if (!layout.scalar)
+      tallies_[at].flat.add(measures, std::span(kOnes).first(new_entries[at].size()), new_entries[at], {});
   }
   return {};
 }
@@ -155,6 +182,33 @@ Result<bool> Total::subtract(const Slice& slice) {
   TH_PROBE("slices.subtracted");
   rows_ -= slice.rows;
   return true;
+}
+
+void Total::begin_spills(const Total& target) {
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    const Tally& theirs = target.tallies_[at];
+    const abi::TallyLayout& layout = form_.tallies[at];
+    if (theirs.floor == 0 || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2) continue;
+    TH_PROBE("slices.spilt");
+    tallies_[at].spill =
+        std::make_unique<Spill>(theirs.flat.keys(), &target == this ? Spill::Sign::added : Spill::Sign::removed,
+                                theirs.floor / kFloorOverASpiltGain);
+    tallies_[at].unspilt_keys = theirs.flat.size();
+  }
+}
+
+// The rows that were spilt are like a slice that lists the other keys, as absent.
+Result<> Total::end_spills(Total& target) {
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    const std::unique_ptr<Spill> spill = std::move(tallies_[at].spill);
+    if (!spill) continue;
+    const std::int64_t bound = spill->bound();
+    Tally& theirs = target.tallies_[at];
+    if (__builtin_add_overflow(theirs.floor, bound, &theirs.floor)) return out_of_range();
+    theirs.listed_by.resize(theirs.flat.size());
+    for (std::int64_t& listed : std::span(theirs.listed_by).first(tallies_[at].unspilt_keys)) listed += bound;
+  }
+  return {};
 }
 
 Result<> Total::check_caps() {
@@ -231,21 +285,32 @@ Slice Total::abridged(std::span<const std::string_view> also, std::size_t whole_
 std::int64_t Total::choose_keys(std::size_t at, TallyRows& keys) const {
   const Tally& tally = tallies_[at];
   const std::span<const std::int64_t> scores = tally.flat.cells(0).lows();
-  std::vector<std::uint8_t> chosen(scores.size());
-  const TallyRows leaders = likeliest(scores, counts_of(at), form_.listed[at]);
-  for (const std::uint32_t key : leaders) chosen[key] = 1;
-  for (const std::uint32_t key : keys) chosen[key] = 1;
+  const Merit merit(scores, counts_of(at));
+  const auto [candidates, most_score] = merit.candidates(form_.listed[at]);
+  std::vector<std::uint64_t> chosen((scores.size() + 63) / 64);
+  for (const std::uint32_t key : keys) chosen[key / 64] |= std::uint64_t{1} << (key % 64);
 
-  keys.resize(keys.size() + leaders.size() + 1);
-  std::size_t count = 0;
-  std::int64_t floor = std::max<std::int64_t>(tally.floor, 1);
-  for (std::uint32_t key = 0; key < scores.size(); ++key) {
-    keys[count] = key;
-    count += chosen[key];
-    const std::int64_t upper = std::min(scores[key], kHighestFloor) + tally.doubt(key);
-    floor = std::max(floor, upper & (chosen[key] - std::int64_t{1}));
+  // Bisection has no branch to mispredict, and need not find the exact bar. Floats sort as their bits do.
+  std::vector<std::int32_t> merits(candidates.size());
+  std::ranges::transform(candidates, merits.begin(), [&](std::uint32_t key) {
+    return std::bit_cast<std::int32_t>(static_cast<float>(merit(key)));
+  });
+  std::int32_t bar = INT32_MAX;
+  for (std::int32_t step = 1 << 30; step >= kFinestMerit; step /= 2) {
+    std::uint32_t above = 0;
+    for (const std::int32_t each : merits) above += each > bar - step ? 1 : 0;
+    if (above <= form_.listed[at]) bar -= step;
   }
-  keys.resize(count);
+  std::int64_t floor = std::max<std::int64_t>(tally.floor + most_score, 1);
+  for (std::size_t i = 0; i < candidates.size(); ++i) {
+    const std::uint32_t key = candidates[i];
+    chosen[key / 64] |= std::uint64_t{merits[i] > bar} << (key % 64);
+    const auto is_chosen = static_cast<std::int64_t>(chosen[key / 64] >> (key % 64) & 1);
+    floor = std::max(floor, (std::min(scores[key], kHighestFloor) + tally.doubt(key)) & (is_chosen - 1));
+  }
+  keys.clear();
+  rows::for_each_set(static_cast<std::uint32_t>(scores.size()), chosen.data(),
+                     [&](std::uint32_t key) { keys.push_back(key); });
   return floor;
 }
 

@@ -4,6 +4,7 @@
 #include "partial/flat_tally.h"
 #include "sandbox/columns.h"
 #include "shard/tree/slice.h"
+#include "shard/tree/spill.h"
 
 namespace th::slices {
 
@@ -23,6 +24,12 @@ class Total final : public EmitSink {
   // The slice is whole, and its rows have been added. False if one of them may have held a minimum or a maximum, and
   // then this is of no more use.
   Result<bool> subtract(const Slice& slice);
+
+  // Between these two, what is emitted goes through a Spill for each top of `target` that allows it. That is this total
+  // if the rows are added, or the one from which this is to be subtracted. The second raises its floors by their
+  // bounds.
+  void begin_spills(const Total& target);
+  Result<> end_spills(Total& target);
 
   // A key of a local top lies in one partition, so the floors of the others need not add to its doubt. The first says
   // that what was added since the last call is of this partition, or of some that do not come again. The second follows
@@ -47,6 +54,9 @@ class Total final : public EmitSink {
     FlatTally flat;
     std::int64_t floor = 0;
     std::vector<std::int64_t> listed_by;  // By key: the part of the floor that is no doubt of it. It may end early.
+
+    std::unique_ptr<Spill> spill;
+    std::size_t unspilt_keys = 0;  // The target's first, whose rows it keeps.
 
     // Of a local top, for the partitions that have ended.
     std::int64_t highest_floor = 0;

@@ -20,9 +20,10 @@ using Sales = std::vector<Sale>;
 const abi::Budget kBudget = Limits().default_budget;
 
 // One tally, with a sum and a maximum of the amounts.
-Form form_of(abi::Ranking ranking, std::uint32_t listed) {
-  const std::array<abi::TallyLayout, 1> tallies{
+Form form_of(abi::Ranking ranking, std::uint32_t listed, bool sum_alone = false) {
+  std::array<abi::TallyLayout, 1> tallies{
       {{.name = "top", .ranking = ranking, .columns = {{abi::Merge::sum}, {abi::Merge::max}}}}};
+  if (sum_alone) tallies[0].columns.pop_back();
   return {tallies, {listed}};
 }
 
@@ -65,7 +66,8 @@ int expect_true_of(const Slice& slice, const Sales& sales) {
     if (listing.doubt(row) != 0) continue;
     ++exact;
     EXPECT_TRUE(listing.count(row) == std::ssize(own) && listing.score(row) == sum_of(own));
-    if (!own.empty()) EXPECT_EQ(views[0].columns[1].values.wide(row).low, std::ranges::max(own));
+    if (!own.empty() && views[0].columns[1].header.merge == abi::Merge::max)
+      EXPECT_EQ(views[0].columns[1].values.wide(row).low, std::ranges::max(own));
   }
   for (const auto& [key, own] : amounts)
     EXPECT_TRUE(own.empty() || (slice.abridged() && sum_of(own) <= slice.floor(0)));
@@ -79,7 +81,8 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
     SCOPED_TRACE(seed);
     fake::Random random(seed);
     const bool local = seed % 2 == 0;
-    const Form form = form_of(local ? abi::Ranking::local : abi::Ranking::spanning, random.one_of({0U, 4U, 16U}));
+    const Form form =
+        form_of(local ? abi::Ranking::local : abi::Ranking::spanning, random.one_of({0U, 4U, 16U}), seed % 4 < 2);
     Total total(form, kBudget);
     Sales all;
     Slice last;
@@ -90,7 +93,9 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
         last = slice_of(form, some,
                         std::array<std::string_view, 1>{random.chance(0.3) ? last.tallies : std::string_view()});
         if (random.chance(0.2)) {
+          total.begin_spills(total);
           emit(total, some);
+          ASSERT_TRUE(total.end_spills(total));
         } else {
           ASSERT_TRUE(total.add(last));
         }
@@ -104,7 +109,11 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
       std::swap(all[random.below(all.size())], all.back());
       Total next(form, kBudget);
       ASSERT_TRUE(next.add(sum));
-      if (!next.subtract(slice_of(form, {all.back()})).value()) break;
+      Total removed(form, kBudget);
+      if (random.chance(0.5)) removed.begin_spills(next);
+      emit(removed, {all.back()});
+      ASSERT_TRUE(removed.end_spills(next));
+      if (!next.subtract(removed.unabridged()).value()) break;
       ++subtractions;
       all.pop_back();
       sum = next.abridged();

@@ -12,6 +12,8 @@ namespace {
 constexpr int kMostLookUps = 2;
 // A kept sum is moved by at most a leaf's rows, or this share of its window.
 constexpr double kMostMovedShare = 1.0 / 16;
+// And by this many times fewer in a short window, which sheets add up for the price of some thousand rows.
+constexpr double kNearerOnSheets = 4;
 // A sum is taken over from the key before only this near its end, so that it seldom travels further than that.
 constexpr std::uint64_t kJustCrossedOneIn = 3;
 
@@ -34,7 +36,7 @@ WindowSum::WindowSum(Work& work, Setup setup)
       moment_(*setup_.scope.moment),
       form_(setup_.family->form()),
       window_(setup_.window),
-      sheets_(work, *setup_.family, setup_.scope) {
+      sheets_(work, *setup_.family, setup_.scope, setup_.window) {
   const Range orders = moment_.orders();
   const Range filled = window_ & orders;
   if (!filled.empty() && window_.min <= orders.min) window_.min = INT64_MIN;
@@ -44,12 +46,14 @@ WindowSum::WindowSum(Work& work, Setup setup)
     return;
   }
   // Windows whose ends lie close together share a key, whether they are fixed, slide or grow.
-  const int bits =
-      width_bits_for(moment_, std::min<double>(shelf_.sizes.leaf, kMostMovedShare * moment_.guess_rows(filled)));
+  const double rows = moment_.guess_rows(filled);
+  const double moved_rows =
+      std::min(kMostMovedShare * rows, shelf_.sizes.leaf / (rows <= shelf_.sizes.turn ? kNearerOnSheets : 1));
+  const int bits = width_bits_for(moment_, moved_rows);
   key_width_ = std::uint64_t{1} << bits;
   key_ = {SliceStore::Kind::window, setup_.family->id(), setup_.scope.timeline->id(),
           static_cast<std::uint64_t>(filled.min) >> bits << bits,
-          static_cast<std::uint64_t>(filled.max) >> bits << bits};
+          static_cast<std::uint64_t>(window_.max) >> bits << bits};
 }
 
 bool WindowSum::is_clear(const Slice& slice) const {
@@ -72,7 +76,8 @@ Result<Shared> WindowSum::sum() {
       abridged = abridged || terms.has_abridged();
       for (const Shared& kept : terms.slices) sliced_rows += static_cast<double>(kept->slice.rows);
     }
-    if (abridged && sliced_rows < shelf_.sizes.many) break;
+    // The slices of busy sheets soon list all contenders.
+    if (abridged && !parts.of_members.empty() && sliced_rows < shelf_.sizes.many) break;
 
     const std::unique_ptr<Total> total = TH_TRY(add_up(std::move(parts), setup_.family, slices));
     if (total->is_whole()) return settle_whole(*total);
@@ -132,7 +137,7 @@ Shared WindowSum::find_kept() {
     return static_cast<std::uint64_t>(end) % key_width_ <= key_width_ / kJustCrossedOneIn ? key_width_ : 0;
   };
   for (const std::uint64_t start : {std::uint64_t{0}, step_back(filled.min)}) {
-    for (const std::uint64_t end : {std::uint64_t{0}, step_back(filled.max)}) {
+    for (const std::uint64_t end : {std::uint64_t{0}, step_back(window_.max)}) {
       const SliceStore::Key key{key_.kind, key_.family, key_.owner, key_.name - start, key_.detail - end};
       if (Shared near = key != key_ ? shelf_.store.find(key, SliceStore::Use::in_passing) : nullptr) {
         has_crossed_ = true;
@@ -163,7 +168,8 @@ Result<Shared> WindowSum::move_kept() {
   };
   if (!patch->added.empty()) terms.added.push_back(reading_of(patch->added));
   if (!patch->removed.empty()) terms.removed.push_back(reading_of(patch->removed));
-  if (terms.unsliced_rows > shelf_.sizes.turn) return nullptr;
+  const double moved_rows = std::exchange(terms.unsliced_rows, terms.unsliced_rows + changed_rows);
+  if (moved_rows > shelf_.sizes.turn) return nullptr;
   if (terms.added.empty() && terms.removed.empty()) return is_clear(old->slice) ? old : nullptr;
 
   terms.slices.push_back(old);
@@ -173,7 +179,7 @@ Result<Shared> WindowSum::move_kept() {
   if (!is_clear(moved)) return nullptr;
   TH_PROBE("slices.window_moved");
   // Each cut raises the floor, so a sum follows a window that slides, but not windows that jump to and fro.
-  const bool follows = terms.unsliced_rows <= std::max(changed_rows, shelf_.sizes.step / 4.0);
+  const bool follows = moved_rows <= std::max<double>(changed_rows, shelf_.sizes.step);
   return follows || has_crossed_ || !patch->lasts ? keep(std::move(moved)) : unkept(std::move(moved));
 }
 

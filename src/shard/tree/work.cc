@@ -39,14 +39,18 @@ Result<> Work::read(std::span<const Reading> readings, Total& total) {
 
 Result<> Work::add(const Terms& terms, Total& total) {
   for (const Shared& kept : terms.slices) TH_TRY(total.add(kept->slice));
-  return read(terms.added, total);
+  if (!terms.added.empty() && terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills(total);
+  TH_TRY(read(terms.added, total));
+  return total.end_spills(total);
 }
 
 Result<bool> Work::add_up(const Terms& terms, Total& total) {
   TH_TRY(add(terms, total));
   if (terms.removed.empty()) return true;
   Total removed(total.form(), job_.budget);
+  if (terms.unsliced_rows >= shelf_.sizes.spilt) removed.begin_spills(total);
   TH_TRY(read(terms.removed, removed));
+  TH_TRY(removed.end_spills(total));
   return removed.rows() == 0 ? true : total.subtract(removed.unabridged());
 }
 
@@ -68,6 +72,7 @@ Result<> Work::open(const Reading& reading) {
   if (bound == scans_.end())
     bound = scans_.insert(bound, {reading.input, TH_TRY(rows::TableScan::bind(*reading.input, shape, 0))});
   scan_ = bound->scan.get();
+  scan_->lend_texts();
   const auto* of_block = std::get_if<Reading::OfBlock>(&reading.source);
   scan_->pass_pages_to(of_block != nullptr ? passing_ : nullptr);
   if (of_block != nullptr) return scan_->open(of_block->segment, of_block->run);

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "partial/key_set.h"
+#include "sandbox/columns.h"
+
+namespace th::slices {
+
+// Spares a top that is abridged already the rows of keys that it does not have, which could not become exact anyway.
+// It bounds them instead, by the sums of their gains in buckets by hash. That takes a fifth of the time of tallying
+// them and dropping them again. Keys that are chosen to collide only raise the bound. One thread.
+class Spill {
+ public:
+  enum class Sign : std::uint8_t { added, removed };
+
+  // The rows of these integer keys are kept, and so are those that gain more than `most_gain`.
+  Spill(const KeySet& kept, Sign sign, std::int64_t most_gain);
+
+  struct Rows {
+    std::span<const std::int64_t> keys;
+    std::span<const std::int64_t> values;
+  };
+  // Returns the rows that are kept, which last until the next call.
+  Rows sift(Rows rows);
+
+  // No key has gained more from the other rows. It is 0 only if there were none.
+  std::int64_t bound() const;
+
+ private:
+  // With the 2,000 keys of a window's slices, one other key in 30 is kept as well.
+  static constexpr int kSieveBits = 16;
+  // They stay in the CPU's first cache. The rows of two leaves then put eight into each.
+  static constexpr std::size_t kBuckets = 2048;
+
+  std::int64_t sign_;
+  std::int64_t most_gain_;
+  std::uint64_t spilt_rows_ = 0;
+  std::array<std::uint64_t, (1 << kSieveBits) / 64> sieve_{};
+  std::array<std::int64_t, kBuckets> gains_{};
+  std::array<std::int64_t, Emitted::kMostRows> keys_;
+  std::array<std::int64_t, Emitted::kMostRows> values_;
+};
+
+}  // namespace th::slices
