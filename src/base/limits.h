@@ -143,7 +143,7 @@ struct Limits {
   Duration scan_slice = 60ms;  // After this a worker turns to other calls, between partitions.
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
-  OrZero<std::uint64_t> forecast_bytes = 2_MiB;       // Of recent top-K leaders on a coordinator. Zero: no forecasts.
+  OrZero<std::uint64_t> forecast_bytes = 2_MiB;  // Of recent top-K leaders on a coordinator. Zero: no forecasts.
   OrZero<std::uint64_t> partial_cache_bytes = 1280_MiB;  // Of slices. Zero turns all reuse off.
   Duration slicing_patience = 45s;    // How long a deploy or a change of leader waits for slices to be made ahead.
   std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/tree/sizes.h.

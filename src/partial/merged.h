@@ -81,7 +81,6 @@ class MergedTally {
 // The running merge of whole partials. The first that has any tallies sets the layout.
 class MergedTallies {
  public:
-
   Result<> add(std::span<const abi::TallyView> partial, const abi::Budget& budget);
 
   // The first step of add(), for a caller who merges tally by tally.

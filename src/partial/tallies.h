@@ -104,7 +104,6 @@ void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t co
                 std::span<const std::uint32_t> rows);
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 
-
 // A partial of the rows that `choose` gives for each tally.
 template <class Choose>
 Bytes rewrite(std::span<const abi::TallyView> tallies, Choose choose) {

@@ -32,17 +32,23 @@ Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
 }
 
 void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  const Way way = setup.plain ? Way::plain : setup.order.targets.keys ? Way::keys : Way::all_rows;
+  const bool looks_up = setup.order.targets.keys || setup.served == Served::index;
+  const Way way = setup.plain ? Way::plain : looks_up ? Way::keys : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();
-  setup.expected =
-      setup.guessed && setup.order.targets.keys ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
+  setup.expected = setup.guessed && looks_up ? kGuessWithKeys * std::ssize(setup.shards) : expected(setup, way);
   if (const auto found = dear_costs_.find(setup.job.flow); found != dear_costs_.end()) setup.dear_cost = found->second;
   const bool inherits = warming_.erase(setup.job.flow) != 0;
   if (inherits) setup.dear = setup.warms = true;
   auto on_outcome = [this, flow = setup.job.flow, way, inherits, served = setup.served,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    for (CoveredDetail& detail : outcome.details)
-      std::tie(detail.served, detail.read_rows) = std::pair(served, detail.rows);
+    // The rows that kept sums stood for are known only for the whole order.
+    double rows = 0;
+    for (const CoveredDetail& detail : outcome.details) rows += static_cast<double>(detail.rows);
+    const double read_share = 1 - static_cast<double>(outcome.cached_rows) / std::max(rows, 1.0);
+    for (CoveredDetail& detail : outcome.details) {
+      detail.served = served;
+      detail.read_rows = static_cast<std::uint64_t>(std::max(read_share, 0.0) * static_cast<double>(detail.rows));
+    }
     const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.

@@ -30,8 +30,7 @@ Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank)
 Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget)
     : shape_(stage.shape), budget_(budget) {
   tallies_.reserve(stage.tallies.size());
-  for (const abi::TallyLayout& layout : stage.tallies)
-    tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()));
+  for (const abi::TallyLayout& layout : stage.tallies) tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()));
 }
 
 Result<> Adder::add(const Emitted& emitted) {

@@ -132,13 +132,15 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
                                                   : Proof::among_hosts;
   rows::PassingPages pages(rows::PassingPages::Holding::none);
   Work work(*shelf, *setup.program, job, setup.deadline, passing_for(*shelf, *scope.moment, pages));
-  WindowSum sums(work, {family, scope, window, job.ranks, proof});
+  WindowSum sums(work, {family, scope, window, job.ranks, proof, is_new});
   const Result<Shared> sum = family->keeps_whole(window) ? sums.whole() : sums.sum();
   if (std::optional<Lack>& lack = sums.lack()) return *std::move(lack);
   std::vector<CoveredDetail> details(setup.shards.size());
   if (!sum) {
     if (sum.error().code == Code::internal) return OrderRun::Outcome{std::unexpected(sum.error()), std::move(details)};
-    const bool out_of_time = sum.error().code == Code::deadline || sum.error().reason == "cpu";
+    // On a large table, running late only shows that the host is busy, and scans would make that worse.
+    const bool is_small = static_cast<double>(scope.moment->rows()) <= shelf->sizes.most_read;
+    const bool out_of_time = (sum.error().code == Code::deadline && is_small) || sum.error().reason == "cpu";
     if (out_of_time && loop.now() - began > kLongAttempt) family->note_overrun(began, loop.now());
     return Served::failed;
   }

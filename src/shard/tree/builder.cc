@@ -29,16 +29,20 @@ void Builder::build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, T
     if (!crews_.contains(name)) idle.push_back(name);
     Crew& crew = crews_[name];
     crew.member = std::move(member);
+    const bool fills_gaps =
+        errand.family->repeats() && errand.family->has_small_leaves() && errand.wanted.partial().empty();
     auto chore = std::ranges::find_if(crew.chores, [&](const Chore& each) {
-      return each.errand->family == errand.family && each.errand->window.overlaps(errand.window) &&
+      return each.errand->family == errand.family && (fills_gaps || each.errand->window.overlaps(errand.window)) &&
              each.errand->wanted.partial() == errand.wanted.partial();
     });
     if (chore == crew.chores.end()) chore = crew.chores.emplace(chore);
     chore->waiters.emplace_back(errand.window.min, waiter);
     if (chore->errand && chore->errand->window.contains(errand.window)) continue;
+    if (pace == Pace::urgent) errand.family->note_chore(chore->errand ? 0 : 1, errand.window);
     if (chore->errand) errand.window = errand.window | chore->errand->window;
     chore->errand = std::make_shared<const Errand>(std::move(errand));
   }
+  if (pace == Pace::urgent) shelf_->urgent_crews += static_cast<std::uint32_t>(idle.size());
   for (const Name& name : idle) start_turn(name);
 }
 
@@ -71,10 +75,14 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
     }
   }
   std::vector<Task> served;
-  std::erase_if(crew.chores,
-                [&](Chore& chore) { return is_over(chore, crew.member.table->layout->segments.size(), served); });
+  std::erase_if(crew.chores, [&](Chore& chore) {
+    if (!is_over(chore, crew.member.table->layout->segments.size(), served)) return false;
+    if (std::get<Pace>(name) == Pace::urgent) chore.errand->family->note_chore(-1, {});
+    return true;
+  });
   if (crew.chores.empty()) {
     crews_.erase(name);
+    if (std::get<Pace>(name) == Pace::urgent) --shelf_->urgent_crews;
   } else if (std::get<Pace>(name) == Pace::gentle) {
     shelf_->env.loop.start_timer(kGentleRestsForATurn * worked, [this, name] { start_turn(name); });
   } else {

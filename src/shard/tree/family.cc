@@ -31,6 +31,17 @@ void Family::note_overrun(Instant began, Instant ended) {
   if (const int overruns = ++overruns_; overruns > 1) rests_until_ = ended + overruns * kRestAfterAnOverrun;
 }
 
+rows::Range Family::being_built() const {
+  const std::lock_guard lock(mutex_);
+  return being_built_;
+}
+
+void Family::note_chore(int change, rows::Range window) {
+  const std::lock_guard lock(mutex_);
+  chores_ += change;
+  being_built_ = chores_ > 0 ? being_built_ | window : rows::Range();
+}
+
 void Family::keep_whole(rows::Range window) {
   const std::lock_guard lock(mutex_);
   if (kept_whole_.size() == kMostKeptWhole) kept_whole_.pop_front();

@@ -58,6 +58,14 @@ class Family {
   void note_overrun(Instant began, Instant ended);
   void note_answer() { overruns_ = 0; }
 
+  // Contains the windows of its urgent chores in the Builder.
+  rows::Range being_built() const;
+  void note_chore(int change, rows::Range window);
+
+  // Whether leaves are worth making with their blocks.
+  bool has_small_leaves() const { return has_small_leaves_; }
+  void note_large_leaf() { has_small_leaves_ = false; }
+
   // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
   void keep_whole(rows::Range window);
   bool keeps_whole(rows::Range window) const;
@@ -68,6 +76,10 @@ class Family {
   std::shared_ptr<const Bytes> leaders(PartitionId partition) const;
   void note_slice(PartitionId partition, const Slice& slice);
 
+  bool has_loaded(PartitionId partition) {
+    const std::lock_guard lock(loading_);
+    return loaded_.contains(partition);
+  }
   // Calls `load` unless that was done lately, and returns whether it was. Other callers wait meanwhile.
   bool load_once(PartitionId partition, Instant now, absl::FunctionRef<void()> load);
 
@@ -81,12 +93,15 @@ class Family {
   std::atomic<std::uint64_t> orders_ = 0;
   std::atomic<Instant> rests_until_;
   std::atomic<int> overruns_ = 0;
+  std::atomic<bool> has_small_leaves_ = true;
 
   std::mutex loading_;  // Guards the next.
   std::map<PartitionId, Instant> loaded_;
 
   mutable std::mutex mutex_;  // Guards the rest.
   Instant overran_at_;
+  int chores_ = 0;
+  rows::Range being_built_;
   std::deque<rows::Range> kept_whole_;  // The latest few.
   std::map<PartitionId, Leaders> leaders_;
   std::shared_ptr<Family> whole_;

@@ -11,6 +11,8 @@ constexpr std::size_t kMostListedDead = 1024;
 // A group has four children on average, at which a window has about as many parts as a correction has to add up.
 constexpr int kBitsOfALevel = 2;
 constexpr std::size_t kLevels = 64 / kBitsOfALevel + 1;
+// Only a block that is far larger than slice_rows would have more.
+constexpr std::uint32_t kMostLeaves = 32;
 
 std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
   return rows::mix_key(rows::mix_key(hash, 1), static_cast<std::int64_t>(more));
@@ -19,7 +21,7 @@ std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
 }  // namespace
 
 Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes& sizes, const Outline* earlier)
-    : layout_(layout), least_block_(sizes.least_block) {
+    : layout_(layout), least_block_(sizes.least_block), leaf_rows_(sizes.leaf) {
   const auto blocks = static_cast<std::uint32_t>(layout->segments.size());
   parts_.reserve(2 * std::size_t{blocks});
   for (const rows::Segment& segment : layout->segments) add_block(segment, earlier);
@@ -75,6 +77,12 @@ std::uint32_t Outline::add_group(std::span<const std::uint32_t> children) {
   return static_cast<std::uint32_t>(parts_.size() - 1);
 }
 
+std::uint32_t Outline::leaf_rows(const Part& block) const {
+  return block.is_block() && block.rows > leaf_rows_
+             ? std::max(leaf_rows_, static_cast<std::uint32_t>(block.rows) / kMostLeaves)
+             : 0;
+}
+
 Outline::Cover Outline::cover(Range window) const {
   Cover found;
   for (const std::uint32_t root : roots_) cover(parts_[root], window, found);
@@ -93,7 +101,7 @@ std::shared_ptr<const Outline> Outlines::of(PartitionId partition, const std::sh
                                             const Sizes& sizes) {
   const std::pair name(layout->shape->table, partition);
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<const Outline> earlier = latest_[name];
+  std::shared_ptr<const Outline> earlier = latest_[name];
   if (earlier && earlier->is_of(layout)) return earlier;
   lock.unlock();
   auto outline = std::make_shared<const Outline>(layout, sizes, earlier.get());

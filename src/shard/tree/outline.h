@@ -51,6 +51,8 @@ class Outline {
   // The blocks in the order of the layout, and then the groups.
   std::span<const Part> parts() const { return parts_; }
   Cover cover(Range window) const;
+  // Of each leaf of the block but its last. Zero if it is no larger than one.
+  std::uint32_t leaf_rows(const Part& block) const;
 
  private:
   void add_block(const rows::Segment& segment, const Outline* earlier);
@@ -59,6 +61,7 @@ class Outline {
 
   std::weak_ptr<const rows::Layout> layout_;
   std::uint32_t least_block_;
+  std::uint32_t leaf_rows_;
   std::vector<Part> parts_;
   std::vector<rows::DeadRows> dead_;  // By block.
   std::vector<std::uint32_t> roots_;

@@ -70,24 +70,22 @@ void advance(Walk& walk, const Loop& loop, Duration& left) {
 }
 
 // From the strictest to the laxest.
-Result<> climb(std::span<Walk* const> ladder, const Outline::Part& block) {
-  const Walk& first = *ladder[0];
-  Total total(first.errand.family->form(), first.work.budget());
-  for (const Walk* stricter = nullptr; Walk * walk : ladder) {
-    Reading reading = walk->tree.reading_of(block, {0, static_cast<std::uint32_t>(block.rows)});
-    ScanSpec band = *reading.input;
-    const bool has_its_rows = stricter != nullptr && stricter->errand.family == walk->errand.family;
-    if (stricter != nullptr && !has_its_rows) {
+Result<Shared> climb(std::span<Walk* const> ladder, const Outline::Part& block) {
+  std::vector<TreeSum*> trees{&ladder[0]->tree};
+  std::vector<const ScanSpec*> further{&ladder[0]->errand.family->input()};
+  std::deque<ScanSpec> bands;
+  for (std::size_t at = 1; at < ladder.size(); ++at) {
+    const Family& family = *ladder[at]->errand.family;
+    const Family& stricter = *ladder[at - 1]->errand.family;
+    trees.push_back(&ladder[at]->tree);
+    if (&family != &stricter) {
       TH_PROBE("slices.made_from_a_stricter");
-      band.filters.push_back(opposite_of(stricter->errand.family->axis()->filter));
+      bands.emplace_back(family.input()).filters.push_back(opposite_of(stricter.axis()->filter));
     }
-    reading.input = &band;
-    if (!has_its_rows) TH_TRY(walk->work.anew().read({&reading, 1}, total));
-    walk->tree.keep(block, total);
-    ++walk->progress.made_slices;
-    stricter = walk;
+    further.push_back(&family != &stricter ? &bands.back() : nullptr);
   }
-  return {};
+  for (Walk* walk : ladder) ++walk->progress.made_slices;
+  return TreeSum::make_block(block, trees, further);
 }
 
 void make_block(std::deque<Walk>& walks, const Walk& leader) {

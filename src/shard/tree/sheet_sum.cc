@@ -20,6 +20,8 @@ constexpr std::uint64_t kCostOfRemaking = 32;
 constexpr std::uint64_t kRowsLikeAVisit = 128;
 // So a threshold reads a 64th of a wide sheet on average.
 constexpr std::uint32_t kSteps = 32;
+// So the slices of all thresholds read each row of a sheet six times, and not sixteen.
+constexpr std::uint32_t kStepsOfAStride = 6;
 // Where rows lie this many times as densely as usual, a cell gets no sheet.
 constexpr double kMostCrowding = 4;
 
@@ -93,23 +95,7 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
   const Steps steps(run, step_rows, sheet.rows());
   Shared slice;
   if (slices != Using::none && steps.whole.size() >= step_rows && (axis != nullptr || family_.axis() == nullptr)) {
-    const auto detail = std::bit_cast<std::uint64_t>(
-        std::array{static_cast<std::uint16_t>(cell.width_bits), static_cast<std::uint16_t>(position),
-                   static_cast<std::uint16_t>(steps.whole.begin / step_rows),
-                   static_cast<std::uint16_t>((steps.whole.end - 1) / step_rows)});
-    const SliceStore::Key key{SliceStore::Kind::run_of_sheet, owner.id(), scope_.timeline->id(),
-                              static_cast<std::uint64_t>(cell.orders.min), detail};
-    const Shared old = shelf_.store.find(key, use_by(owner));
-    if (old && old->stamp == sheet.serial() && wanted.are_in(old->slice)) slice = old;
-    if (slices == Using::whole_ones) {
-      if (slice && slice->slice.abridged()) slice = nullptr;
-    } else if (!slice) {
-      Total total(owner.form(), work_.budget());
-      TH_TRY(work_.read(
-          std::array{Reading{&owner.input(), moment_.members()[0].table, Stretches{stretch_of(steps.whole)}}}, total));
-      Slice made = work_.cut(total, owner, Family::kSheets, 0, wanted, old.get());
-      slice = shelf_.store.put(key, {std::move(made), sheet.serial()}, steps.whole.size(), use_by(owner));
-    }
+    slice = TH_TRY(slice_of({owner, cell, position, kept, step_rows}, steps.whole, slices, wanted));
   }
   if (slice) TH_PROBE("slices.sheet_sliced");
   terms.unsliced_rows += run.size() - (slice ? steps.whole.size() : 0);
@@ -118,6 +104,35 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
            terms.added);
   if (slice) terms.slices.push_back(std::move(slice));
   return true;
+}
+
+// Null if there is none of that kind. Most are made from that of the next start that is a multiple of a few steps.
+Result<Shared> SheetSum::slice_of(const Sliced& of, rows::Run run, Using slices, const Wanted& wanted) {
+  const auto& [owner, cell, axis, kept, step_rows] = of;
+  const auto narrow = [](auto number) { return static_cast<std::uint16_t>(number); };
+  const SliceStore::Key key{
+      SliceStore::Kind::run_of_sheet, owner.id(), scope_.timeline->id(), static_cast<std::uint64_t>(cell.orders.min),
+      std::bit_cast<std::uint64_t>(std::array{narrow(cell.width_bits), narrow(axis), narrow(run.begin / step_rows),
+                                              narrow((run.end - 1) / step_rows)})};
+  Shared old = shelf_.store.find(key, use_by(owner));
+  const bool serves = old && old->stamp == kept->sheet->serial() && wanted.are_in(old->slice);
+  if (slices == Using::whole_ones) return serves && !old->slice.abridged() ? old : nullptr;
+  if (serves) return old;
+
+  Terms terms;
+  rows::Run unsliced = run;
+  const std::uint32_t stride_rows = kStepsOfAStride * step_rows;
+  if (const std::uint32_t next = (run.begin / stride_rows + 1) * stride_rows;
+      run.begin % stride_rows != 0 && next < run.end) {
+    terms.slices.push_back(TH_TRY(slice_of(of, {next, run.end}, slices, wanted)));
+    unsliced.end = next;
+  }
+  add_rows(owner.input(), {{{kept, &kept->sheet->views()}, unsliced}}, terms.added);
+  terms.unsliced_rows = unsliced.size();
+  Total total(owner.form(), work_.budget());
+  TH_TRY(work_.add(terms, total));
+  return shelf_.store.put(key, {work_.cut(total, owner, Family::kSheets, 0, wanted, old.get()), kept->sheet->serial()},
+                          run.size(), use_by(owner));
 }
 
 // With the changes since it was made. It is made again once reading those has cost as much as that does.

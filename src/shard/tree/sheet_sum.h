@@ -25,6 +25,15 @@ class SheetSum {
     int width_bits = 0;
   };
 
+  struct Sliced {
+    Family& owner;
+    Cell cell;
+    std::uint32_t axis;
+    const Shared& sheet;
+    std::uint32_t step_rows;
+  };
+
+  Result<Shared> slice_of(const Sliced& of, rows::Run run, Using slices, const Wanted& wanted);
   Result<bool> add_cell(Cell cell, Range window, Using slices, const Wanted& wanted, Terms& terms);
   std::pair<Shared, ChangeLog::Patch> current_sheet(Cell cell, std::uint32_t axis);
   void add_rows(const ScanSpec& input, Stretches stretches, std::vector<Reading>& readings) const;

@@ -158,7 +158,7 @@ Bytes leaders_of(const Slice& slice, const Form& form) {
   const auto views = views_of(slice.tallies);
   return rewrite(views, [&](const abi::TallyView& tally) {
     const auto at = static_cast<std::size_t>(&tally - views.data());
-    return slice.floor(at) != 0 ? best_rows(tally, form.listed[at] / 2) : TallyRows();
+    return slice.floor(at) != 0 ? best_rows(tally, form.listed[at] / 4) : TallyRows();
   });
 }
 

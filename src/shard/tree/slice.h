@@ -82,7 +82,7 @@ Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> r
 Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,
                                                    std::span<const abi::Rank> ranks, const abi::Budget& budget);
 
-// A partial with the better half of the keys of each abridged tally.
+// A partial with the best quarter of the keys of each abridged tally.
 Bytes leaders_of(const Slice& slice, const Form& form);
 
 // Keys that slices have to list exactly. Immutable.

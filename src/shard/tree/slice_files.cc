@@ -23,6 +23,7 @@ struct StoredSlice {
   std::uint64_t stamp = 0;
   std::optional<std::vector<std::uint32_t>> dead;
   Slice slice;
+  rows::Run leaf;  // Empty for a whole part.
 };
 
 struct Content {
@@ -39,10 +40,6 @@ struct Envelope {
 std::string name_of(const Family& family) { return to_hex(family.digest()) + std::string(kSuffix); }
 std::string path_of(PartitionId partition, const std::string& name) {
   return replica::folder_of(group_of(partition)) + "/" + name;
-}
-
-SliceStore::Key key_of(const Family& family, PartitionId partition, std::uint64_t name) {
-  return {SliceStore::Kind::part, family.id(), partition.value, name};
 }
 
 // None if it is damaged, or of another format or family.
@@ -89,7 +86,7 @@ Result<> drop_keys_without_rows(std::span<StoredSlice> slices, const Form& form)
   }));
   if (std::ranges::all_of(has_rows, [](const auto& all) { return std::ranges::count(all, false) == 0; })) return {};
 
-  for (auto& [name, stamp, dead, slice] : slices) {
+  for (auto& [name, stamp, dead, slice, leaf] : slices) {
     TH_TRY(read_slice(slice, form, views));
     slice.tallies = rewrite(views, [&](const abi::TallyView& tally) {
       const auto at = static_cast<std::size_t>(&tally - views.data());
@@ -120,16 +117,22 @@ void SliceFiles::load(const Family& family, PartitionId partition, const Outline
   if (slices.empty()) return;
   TH_PROBE("slices.file_read");
   reads_.Increment();
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> rows;
-  for (const Outline::Part& part : outline.parts()) rows[part.name] = part.rows;
-  for (auto& [name, stamp, dead, slice] : slices) {
-    const SliceStore::Key key = key_of(family, partition, name);
-    if (!rows.contains(name) || store_.find(key, SliceStore::Use::in_passing)) continue;
-    const bool lists = dead && std::ranges::is_sorted(*dead) && (dead->empty() || dead->back() < rows[name]);
-    store_.put(
-        key,
-        {std::move(slice), stamp, lists ? std::make_shared<std::vector<std::uint32_t>>(*std::move(dead)) : nullptr},
-        static_cast<double>(rows[name]), SliceStore::Use::lasting);
+  std::tuple<std::uint64_t, std::uint64_t, DeadList> last_part;
+  absl::flat_hash_map<std::uint64_t, const Outline::Part*> parts;
+  for (const Outline::Part& part : outline.parts()) parts[part.name] = &part;
+  for (auto& [name, stamp, dead, slice, leaf] : slices) {
+    const SliceStore::Key key = SliceStore::Key::in_tree(family.id(), partition, name, leaf);
+    if (!parts.contains(name) || store_.find(key, SliceStore::Use::in_passing)) continue;
+    const Outline::Part& part = *parts[name];
+    DeadList list = stamp == part.stamp ? part.dead : nullptr;
+    if (!list && dead && std::ranges::is_sorted(*dead) && (dead->empty() || dead->back() < part.rows))
+      list = std::make_shared<std::vector<std::uint32_t>>(*std::move(dead));
+    // A leaf follows its block, and is of the same dead rows.
+    if (leaf.end == 0) last_part = {name, stamp, list};
+    if (!list && std::get<0>(last_part) == name && std::get<1>(last_part) == stamp)
+      list = std::get<DeadList>(last_part);
+    store_.put(key, {std::move(slice), stamp, std::move(list)},
+               static_cast<double>(leaf.end != 0 ? leaf.size() : part.rows), SliceStore::Use::lasting);
   }
 }
 
@@ -170,8 +173,9 @@ void SliceFiles::save(PartitionId partition, const Tree& tree, Folder& folder) {
     note(file.size(), file.empty() ? std::vector<StoredSlice>() : slices_in(file, *tree.family));
   }
 
-  const auto current = [&](const Outline::Part& part) {
-    const Shared kept = store_.find(key_of(*tree.family, partition, part.name), SliceStore::Use::in_passing);
+  const auto current = [&](const Outline::Part& part, rows::Run leaf = {}) {
+    const Shared kept = store_.find(SliceStore::Key::in_tree(tree.family->id(), partition, part.name, leaf),
+                                    SliceStore::Use::in_passing);
     return kept && kept->stamp == part.stamp ? kept : nullptr;
   };
   std::uint64_t saved_rows = 0;
@@ -189,9 +193,16 @@ void SliceFiles::save(PartitionId partition, const Tree& tree, Folder& folder) {
 
   Content content{tree.family->digest()};
   for (const Outline::Part& part : tree.outline->parts()) {
-    if (const Shared kept = current(part))
-      content.slices.push_back(
-          {part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
+    const Shared kept = current(part);
+    if (!kept) continue;
+    content.slices.push_back(
+        {part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
+    const std::uint32_t leaf_rows = tree.outline->leaf_rows(part);
+    for (std::uint32_t begin = 0; leaf_rows != 0 && begin < part.rows; begin += leaf_rows) {
+      const rows::Run run = rows::Run{begin, static_cast<std::uint32_t>(part.rows)}.first(leaf_rows);
+      if (const Shared leaf = current(part, run))
+        content.slices.push_back({part.name, part.stamp, {}, leaf->slice, run});
+    }
   }
   const auto write = [&]() -> Result<> {
     TH_TRY(drop_keys_without_rows(content.slices, tree.family->form()));

@@ -39,7 +39,7 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   Bytes& tallies = kept.slice.tallies;
   if (tallies.capacity() > tallies.size() + tallies.size() / 4 + kUsualPartialBytes) tallies.shrink_to_fit();
   const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() +
-                                   (kept.dead ? std::span(*kept.dead).size_bytes() : 0) +
+                                   (kept.dead && key.kind == Kind::part ? std::span(*kept.dead).size_bytes() : 0) +
                                    (kept.sheet ? kept.sheet->size_bytes() : 0);
   auto shared = std::make_shared<const Kept>(std::move(kept));
   Shared old;  // It is freed outside the lock.

@@ -42,6 +42,12 @@ class SliceStore {
     std::uint64_t name = 0;
     std::uint64_t detail = 0;
 
+    // Of a part of a tree, or with a run, of that leaf of it.
+    static Key in_tree(std::uint64_t family, PartitionId partition, std::uint64_t part, rows::Run leaf = {}) {
+      return {leaf.end != 0 ? Kind::leaf : Kind::part, family, partition.value, part,
+              std::uint64_t{leaf.begin} << 32 | leaf.end};
+    }
+
     bool operator==(const Key&) const = default;
     template <class Hash>
     friend Hash AbslHashValue(Hash hash, const Key& key) {

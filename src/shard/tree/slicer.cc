@@ -15,6 +15,8 @@ constexpr Duration kIdleLife = 2h;
 constexpr double kLivesOfABlock = 16;
 // An order can wait for its slices, twice for contenders, and for whole tallies.
 constexpr int kMostWaits = 4;
+// Where a scan is dear, it also waits for the blocks that are merged or scrubbed meanwhile.
+constexpr int kMostWaitsIfLarge = 32;
 
 double stored_rows(const OrderRun::Setup& setup) {
   double rows = 0;
@@ -87,9 +89,11 @@ void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
   }
   if (const auto* reason = std::get_if<Served>(&result)) return run_plainly(*pending, *reason);
   Lack& lack = std::get<Lack>(result);
-  if (++pending->waits <= kMostWaits) return wait_for_builder(pending, std::move(lack));
+  const bool is_small = stored_rows(pending->order.setup) <= shelf_->sizes.most_read;
+  if (++pending->waits <= (is_small ? kMostWaits : kMostWaitsIfLarge))
+    return wait_for_builder(pending, std::move(lack));
   // One partition's slices push out those of the next.
-  lack.family->rest(env_.loop.now());
+  if (is_small && lack.partitions[0].wanted.partial().empty()) lack.family->rest(env_.loop.now());
   run_plainly(*pending, Served::too_costly);
 }
 

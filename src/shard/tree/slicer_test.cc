@@ -221,7 +221,7 @@ TEST(Slices, AFamilyWhoseSlicesDoNotFitIsScanned) {
   host.world().limits().partial_cache_bytes = 16_KiB;
   host.world().limits().block_rows = host.world().limits().memory_table_rows = 4;
   for (int i = 0; i < kSpan; ++i) host.insert(0);
-  const Job job = last_rows(host, kTotals, kSpan);
+  const Job job = last_rows(host, kTotals, kSpan - 1);
   for (int i = 0; i < 3; ++i) EXPECT_EQ(rows_read(host, job), kSpan);
   const double waits = host.count("slice_waits_total");
   EXPECT_EQ(rows_read(host, job), kSpan);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "partial/column_loops.h"
+#include "tallyhost/detail/key_index.h"
 
 namespace th::slices {
 namespace {

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "partial/column_loops.h"
 #include "rows/column/kernels.h"
+#include "shard/run/adder.h"
 
 namespace th::slices {
 namespace {
@@ -59,8 +60,8 @@ class Merit {
 
   // About twice `count` keys, and a score that no other key is above.
   std::pair<TallyRows, std::int64_t> candidates(std::size_t count) const {
-    // The bar is this sample from the top, so that it leaves too few keys in one case of 2,000.
-    constexpr std::size_t kSamplesAbove = 32;
+    // The bar is this sample from the top, so that it leaves too few keys in one case of 100.
+    constexpr std::size_t kSamplesAbove = 16;
     const std::size_t stride = std::max<std::size_t>(2 * count / kSamplesAbove, 1);
     if (scores_.size() <= 3 * count) return {first_rows(scores_.size()), 0};
     std::vector<double> samples;
@@ -105,7 +106,6 @@ std::span<const std::int64_t> Total::counts_of(std::size_t tally) const {
 
 Result<> Total::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
-  const auto text_of = [&](std::int64_t code) { return emitted.texts[code]; };
   absl::InlinedVector<EmittedValues, 8> all_values(emitted.measures.begin(), emitted.measures.end());
   absl::InlinedVector<std::span<const std::uint16_t>, 8> new_entries;
   for (std::size_t at = 0, measure = 0; at < tallies_.size(); ++at) {
@@ -119,10 +119,7 @@ Result<> Total::add(const Emitted& emitted) {
       keys = kept.keys;
       all_values[measure] = {kept.values, std::span(kEachEntry).first(keys.size())};
     }
-    layout.key_kind == abi::KeyKind::integer
-        ? tally.flat.enter(keys)
-        : tally.flat.enter(
-              CodedTexts{keys, emitted.texts.size(), text_of, emitted.texts.edition(), emitted.texts.lasting_codes()});
+    enter_keys(tally.flat, keys, emitted.texts);
     new_entries.push_back(std::span(kEachEntry).first(keys.size()).subspan(repeated));
     measure += layout.columns.size() - (layout.scalar ? 0 : 1);
   }
@@ -277,16 +274,12 @@ Bytes Total::keys_in(std::uint32_t partition, std::string_view partial) const {
   });
 }
 
-Slice Total::abridged(std::span<const std::string_view> also, std::size_t whole_keys) {
-  return cut(also, whole_keys, 0);
-}
-
 // Adds the likeliest keys to these, puts them in order, and returns the floor for all others.
-std::int64_t Total::choose_keys(std::size_t at, TallyRows& keys) const {
+std::int64_t Total::choose_keys(std::size_t at, std::uint32_t count, TallyRows& keys) const {
   const Tally& tally = tallies_[at];
   const std::span<const std::int64_t> scores = tally.flat.cells(0).lows();
   const Merit merit(scores, counts_of(at));
-  const auto [candidates, most_score] = merit.candidates(form_.listed[at]);
+  const auto [candidates, most_score] = merit.candidates(count);
   std::vector<std::uint64_t> chosen((scores.size() + 63) / 64);
   for (const std::uint32_t key : keys) chosen[key / 64] |= std::uint64_t{1} << (key % 64);
 
@@ -299,7 +292,7 @@ std::int64_t Total::choose_keys(std::size_t at, TallyRows& keys) const {
   for (std::int32_t step = 1 << 30; step >= kFinestMerit; step /= 2) {
     std::uint32_t above = 0;
     for (const std::int32_t each : merits) above += each > bar - step ? 1 : 0;
-    if (above <= form_.listed[at]) bar -= step;
+    if (above <= count) bar -= step;
   }
   std::int64_t floor = std::max<std::int64_t>(tally.floor + most_score, 1);
   for (std::size_t i = 0; i < candidates.size(); ++i) {
@@ -314,10 +307,12 @@ std::int64_t Total::choose_keys(std::size_t at, TallyRows& keys) const {
   return floor;
 }
 
-Slice Total::cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys) {
+Slice Total::cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys,
+                 Length length) {
+  const auto listed_of = [&](std::size_t at) { return form_.listed[at] / (length == Length::half ? 2 : 1); };
   // With some slack, so that a slice is not cut again for every few new keys.
   const auto is_too_long = [&](std::size_t at) {
-    const std::size_t listed = form_.listed[at];
+    const std::size_t listed = listed_of(at);
     const Tally& tally = tallies_[at];
     return listed != 0 && tally.floor < kHighestFloor && !tally.flat.cells(0).has_carries() &&
            tally.flat.size() > std::max(listed + listed / 4, tally.floor == 0 ? whole_keys : abridged_keys);
@@ -337,7 +332,7 @@ Slice Total::cut(std::span<const std::string_view> also, std::size_t whole_keys,
         if (partial.empty() || !read_tallies(partial, views) || views[at].size() / 2 > form_.listed[at]) continue;
         std::ranges::copy(tally.flat.locate(views[at]), std::back_inserter(keys));
       }
-      floor = choose_keys(at, keys);
+      floor = choose_keys(at, listed_of(at), keys);
     }
     if (floor >= kHighestFloor) {
       floor = tally.floor;

@@ -42,8 +42,12 @@ class Total final : public EmitSink {
 
   // It also lists the keys of the partials `also`, unless they are very many. A top that is whole, and has at most
   // `whole_keys`, stays so.
-  Slice abridged(std::span<const std::string_view> also = {}, std::size_t whole_keys = 0);
-  Slice unabridged() { return cut({}, SIZE_MAX, SIZE_MAX); }
+  enum class Length : std::uint8_t { full, half };
+  Slice abridged(std::span<const std::string_view> also = {}, std::size_t whole_keys = 0,
+                 Length length = Length::full) {
+    return cut(also, whole_keys, 0, length);
+  }
+  Slice unabridged() { return cut({}, SIZE_MAX, SIZE_MAX, Length::full); }
 
  private:
   static constexpr std::uint32_t kUnknown = UINT32_MAX;
@@ -67,8 +71,8 @@ class Total final : public EmitSink {
 
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;
-  Slice cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys);
-  std::int64_t choose_keys(std::size_t at, TallyRows& keys) const;
+  Slice cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys, Length length);
+  std::int64_t choose_keys(std::size_t at, std::uint32_t count, TallyRows& keys) const;
 
   const Form& form_;
   const abi::Budget& budget_;

@@ -10,8 +10,8 @@ namespace {
 
 // Reading one row decodes a page of each column, which costs as much as tallying this share of a full block.
 constexpr double kShareOfADeadRow = 1.0 / 64;
-// Only a block that is far larger than slice_rows would have more.
-constexpr std::uint32_t kMostLeaves = 32;
+// A leaf that is made with its block is kept if it is this small, as those of large whole tallies are not.
+constexpr std::size_t kMostLeafBytes = 8_KiB;
 
 }  // namespace
 
@@ -25,8 +25,8 @@ TreeSum::TreeSum(Work& work, Family& family, PartitionId partition, const rows::
       wanted_(wanted),
       outline_(shelf_.outlines.of(partition, table.layout, shelf_.sizes)) {}
 
-SliceStore::Key TreeSum::key_of(const Part& part) const {
-  return {SliceStore::Kind::part, family_.id(), partition_.value, part.name};
+SliceStore::Key TreeSum::key_of(const Part& part, rows::Run leaf) const {
+  return SliceStore::Key::in_tree(family_.id(), partition_, part.name, leaf);
 }
 
 bool TreeSum::serves(const Shared& kept, const Part& part) const {
@@ -56,7 +56,21 @@ double TreeSum::missing_rows(Range window) {
     return rows;
   };
   const double rows = count();
-  return rows > shelf_.sizes.scale && load() ? count() : rows;
+  // Edges need the leaves too, so a family that repeats loads its file before anything is found missing.
+  return (rows > shelf_.sizes.scale || (family_.repeats() && !family_.has_loaded(partition_))) && load() ? count()
+                                                                                                         : rows;
+}
+
+double TreeSum::coming_rows(Range window) const {
+  const Range being_built = family_.being_built();
+  if (!being_built.overlaps(window)) return 0;
+  double rows = 0;
+  for (const Part* block : outline_->cover(window).cut) {
+    if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
+        !shelf_.store.find(key_of(*block), use_))
+      rows += static_cast<double>(block->rows) * length(block->orders & window) / length(block->orders);
+  }
+  return rows;
 }
 
 // It stops counting beyond a turn.
@@ -117,21 +131,21 @@ Result<> TreeSum::add_whole(const Part& part, Terms& terms) {
   return {};
 }
 
-// Leaves cost half as much again as reading their rows, so they are made once a block has been cut twice.
+// A missing leaf costs more than reading its rows, so it is made once its block has been cut twice.
 Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms& terms) {
   const rows::Segment& segment = table_.layout->segments[block.segment];
-  const bool is_small = block.rows < shelf_.sizes.leaf;
+  const std::uint32_t leaf_rows = outline_->leaf_rows(block);
+  const bool is_small = leaf_rows == 0;
   const rows::Run run = TH_TRY(
       rows::BlockReader(*segment.block, rows::Grain::pages, is_small ? nullptr : work_.passing()).rows_within(window));
-  const std::uint32_t leaf_rows = std::max(shelf_.sizes.leaf, segment.rows / kMostLeaves);
-  const Steps steps(run, leaf_rows, segment.rows);
+  const Steps steps(run, std::max(leaf_rows, 1U), segment.rows);
   if (slices != Using::all || is_small || steps.whole.size() == 0) return add_rows(block, run, terms), Result<>();
 
   const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});
   add_rows(block, steps.before, terms);
   for (std::uint32_t begin = steps.whole.begin; begin < steps.whole.end; begin += leaf_rows) {
-    const SliceStore::Key key{SliceStore::Kind::leaf, family_.id(), partition_.value, block.name, begin};
     const rows::Run leaf = rows::Run{begin, steps.whole.end}.first(leaf_rows);
+    const SliceStore::Key key = key_of(block, leaf);
     if (const Shared old = shelf_.store.find(key, use_); old || makes) {
       terms.slices.push_back(TH_TRY(slice_of(key, old, block, leaf)));
     } else {
@@ -169,7 +183,7 @@ Result<Shared> TreeSum::slice_of(const Part& part) {
     const Shared kept = TH_TRY(slice_of(outline_->parts()[child]));
     TH_TRY(total.add(kept->slice));
   }
-  return keep(part, total);
+  return keep(key, part, part.rows, total);
 }
 
 Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run) {
@@ -181,9 +195,47 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
     Total patched(family_.form(), work_.budget());
     if (TH_TRY(work_.add_up(terms, patched))) return keep(key, block, run.size(), patched);
   }
+  if (key.kind == SliceStore::Kind::part) return make_block(block, std::array{this}, std::array{&family_.input()});
   Total total(family_.form(), work_.budget());
   TH_TRY(work_.read(std::array{reading_of(block, run)}, total));
   return keep(key, block, run.size(), total);
+}
+
+Result<Shared> TreeSum::make_block(const Part& block, std::span<TreeSum* const> trees,
+                                   std::span<const ScanSpec* const> further) {
+  Work work = trees[0]->work_.anew();
+  const Form& form = trees[0]->family_.form();
+  const auto all_rows = static_cast<std::uint32_t>(block.rows);
+  const std::uint32_t leaf_rows = trees[0]->family_.has_small_leaves() ? trees[0]->outline_->leaf_rows(block) : 0;
+  std::deque<Total> sums;
+  while (leaf_rows != 0 && sums.size() < trees.size()) sums.emplace_back(form, work.budget());
+  Shared last;
+  for (rows::Run run; run.end < all_rows;) {
+    run = rows::Run{run.end, all_rows}.first(leaf_rows != 0 ? leaf_rows : all_rows);
+    Total total(form, work.budget());
+    Reading reading = trees[0]->reading_of(block, run);
+    for (std::size_t at = 0; at < trees.size(); ++at) {
+      TreeSum& tree = *trees[at];
+      reading.input = further[at];
+      if (reading.input != nullptr) TH_TRY(work.read({&reading, 1}, total));
+      if (leaf_rows == 0) {
+        last = tree.keep(tree.key_of(block), block, all_rows, total);
+        continue;
+      }
+      Slice leaf = work.cut(total, tree.family_, tree.partition_, run.size(), tree.wanted_,
+                            work.shelf().store.find(tree.key_of(block, run), tree.use_).get());
+      TH_TRY(sums[at].add(leaf));
+      if (leaf.tallies.size() > kMostLeafBytes) {
+        tree.family_.note_large_leaf();
+      } else {
+        work.shelf().store.put(tree.key_of(block, run), {std::move(leaf), block.stamp, block.dead}, run.size(),
+                               tree.use_);
+      }
+    }
+  }
+  for (std::size_t at = 0; at < sums.size(); ++at)
+    last = trees[at]->keep(trees[at]->key_of(block), block, all_rows, sums[at]);
+  return last;
 }
 
 // The slice may be of a later version than this one, and then lacks rows.

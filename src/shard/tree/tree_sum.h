@@ -15,6 +15,8 @@ class TreeSum {
 
   // About how many rows add() would read to make slices. It first looks into the family's file, if that may help.
   double missing_rows(Range window);
+  // Those of the blocks at the window's edges that lack their slices, and that the Builder is on its way to.
+  double coming_rows(Range window) const;
   Result<> add(Range window, Using slices, Terms& terms);
 
   // For a caller who goes step by step. The newest part inside the window that lacks its slice, though all its children
@@ -22,12 +24,15 @@ class TreeSum {
   const Part* next_missing(Range window);
   bool needs_all_rows(const Part& part) const;
   Result<Shared> slice_of(const Part& part);
-  Reading reading_of(const Part& block, rows::Run run) const;
-  // The total is of the part's rows.
-  Shared keep(const Part& part, Total& total) { return keep(key_of(part), part, part.rows, total); }
+
+  // Makes the slices of a block and its leaves for some trees of one version, whose families each pass all the rows of
+  // the one before. `further` has the input for the rows that each adds, or null if there are none.
+  static Result<Shared> make_block(const Part& block, std::span<TreeSum* const> trees,
+                                   std::span<const ScanSpec* const> further);
 
  private:
-  SliceStore::Key key_of(const Part& part) const;
+  SliceStore::Key key_of(const Part& part, rows::Run leaf = {}) const;
+  Reading reading_of(const Part& block, rows::Run run) const;
   bool serves(const Shared& kept, const Part& part) const;
   bool can_patch(const Shared& kept, const Part& block) const;
   double missing_rows(const Part& part) const;

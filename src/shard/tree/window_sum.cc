@@ -214,9 +214,12 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
     TreeSum& tree = trees.emplace_back(work_, *family, members[at].partition, *members[at].table, wanted_in(at));
     const double before = missing_rows;
     for (const Range range : rest) missing_rows += tree.missing_rows(range);
+    for (const Range range : rest) missing_rows += setup_.defers ? tree.coming_rows(range) : 0;
     if (missing_rows > before) lack.partitions.push_back({members[at], wanted_in(at)});
   }
-  if (missing_rows > shelf_.sizes.turn && slices != Using::whole_ones) {
+  // Orders that each made their own slices would take the core from a builder that makes them all in one pass.
+  const double allowance_rows = shelf_.urgent_crews > 0 ? shelf_.sizes.scale / 2.0 : shelf_.sizes.turn;
+  if (missing_rows > allowance_rows && slices != Using::whole_ones) {
     lack_ = std::move(lack);
     return not_by_slices();
   }

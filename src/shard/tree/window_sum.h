@@ -25,6 +25,7 @@ class WindowSum {
     Range window;
     std::span<const abi::Rank> ranks;
     Proof proof = Proof::alone;
+    bool defers = false;  // It rather waits for the Builder than reads long edges.
   };
 
   struct Rows {

@@ -60,7 +60,10 @@ Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64
   const std::string_view none;
   const std::array<std::string_view, 3> also{wanted.partial(), leaders ? *leaders : none,
                                              old != nullptr ? old->slice.tallies : none};
-  Slice slice = total.abridged(also, std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys));
+  // Leaves are most of all slices.
+  const auto length = rows != 0 && rows <= shelf_.sizes.leaf ? Total::Length::half : Total::Length::full;
+  Slice slice =
+      total.abridged(also, std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys), length);
   family.note_slice(partition, slice);
   return slice;
 }
