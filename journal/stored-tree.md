@@ -33,3 +33,35 @@ Each key counts its entries. Before, a subtraction failed if it might have taken
 A visit to a partition costs 3 µs or more, so a host of 100 cannot add up its partitions' trees in the 100 µs that a table copy took. Something has to span partitions. It is now only
 what is cheap to lose: the sums of recent windows, and sheets. A sheet that is sorted by a filtered column is sliced by position, like a block. So a threshold needs no cut, no band and no
 family of its own, which is where [the last attempt](short-windows.md) lost: there 250 families each read their own window.
+
+## What each step gained
+
+The machine was shared, at a load of 70 on 32 cores, and the same plain scan took between 27 and 39 ms from run to run. So each `order_bench` figure is scaled by the
+plain scan of its own run. They are the hosts' ms for one wide call of `recent`, one run each of 8,000 calls.
+
+| | 12 hosts | 300 hosts |
+|---|---|---|
+| Table copies and the old slices | 1.38 | 13.1 |
+| The tree, as first written | 3.5 | 20.0 |
+| Rows of unlisted keys go to buckets; leaders are chosen against a sampled bar; finer sheets for short windows; an open window keeps its sum | 2.3 | 16.0 |
+| A threshold's slice is made from that of a nearby one | 2.0 | not run |
+
+The four changes of the third line were not timed apart. The last of them cut the rows of an unfiltered call from 135,000 to 50,000, and the finer sheets those of a threshold on 300 hosts from 2.2 M to 0.5 M.
+**Wide orders on a host of 100 partitions thus cost more than on table copies.** They read half as many rows, but visit some fourteen sheets, each with its own search, patch and slice, and the profile is flat.
+
+## What went wrong
+
+- **A wrong answer, before it was on main.** Moving a kept sum asked the sheets for the rows in between, got some of them as slices, and dropped those. The random tests found it in their first seeds. The move now asserts that it gets only rows.
+- **We counted on eight edges for a window, and there were twenty.** After a bulk load, a moment lies in two or three blocks of a partition. Without leaves, an odd window read a million rows.
+- **We meant to make leaves only where windows were cut.** A host that spends 20 ms on each such window answers too few of them ever to get there: 8% of 2,000 calls/s were on time after 45 s. Leaves are now made
+  and stored with their blocks, with half as many keys, which triples the slices.
+- **Orders that made their own few slices starved the builder.** They took 60% of a cold core, each decoding its blocks for one family. While the builder is at work they now wait for it.
+- **A late attempt rested its family,** as it did before, and under a cold start's load that sent years to plain scans, 45% of the core. Only a small table's families now rest for that.
+- **Two chores of one family** were taken for two rungs of a ladder, and the second asked the first for a threshold that it did not have.
+
+## What is left
+
+- Long windows still need a family for each filter. One pass shares the decoding, the function and the hashing, but not the memory, so 500 filters do not fit.
+- Making slices is charged to the principal's share of the cores, but their memory and disk are not.
+- A block that the scrub rewrites has its slices made again, although it names its predecessor.
+- An edge could be read from the shorter side of its leaf, and subtracted.
