@@ -47,6 +47,8 @@ Rotation was the hard part for tables with a key, and these came from reading th
 | A backlog of 400,000, from the start of the command | 0.8 s, as a copy | 1.6 s | 1.0 s |
 | Equal after ten faults, at changes/s | 19,751 | 18,830 | 19,891 |
 
+With 120 and 1,200 partitions, the p99 from PostgreSQL was 67 and 112 ms, and a change took the nodes 24 and 45 µs. Seeds 2 to 4 also ended equal for each kind, after 15 faults at 5,000 changes/s.
+
 Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a second in each partition. No other gap was measured.
 
 ## What went wrong
