@@ -230,6 +230,14 @@ void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t co
   write_byte_keys(out, header, columns, rows.size(), [&](std::size_t i) { return from.bytes_key(rows[i]); });
 }
 
+void write_all(TallyWriter& out, const abi::TallyView& tally) {
+  out.tally(tally.header, tally.columns.size(), tally.size(), tally.keys, tally.key_bytes);
+  for (const abi::ColumnView& column : tally.columns) {
+    column.header.sparse ? write_sparse(out, column, all_rows(tally))
+                         : out.column(column.header.merge, tally.size(), column.values);
+  }
+}
+
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
   write_keys(out, tally.header, tally.columns.size(), tally, rows);
   for (const abi::ColumnView& column : tally.columns) {

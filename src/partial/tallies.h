@@ -102,6 +102,7 @@ void write_byte_keys(TallyWriter& out, const abi::TallyHeader& header, std::size
 // Starts a tally with the keys of some rows of another.
 void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns, const abi::TallyView& from,
                 std::span<const std::uint32_t> rows);
+void write_all(TallyWriter& out, const abi::TallyView& tally);
 void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const std::uint32_t> rows);
 
 // A partial of the rows that `choose` gives for each tally.

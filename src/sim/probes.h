@@ -73,6 +73,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "order_met_cold_artifact",
     "reuse.agreed",
     "slices.abridged",
+    "slices.amended",
     "slices.patched",
     "slices.window_moved",
     "slices.file_read",

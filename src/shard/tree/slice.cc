@@ -133,7 +133,7 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
   for (std::size_t at = 0; at < views.size(); ++at) {
     const abi::TallyLayout& layout = form.tallies[at];
     abi::TallyView& tally = views[at];
-    TallyRows rows = all_rows(tally);
+    TallyRows rows = slice.floor(at) != 0 ? all_rows(tally) : TallyRows();
     if (Int128 ceiling = slice.floor(at); ceiling != 0) {
       const Listing listing(tally, slice.floor(at));
       std::erase_if(rows, [&](std::uint32_t row) {
@@ -147,7 +147,7 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
     const std::uint32_t keep = rank_at(ranks, at).keep;
     tally.header = {layout.name, layout.key_kind, keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, keep};
     tally.columns.resize(layout.columns.size() - (layout.scalar ? 0 : 1));
-    write_rows(out, tally, rows);
+    slice.floor(at) != 0 ? write_rows(out, tally, rows) : write_all(out, tally);
   }
   Partial partial;
   TH_TRY(partial.add(std::move(bytes), budget));

@@ -16,6 +16,8 @@ constexpr double kMostMovedShare = 1.0 / 16;
 constexpr double kNearerOnSheets = 4;
 // A sum is taken over from the key before only this near its end, so that it seldom travels further than that.
 constexpr std::uint64_t kJustCrossedOneIn = 3;
+// Amending a whole sum takes its rows through one more tally. That pays once it has about two keys for each.
+constexpr double kBytesWorthAmending = 32;
 
 auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
 
@@ -172,6 +174,11 @@ Result<Shared> WindowSum::move_kept() {
   if (moved_rows > shelf_.sizes.turn) return nullptr;
   if (terms.added.empty() && terms.removed.empty()) return is_clear(old->slice) ? old : nullptr;
 
+  const double worth_amending_bytes = kBytesWorthAmending * terms.unsliced_rows + shelf_.sizes.leaf;
+  if (!form_.abridges_any && static_cast<double>(old->slice.tallies.size()) > worth_amending_bytes) {
+    std::optional<Slice> amended = TH_TRY(work_.amend(old->slice, terms, form_));
+    return amended ? keep(*std::move(amended)) : nullptr;
+  }
   terms.slices.push_back(old);
   Total total(form_, work_.budget());
   if (!TH_TRY(work_.add_up(terms, total))) return nullptr;

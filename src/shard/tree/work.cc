@@ -1,5 +1,8 @@
 #include "shard/tree/work.h"
 
+#include "base/check.h"
+#include "shard/tree/touched.h"
+
 #include "base/ensure.h"
 
 namespace th::slices {
@@ -52,6 +55,19 @@ Result<bool> Work::add_up(const Terms& terms, Total& total) {
   TH_TRY(read(terms.removed, removed));
   TH_TRY(removed.end_spills(total));
   return removed.rows() == 0 ? true : total.subtract(removed.unabridged());
+}
+
+Result<std::optional<Slice>> Work::amend(const Slice& whole, const Terms& terms, const Form& form) {
+  Total total(form, job_.budget);
+  Total leaving(form, job_.budget);
+  TH_TRY(read(terms.added, total));
+  TH_TRY(read(terms.removed, leaving));
+  const Slice removed = leaving.unabridged();
+  const Touched touched(whole, total.unabridged(), removed);
+  TH_TRY(total.add(touched.before()));
+  if (removed.rows != 0 && !TH_TRY(total.subtract(removed))) return std::nullopt;
+  TH_PROBE("slices.amended");
+  return touched.replaced_by(total.unabridged());
 }
 
 Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,

@@ -53,6 +53,9 @@ class Work final : RowSource {
   Result<> add(const Terms& terms, Total& total);
   // False as from Total::subtract().
   Result<bool> add_up(const Terms& terms, Total& total);
+  // The same for a large whole slice and the terms' readings. Only the keys of those rows are added up, and the others
+  // are copied. Nothing if the rows cannot be subtracted.
+  Result<std::optional<Slice>> amend(const Slice& whole, const Terms& terms, const Form& form);
 
   // The slice that is to be kept of a total over this many stored rows. `old` is null, or what it replaces.
   Slice cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
