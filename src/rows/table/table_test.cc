@@ -91,6 +91,30 @@ TEST_F(TableTest, BlocksThatWereLoadedOutOfOrderAreSortedApart) {
   }
 }
 
+TEST_F(TableTest, BlocksThatAParallelLoadInterleavedAreSortedApart) {
+  constexpr std::int64_t kPieces = 1000;
+  constexpr std::int64_t kPieceRows = kBlockRows / 5;
+  constexpr std::size_t kInFlight = 8;
+  std::vector<std::pair<std::uint64_t, std::int64_t>> arrivals(kPieces);
+  for (std::int64_t piece = 0; piece < kPieces; ++piece)
+    arrivals[piece] = {piece + world.random().below(2 * kInFlight), piece};
+  std::ranges::sort(arrivals);
+  for (const auto& [arrival, piece] : arrivals) {
+    for (std::int64_t row = 0; row < kPieceRows; ++row)
+      table.add_new(std::array<Value, 2>{next_key++, piece * kPieceRows + row});
+    if (next_key % (5 * kPieceRows) == 0) table.seal();
+  }
+  const auto blocks_over_a_time = [&] {
+    double spreads = 0;
+    for (const Segment& segment : layout().segments) spreads += static_cast<double>(segment.order.spread());
+    return spreads / (kPieces * kPieceRows);
+  };
+  EXPECT_GT(blocks_over_a_time(), 2);
+  EXPECT_LE(compact(Effort::tidy), kPieces * kPieceRows * 3 / 2);
+  EXPECT_EQ(table.version().live_rows(), kPieces * kPieceRows);
+  EXPECT_LT(blocks_over_a_time(), 1.2);
+}
+
 TEST_F(TableTest, StragglersAndWildTimesLeaveFewBlocksOverAnyTime) {
   constexpr std::int64_t kRows = 150 * kBlockRows;
   std::uint64_t written = 0;

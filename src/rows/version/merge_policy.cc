@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint64_t kMergeBytes = 32_MiB;
 constexpr std::size_t kLeastOverlapping = 4;
 constexpr std::size_t kMostOverlapping = 8;
+// The first and last block that come of these still overlap their neighbours, so more leave less of that.
+constexpr std::size_t kMostInterleaved = 16;
 // By default, the blocks that are too small for a filter.
 constexpr std::uint32_t kSmallOneIn = 16;
 // No larger block is merged with stragglers into a range of more than this many times its own.
@@ -102,6 +104,54 @@ std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t bloc
   return {};
 }
 
+// The pieces of a parallel load arrive a little out of turn, so that each block interleaves with the next few, and an
+// edge of a window cuts them all. This chooses neighbours that cover their joint range one and a half times, though
+// none covers half of it, as a block of stragglers would. Sorting them apart takes a third off the sum of their
+// spreads, so this too comes to an end.
+std::vector<Segment> choose_interleaved(const Layout& layout, std::uint32_t block_rows) {
+  std::vector<const Segment*> large;
+  for (const Segment& segment : layout.segments) {
+    if (!is_small(segment, block_rows) && segment.order.spread() > 0) large.push_back(&segment);
+  }
+  for (auto rest = std::span(large); !rest.empty(); rest = rest.subspan(1)) {
+    Range joint;
+    double covered = 0;
+    std::uint64_t widest = 0;
+    std::uint64_t bytes = 0;
+    std::size_t full = 0;
+    std::size_t tangled = 0;  // With the one before. Those that were sorted apart are not.
+    std::size_t worthy = 0;
+    for (std::size_t count = 1; count <= std::min(rest.size(), kMostInterleaved); ++count) {
+      const Segment& next = *rest[count - 1];
+      if (count > 1 && next.order.overlaps(rest[count - 2]->order)) ++tangled;
+      if (count == 2 && tangled == 0) break;
+      joint = joint | next.order;
+      covered += static_cast<double>(next.order.spread());
+      widest = std::max(widest, next.order.spread());
+      full += is_full(next, block_rows) ? 1 : 0;
+      if ((bytes += weight_bytes(next)) > kLeastOverlapping * kMergeBytes) break;
+      if (full >= kLeastOverlapping && 2 * tangled >= count && widest <= joint.spread() / 2 &&
+          covered >= 1.5 * static_cast<double>(joint.spread()))
+        worthy = count;
+    }
+    if (worthy == 0) continue;
+    std::vector<Segment> chosen(worthy);
+    std::ranges::transform(rest.first(worthy), chosen.begin(), [](const Segment* segment) { return *segment; });
+    return chosen;
+  }
+  return {};
+}
+
+std::uint32_t fewest_blocks(std::span<const Segment> segments, std::uint32_t block_rows) {
+  std::uint64_t rows = 0;
+  std::uint64_t bytes = 0;
+  for (const Segment& segment : segments) {
+    rows += segment.live_rows();
+    bytes += weight_bytes(segment);
+  }
+  return static_cast<std::uint32_t>(1 + std::max((rows - 1) / block_rows, (bytes - 1) / kMergeBytes));
+}
+
 }  // namespace
 
 std::uint64_t weight_bytes(const Segment& segment) {
@@ -134,11 +184,14 @@ std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::
   if (!layout.shape->order) return std::nullopt;
   if (const auto stranded = choose_stranded(layout, effort, block_rows); !stranded.empty()) return into_one(stranded);
   if (effort == Effort::thrifty) return std::nullopt;
-  std::vector<Segment> overlapping = choose_overlapping(layout, block_rows);
-  if (overlapping.empty()) return std::nullopt;
-  TH_PROBE("rows_blocks_sorted_apart");
-  const auto blocks = static_cast<std::uint32_t>(overlapping.size());
-  return MergePlan{layout.shape, std::move(overlapping), blocks};
+  if (std::vector<Segment> overlapping = choose_overlapping(layout, block_rows); !overlapping.empty()) {
+    TH_PROBE("rows_blocks_sorted_apart");
+    const auto blocks = static_cast<std::uint32_t>(overlapping.size());
+    return MergePlan{layout.shape, std::move(overlapping), blocks};
+  }
+  const std::vector<Segment> interleaved = choose_interleaved(layout, block_rows);
+  if (interleaved.empty()) return std::nullopt;
+  return MergePlan{layout.shape, interleaved, fewest_blocks(interleaved, block_rows)};
 }
 
 }  // namespace th::rows
