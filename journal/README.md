@@ -25,11 +25,20 @@ outline that was written before the code.
 | [one-pass.md](one-pass.md) | making the slices of many families at once, and what else a cold host spent its time on |
 | [updates.md](updates.md) | where a partial row is made whole, and the rules of versions |
 | [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay |
+| [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands |
+| [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
+| [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |
+| [reference-tables.md](reference-tables.md) | grouping by a column of another table |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 
 | User code | Decides |
 |---|---|
 | [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
+| [shapes.md](shapes.md) | how `row`, `key` and `partition` are spelled |
+| [row-barrier.md](row-barrier.md) | holding a function to keeping no state |
+| [adding-up.md](adding-up.md) | adding up on the host |
+| [row-digest.md](row-digest.md) | which deploys keep their slices |
+| [arguments.md](arguments.md) | fine times, absent arguments and the standard library |
 | [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
 | [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
 | [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs |
@@ -47,9 +56,15 @@ outline that was written before the code.
 | [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes |
 | [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers |
 | [long-lists.md](long-lists.md) | lists of keys over long windows: key files against a row index and against blocks alone |
+| [sums-by-key.md](sums-by-key.md) | kept sums of busy keys, and indexes on further columns |
 | [finding-rows.md](finding-rows.md) | finding old and random primary keys, and write ids |
 | [loading.md](loading.md) | what held a bulk load back, and compaction that fell behind |
 | [erasure.md](erasure.md) | taking deleted rows off the disks |
+| [erasure-on-a-full-disk.md](erasure-on-a-full-disk.md) | a replica that gives up its files |
+| [versioned-deletes.md](versioned-deletes.md) | keeping the versions of deleted rows |
+| [sources.md](sources.md) | knowing a row by its source and position |
+| [follow.md](follow.md) | following a log exactly once |
+| [export.md](export.md) | getting a table out |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key |
 
@@ -63,6 +78,8 @@ outline that was written before the code.
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
 | [doubt-and-swaps.md](doubt-and-swaps.md) | whom doubt asks, moves by joint consensus, and the rescue from one disk |
+| [waiting-for-the-operator.md](waiting-for-the-operator.md) | old copies and clones that no node can recognise |
+| [what-a-rescue-forgets.md](what-a-rescue-forgets.md) | ids, columns and disks after the catalog went back |
 | [catalog-changes.md](catalog-changes.md) | late changes, and a catalog that went back in time |
 | [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens |
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses |
@@ -70,6 +87,7 @@ outline that was written before the code.
 | [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts |
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank |
 | [placement.md](placement.md) | where replicas and leaders go |
+| [archive.md](archive.md) | one cut through all logs, and restoring to a time |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster |
 | [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore |
 | [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start |
@@ -77,6 +95,7 @@ outline that was written before the code.
 
 | Testing | Holds |
 |---|---|
+| [quick-tests.md](quick-tests.md) | running all tests as one graph |
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
 | [differential.md](differential.md) | random services, data and questions against a naive model, what that found, and where it was too weak |
 | [history-benchmark.md](history-benchmark.md) | the `history` mix, dd4aff7 and the peers on `share`, and how the oracle checks a year |
