@@ -79,7 +79,34 @@ We did not time the tree without amending.
 | Joining windows by a table of 4 bytes a slot, without copying strings | Movers: 63 ms became 59, which is within the noise. The join had been 45% of the profile |
 | A tuple key on the guest's stack, where a `std::string` of 12 bytes took the heap | A first call by country over 2.5 M rows: 612 and 1,011 ms became 472 and 603 |
 
+## Beside DuckDB
+
+One run of `bench/questions` on four cores, under the default caps, with a load of about 60 on the machine. Times are in ms, and every checked answer was equal.
+The last column is from the same rows on 24 nodes with one replica, on the same four cores and with shorter pauses. With such pauses, three nodes had taken 12 to 29 ms for the rows from `category` to `per-country`.
+
+| Route | Cold | Warm | DuckDB | DuckDB / warm | Warm on 24 nodes |
+|---|---|---|---|---|---|
+| `mcc` | 63 | 2.8 | 31 | 11 | 9.0 |
+| `series` | 140 | 6.7 | 1,065 | 160 | 9.6 |
+| `usd` | 268 | 6.5 | 277 | 43 | 8.5 |
+| `top` | 174 | 7.1 | 265 | 37 | 9.5 |
+| `category` | 1,500 | 63 | 454 | 7.2 | 58 |
+| `bottom` | 191 | 30 | 287 | 9.6 | 51 |
+| `movers` | 292 | 56 | 156 | 2.8 | 87 |
+| `rate` | 403 | 36 | 325 | 9.0 | 126 |
+| `per-country` | 696 | 33 | 400 | 12 | 49 |
+| `cards` | 2,438 | 1,056 | 581 | 0.6 | 1,231 |
+| `velocity` | 696 | 4.3 | 88 | 21 | 10 |
+| `drill` | 132 | 5.9 | 15 | 2.5 | 14 |
+
+On 24 hosts a minimum of 100 rows is four on each, so the nominees for the rate are flukes. In one process, data like this ends in a shuffle of 30 MB. Looking up the 640 rivals with the greatest excess and sifting again
+avoided that, for 5 rounds and 6 to 7.5 MB at the coordinator. It is on a side branch, because it leaves a later shuffle less of `call_bytes`, and the simulator has not run with it.
+
+A service compiles 7 to 10% slower than before, mostly in the front end. The risk service, with five more routes, takes 38% longer.
+
 ## What is missed
+
+The aim for those routes was ten times DuckDB's speed when warm, twice for `cards`, and no slower when cold. Six of the twelve meet the first, and four the second.
 
 `bench/run product --size share --mix desk --classes K` with 60 days of rows had 92% of 2 calls/s on time, with a median of 19 ms and no wrong answer. The aim was 20 calls/s, all on time.
 One host's CPU, in ms for a first and a later call:
