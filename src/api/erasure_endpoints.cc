@@ -175,6 +175,7 @@ void serve_purges(ApiParts& parts) {
     // Slices go last, since a replica that had yet to apply a delete could write them again.
     parts.replicas.purge(
         std::move(request.through), [&parts, before = stamp(), done = std::move(done)](Result<> purged) mutable {
+          parts.table_reader->unpin_all();
           if (!purged) return done(std::unexpected(std::move(purged).error()));
           parts.bus.ask(parts.env.self, slices::ForgetSlices{}, kPurgeTimeout,
                         [before, done = std::move(done)](Result<bool> forgotten) mutable {
