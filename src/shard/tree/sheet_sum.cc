@@ -18,10 +18,13 @@ constexpr double kCostOfSorting = 4;
 constexpr std::uint64_t kCostOfRemaking = 32;
 // A visit to a partition costs as much as sorting this many rows.
 constexpr std::uint64_t kRowsLikeAVisit = 128;
-// So a threshold reads a 64th of a wide sheet on average.
-constexpr std::uint32_t kSteps = 32;
-// So the slices of all thresholds read each row of a sheet six times, and not sixteen.
-constexpr std::uint32_t kStepsOfAStride = 6;
+// So a threshold reads a 128th of a wide sheet on average.
+constexpr std::uint32_t kSteps = 64;
+// So the slices of all thresholds read each row of a sheet eight times, and not 32.
+constexpr std::uint32_t kStepsOfAStride = 8;
+// A key has this many for each end of a run, beside eight for the axis and eight for the width.
+constexpr int kRowBits = 24;
+static_assert(kMaxColumns <= 256);
 // Where rows lie this many times as densely as usual, a cell gets no sheet.
 constexpr double kMostCrowding = 4;
 
@@ -92,10 +95,14 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
   add_rows(family_.input(), std::move(patch.removed), terms.removed);
 
   const std::uint32_t step_rows = std::max(shelf_.sizes.step, sheet.rows() / kSteps);
-  const Steps steps(run, step_rows, sheet.rows());
+  // The run of one value is the same for all who ask for it, so its slice needs no steps.
+  const bool is_of_a_value = axis != nullptr && axis->filter.compare == abi::Compare::eq;
+  const std::uint32_t least_rows = is_of_a_value && !owner.form().abridges_any ? shelf_.sizes.step / 2 : step_rows;
+  const Steps steps(run, is_of_a_value ? 1 : step_rows, sheet.rows());
   Shared slice;
-  if (slices != Using::none && steps.whole.size() >= step_rows && (axis != nullptr || family_.axis() == nullptr)) {
-    slice = TH_TRY(slice_of({owner, cell, position, kept, step_rows}, steps.whole, slices, wanted));
+  if (slices != Using::none && steps.whole.size() >= least_rows && (axis != nullptr || family_.axis() == nullptr)) {
+    slice = TH_TRY(
+        slice_of({owner, cell, position, kept, is_of_a_value ? sheet.rows() : step_rows}, steps.whole, slices, wanted));
   }
   if (slice) TH_PROBE("slices.sheet_sliced");
   terms.unsliced_rows += run.size() - (slice ? steps.whole.size() : 0);
@@ -109,11 +116,10 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
 // Null if there is none of that kind. Most are made from that of the next start that is a multiple of a few steps.
 Result<Shared> SheetSum::slice_of(const Sliced& of, rows::Run run, Using slices, const Wanted& wanted) {
   const auto& [owner, cell, axis, kept, step_rows] = of;
-  const auto narrow = [](auto number) { return static_cast<std::uint16_t>(number); };
-  const SliceStore::Key key{
-      SliceStore::Kind::run_of_sheet, owner.id(), scope_.timeline->id(), static_cast<std::uint64_t>(cell.orders.min),
-      std::bit_cast<std::uint64_t>(std::array{narrow(cell.width_bits), narrow(axis), narrow(run.begin / step_rows),
-                                              narrow((run.end - 1) / step_rows)})};
+  const std::uint64_t which_sheet = std::uint64_t{axis} << 8 | static_cast<std::uint64_t>(cell.width_bits);
+  const SliceStore::Key key{SliceStore::Kind::run_of_sheet, owner.id(), scope_.timeline->id(),
+                            static_cast<std::uint64_t>(cell.orders.min),
+                            (which_sheet << kRowBits | run.begin) << kRowBits | run.end};
   Shared old = shelf_.store.find(key, use_by(owner));
   const bool serves = old && old->stamp == kept->sheet->serial() && wanted.are_in(old->slice);
   if (slices == Using::whole_ones) return serves && !old->slice.abridged() ? old : nullptr;
@@ -157,7 +163,7 @@ std::pair<Shared, ChangeLog::Patch> SheetSum::current_sheet(Cell cell, std::uint
   if (made_rows_ * kCostOfSorting > shelf_.sizes.turn || moment_.estimate_rows(cell.orders) > most_rows) return {};
   auto sheet = Sheet::make(moment_, cell.orders, *scope_.timeline->columns(), axis, most_rows, ++shelf_.sheets);
   made_rows_ += sheet ? sheet->rows() : shelf_.sizes.turn;
-  if (!sheet || !sheet->has(family_.columns())) return {};
+  if (!sheet || sheet->rows() >> kRowBits != 0 || !sheet->has(family_.columns())) return {};
   const double cost_rows = kCostOfSorting * sheet->rows();
   return {shelf_.store.put(key, {.stamp = moment_.position(), .sheet = std::move(sheet)}, cost_rows,
                            SliceStore::Use::lasting),

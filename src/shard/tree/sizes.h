@@ -23,7 +23,7 @@ struct Sizes {
   double cached;
   // 512. Fewer rows are tallied in the time that it takes to set up a Spill.
   std::uint32_t spilt = leaf / 32;
-  // 256. The slices of a sheet start and end at multiples of this, or of a 32nd of its rows.
+  // 256. The slices of a sheet start and end at multiples of this, or of a 64th of its rows.
   std::uint32_t step = std::max(leaf / 64, 2U);
   // 256. An abridged top lists at least this many keys.
   std::uint32_t listed_keys = scale / 1024;

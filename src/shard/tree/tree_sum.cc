@@ -138,21 +138,28 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   const bool is_small = leaf_rows == 0;
   const rows::Run run = TH_TRY(
       rows::BlockReader(*segment.block, rows::Grain::pages, is_small ? nullptr : work_.passing()).rows_within(window));
-  const Steps steps(run, std::max(leaf_rows, 1U), segment.rows);
-  if (slices != Using::all || is_small || steps.whole.size() == 0) return add_rows(block, run, terms), Result<>();
+  if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
 
   const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});
-  add_rows(block, steps.before, terms);
-  for (std::uint32_t begin = steps.whole.begin; begin < steps.whole.end; begin += leaf_rows) {
-    const rows::Run leaf = rows::Run{begin, steps.whole.end}.first(leaf_rows);
+  for (std::uint32_t begin = run.begin / leaf_rows * leaf_rows; begin < run.end; begin += leaf_rows) {
+    const rows::Run leaf = rows::Run{begin, segment.rows}.first(leaf_rows);
+    const rows::Run inside{std::max(leaf.begin, run.begin), std::min(leaf.end, run.end)};
     const SliceStore::Key key = key_of(block, leaf);
-    if (const Shared old = shelf_.store.find(key, use_); old || makes) {
-      terms.slices.push_back(TH_TRY(slice_of(key, old, block, leaf)));
-    } else {
-      add_rows(block, leaf, terms);
+    const bool is_whole = inside.size() == leaf.size();
+    const Shared old =
+        is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? shelf_.store.find(key, use_) : nullptr;
+    if (!old && !(is_whole && makes)) {
+      add_rows(block, inside, terms);
+      continue;
+    }
+    terms.slices.push_back(TH_TRY(slice_of(key, old, block, leaf)));
+    for (const rows::Run outside : {rows::Run{leaf.begin, inside.begin}, rows::Run{inside.end, leaf.end}}) {
+      if (outside.size() == 0) continue;
+      TH_PROBE("slices.edge_subtracted");
+      terms.removed.push_back(reading_of(block, outside));
+      terms.unsliced_rows += outside.size();
     }
   }
-  add_rows(block, steps.after, terms);
   return {};
 }
 

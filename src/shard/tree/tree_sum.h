@@ -17,6 +17,8 @@ class TreeSum {
   double missing_rows(Range window);
   // Those of the blocks at the window's edges that lack their slices, and that the Builder is on its way to.
   double coming_rows(Range window) const;
+  // From now on, add() may take a leaf that lies mostly inside the window, and remove its other rows.
+  void allow_subtracting() { subtracts_ = true; }
   Result<> add(Range window, Using slices, Terms& terms);
 
   // For a caller who goes step by step. The newest part inside the window that lacks its slice, though all its children
@@ -53,6 +55,7 @@ class TreeSum {
   const Wanted& wanted_;
   const SliceStore::Use use_ = use_by(family_);
   const std::shared_ptr<const Outline> outline_;
+  bool subtracts_ = false;
 };
 
 }  // namespace th::slices

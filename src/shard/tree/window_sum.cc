@@ -23,6 +23,15 @@ auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the wind
 
 Shared unkept(Slice slice) { return std::make_shared<const Kept>(std::move(slice)); }
 
+// Whether the rows that are subtracted at a window's edges are unlikely to hold a minimum or a maximum.
+bool seldom_loses_an_extreme(const Form& form, bool is_long) {
+  return std::ranges::all_of(form.tallies, [is_long](const abi::TallyLayout& tally) {
+    return std::ranges::all_of(tally.columns, [&](abi::ColumnHeader column) {
+      return column.merge == abi::Merge::sum || (is_long && tally.scalar && !column.sparse);
+    });
+  });
+}
+
 // The parts of the first that lie before and after the second, which it overlaps.
 std::array<Range, 2> outside(Range some, Range other) {
   return {some.min < other.min ? Range{some.min, other.min - 1} : Range(),
@@ -39,6 +48,7 @@ WindowSum::WindowSum(Work& work, Setup setup)
       form_(setup_.family->form()),
       window_(setup_.window),
       sheets_(work, *setup_.family, setup_.scope, setup_.window) {
+  subtracts_ = seldom_loses_an_extreme(form_, moment_.guess_rows(window_) >= shelf_.sizes.scale);
   const Range orders = moment_.orders();
   const Range filled = window_ & orders;
   if (!filled.empty() && window_.min <= orders.min) window_.min = INT64_MIN;
@@ -219,6 +229,7 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
   double missing_rows = 0;
   for (std::size_t at = 0; at < members.size(); ++at) {
     TreeSum& tree = trees.emplace_back(work_, *family, members[at].partition, *members[at].table, wanted_in(at));
+    if (subtracts_) tree.allow_subtracting();
     const double before = missing_rows;
     for (const Range range : rest) missing_rows += tree.missing_rows(range);
     for (const Range range : rest) missing_rows += setup_.defers ? tree.coming_rows(range) : 0;
@@ -243,6 +254,11 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
 Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices) {
   if (plan.unsliced_rows > shelf_.sizes.most_read) return not_by_slices();
   auto total = std::make_unique<Total>(form_, work_.budget());
+  const auto without_subtracting = [&]() -> Result<std::unique_ptr<Total>> {
+    subtracts_ = false;
+    sheets_.avoid_subtracting();
+    return add_up(TH_TRY(this->plan(family, slices)), family, slices);
+  };
   Terms together;
   bool any_apart = false;
   for (std::uint32_t member = 0; member < plan.of_members.size(); ++member) {
@@ -252,21 +268,20 @@ Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_pt
       continue;
     }
     const Rows before{total->rows(), work_.read_rows()};
-    TH_TRY(work_.add(terms, *total));
+    if (!TH_TRY(work_.add_up(terms, *total))) return without_subtracting();
     total->end_partition(member);
     any_apart = true;
     if (!rows_.empty())
       rows_[member] = {total->rows() - before.matching, rows_[member].read + work_.read_rows() - before.read};
   }
   if (any_apart) {
-    TH_TRY(work_.add(std::exchange(together, {}), *total));
+    if (!TH_TRY(work_.add_up(std::exchange(together, {}), *total))) return without_subtracting();
     total->end_partition(Total::kSeveral);
     total->end_partitions();
   }
   together.append(std::move(plan.of_sheets));
   if (TH_TRY(work_.add_up(together, *total))) return total;
-  sheets_.avoid_subtracting();
-  return add_up(TH_TRY(this->plan(family, slices)), family, slices);
+  return without_subtracting();
 }
 
 }  // namespace th::slices

@@ -73,6 +73,7 @@ class WindowSum {
   bool has_crossed_ = false;     // The kept sum was under another key.
   SheetSum sheets_;
   std::vector<Wanted> wanted_;  // By member, and then for the sheets. Empty if no key is.
+  bool subtracts_ = false;      // At the edges of trees.
   bool visited_ = false;        // Some plan has taken the partitions' trees.
   std::optional<Lack> lack_;
   std::vector<Rows> rows_;
