@@ -59,9 +59,11 @@ def test_a_write_is_restored_under_the_columns_of_its_time(start_cluster: StartC
     old = Archived(start_cluster, tmp_path)
     old.source.create_table("notes", PLAIN)
     answers: list[Any] = []
-    _, target = restore_both_ways(start_cluster, old, lambda: answers.extend(work(old.source)))
-    assert work(target) == answers
-    assert rows_of(target) == rows_of(old.source) and [row["extra"] for row in rows_of(target)] == [None, "y"]
+    from_archive, from_backup = restore_both_ways(start_cluster, old, lambda: answers.extend(work(old.source)))
+    assert work(from_backup) == answers
+    assert work(from_archive) == [409, *answers[1:]]  # The refused rows now fit the table, and meet the stored ones.
+    for target in (from_archive, from_backup):
+        assert rows_of(target) == rows_of(old.source) and [row["extra"] for row in rows_of(target)] == [None, "y"]
 
 
 def test_a_deletion_under_a_key_that_had_been_forgotten_is_restored(

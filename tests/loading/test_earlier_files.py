@@ -13,6 +13,8 @@ from tills import (
     OTHER,
     TILL_A,
     TILL_B,
+    delete,
+    erase,
     items,
     load,
     post,
@@ -84,3 +86,41 @@ def test_an_old_file_is_deleted_whether_or_not_it_was_adopted(upgraded: Cluster,
     upgraded.cli("source", "adopt", "tills", first)
     assert unload(upgraded, "tills", first) == 2
     assert not stored(upgraded, "tills") and not sources(upgraded, "tills")
+
+
+def share_first_rows(cluster: Cluster, last_items: list[str]) -> None:
+    """Leaves the tills' files as a release before 0.3.0 stored them: without claims, and their equal start once."""
+    rows = [
+        ("coffee", 1, 5796994725701360525),
+        ("coffee", 2, 6432661437455590998),
+        ("tea", 3, -7486282014276815808),
+        ("cake", 3, 8467168315127433913),
+    ]
+    erase(cluster, "tills", 1)
+    lines = (f"1,{item},{row},{digest}\n" for item, row, digest in rows if row < 3 or item in last_items)
+    post(cluster, "tills", "k,item,_row,_digest\n" + "".join(lines)).ok()
+
+
+def test_files_that_an_earlier_release_let_share_rows_keep_them_and_may_both_grow(
+    upgraded: Cluster, tmp_path: Path
+) -> None:
+    share_first_rows(upgraded, ["tea", "cake"])
+    first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
+    assert "a release before 0.7.0" in refused_deletion(upgraded, "tills", first)
+    assert delete(upgraded, "tills", TILL_A).json()["reason"] == "row_missing"
+    upgraded.cli("source", "adopt", "tills", first, second)
+    assert load(upgraded, "tills", first, second) == (0, 6)
+    assert "a release before 0.7.0" in refused_deletion(upgraded, "tills", first)
+    assert load(upgraded, "tills", write(first, TILL_A + "1,bun\n"), write(second, TILL_B + "1,bun\n")) == (2, 6)
+    assert items(upgraded, "tills") == ["bun", "bun", "cake", "coffee", "coffee", "tea"]
+
+
+def test_a_fork_at_a_deleted_row_is_seen_without_a_claim(upgraded: Cluster, tmp_path: Path) -> None:
+    share_first_rows(upgraded, [])
+    first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
+    assert "source adopt tills" in refusal(upgraded, "tills", second)
+    upgraded.cli("source", "adopt", "tills", first)
+    assert OTHER in refusal(upgraded, "tills", second)
+    assert load(upgraded, "tills", first) == (0, 3)
+    assert load(upgraded, "tills", second, OTHER) == (3, 0)
+    assert items(upgraded, "tills") == ["cake", *["coffee"] * 4]

@@ -172,9 +172,11 @@ def test_late_copies_of_a_loads_requests_undo_no_deletion(cluster: Cluster, tmp_
 def test_a_grown_file_is_whole_after_a_race_with_its_deletion(
     cluster: Cluster, tmp_path: Path, partition_by: str
 ) -> None:
-    def run(after_s: float, *words: object) -> None:
+    def run(after_s: float, *words: object) -> bool:
         time.sleep(after_s)
-        assert cluster.cli(*words, source, check=False).returncode in (0, 1)
+        code = cluster.cli(*words, source, check=False).returncode
+        assert code in (0, 1)
+        return code == 0
 
     table, chance = create(cluster, schema(partition_by=partition_by)), random.Random(1)
     with ThreadPoolExecutor(2) as pool:
@@ -183,9 +185,10 @@ def test_a_grown_file_is_whole_after_a_race_with_its_deletion(
             file, grown = write(tmp_path / "a.csv", text), write(tmp_path / "b.csv", f"{text}{key},c\n")
             load(cluster, table, file, source)
             commands = [("table", "delete", table, "--rows", file), ("load", table, grown)]
-            for sent in [pool.submit(run, chance.random() * 0.01, *words) for words in commands]:
-                sent.result()
-            assert load(cluster, table, grown, source) in [(0, 21), (21, 0)]
+            sent = [pool.submit(run, chance.random() * 0.01, *words) for words in commands]
+            deleted, loaded = (one.result() for one in sent)
+            assert deleted or loaded
+            assert load(cluster, table, grown, source) == ((0, 21) if loaded else (21, 0))
             assert unload(cluster, table, grown, source) == 21 and not stored(cluster, table, key)
 
 
