@@ -6,20 +6,18 @@ import shutil
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from harness import RISK_SERVICE, ROOT, eventually, tallyhost
 
 START = datetime(2025, 1, 1, tzinfo=UTC)
 ROWS = 120_000
 # An order makes four times slice_rows by itself, and waits for the rest.
-LIMITS = {
-    "slice_rows": 2048,
-    "block_rows": 1024,
-    "memory_table_rows": 1024,
-    "steady_after": "1s",
-    "balance_above_percent": 100,
-    "balance_from_rows": 10**9,
-}
+LIMITS = {"slice_rows": 2048, "steady_after": "1s", "balance_above_percent": 100, "balance_from_rows": 10**9}
+# Only with these do so few rows have enough slices to wait for.
+SMALL_BLOCKS = {"block_rows": 1024, "memory_table_rows": 1024}
 COMPARING = {"compare_reuse_one_in": 1}
+
+pytestmark = pytest.mark.parametrize("blocks", [{}, SMALL_BLOCKS], ids=["usual_blocks", "small_blocks"])
 
 
 def at(second):
@@ -83,16 +81,16 @@ def leaders(cluster):
     return {partition["leader"] for partition in cluster.status()["partitions"]}
 
 
-def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_path):
+def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_path, blocks):
     source = shutil.copytree(ROOT / "examples" / "risk", tmp_path / "risk")
     (source / "risk.cc").write_text((source / "risk.cc").read_text().replace("must not be after", "may not follow"))
     tallyhost("build", source)
-    cluster = start_cluster(partitions=3, limits=LIMITS | COMPARING)
+    cluster = start_cluster(partitions=3, limits=LIMITS | blocks | COMPARING)
     year = Year(cluster)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     for _ in range(6):
         year.ask()
-    assert all(cluster.metric("slice_waits_total", node) > 0 for node in (1, 2, 3))
+    assert not blocks or all(cluster.metric("slice_waits_total", node) > 0 for node in (1, 2, 3))
     year.ask_warm((1, 2, 3))
 
     year.await_round((1, 2))
@@ -110,18 +108,18 @@ def test_slices_are_there_before_the_calls_that_need_them(start_cluster, tmp_pat
 
     year.await_round((1, 2, 3))
     cluster.down()
-    cluster.up(LIMITS | COMPARING)
+    cluster.up(LIMITS | blocks | COMPARING)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     year.ask_warm((1, 2, 3))
-    assert all(cluster.metric("slice_files_read_total", node) > 0 for node in (1, 2, 3))
+    assert not blocks or all(cluster.metric("slice_files_read_total", node) > 0 for node in (1, 2, 3))
     year.await_round((1, 2, 3))
     assert all(cluster.metric("slice_cold_replicas", node) == 0 for node in (1, 2, 3))
     eventually(lambda: all(cluster.metric("reuse_comparisons_total", n) > 0 for n in (1, 2, 3)), "plain runs")
     assert all(cluster.metric("reuse_differences_total", node) == 0 for node in (1, 2, 3))
 
 
-def test_a_new_node_makes_its_slices_before_it_leads_and_no_call_waits_after_a_resize(start_cluster):
-    limits = LIMITS | {"slice_rows": 1024}
+def test_a_new_node_makes_its_slices_before_it_leads_and_no_call_waits_after_a_resize(start_cluster, blocks):
+    limits = LIMITS | blocks | {"slice_rows": 1024}
     cluster = start_cluster(partitions=12, limits=limits)
     year = Year(cluster)
 
@@ -131,7 +129,7 @@ def test_a_new_node_makes_its_slices_before_it_leads_and_no_call_waits_after_a_r
     eventually(is_settled, "the preferred leaders")
     for _ in range(6):
         year.ask()
-    assert all(cluster.metric("slice_waits_total", node) > 0 for node in (1, 2, 3))
+    assert not blocks or all(cluster.metric("slice_waits_total", node) > 0 for node in (1, 2, 3))
 
     cluster.up(limits, nodes=4)
     eventually(lambda: 4 in leaders(cluster) and is_settled(), "the new node to lead")
