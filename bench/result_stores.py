@@ -1,6 +1,6 @@
 """Compares calls on empty result stores with calls on full ones, and has a gateway catch up after an hour away.
 
-Full is a day of results and 30 days of keys at the peak. The stores, their memory, the log and the hour are all divided
+Full is a day of results and 30 days of keys at the peak. The stores, their memory and the hour are all divided
 by --one-in, and the rate of calls is not. With the default, the stores hold one result group's share and take 8 GB.
 """
 
@@ -66,9 +66,8 @@ def link_if_immutable(source: str, target: str) -> None:
 
 
 @contextlib.contextmanager
-def running(args: argparse.Namespace, driver: Path, name: str) -> Iterator[Gateways]:
-    limits = [f"result_cache_bytes={CACHE_BYTES // args.one_in}", f"log_keep_bytes={LOG_BYTES // args.one_in}"]
-    cluster = Gateways(args, driver, args.dir / name, [*limits, "log_segment_bytes=4MiB"])
+def running(args: argparse.Namespace, driver: Path, name: str, *limits: str) -> Iterator[Gateways]:
+    cluster = Gateways(args, driver, args.dir / name, [f"result_cache_bytes={CACHE_BYTES // args.one_in}", *limits])
     with pinned_cluster(cluster):
         yield cluster
 
@@ -104,7 +103,7 @@ def main() -> None:
     add_pinning_options(parser)
     parser.add_argument("--one-in", type=int, default=24)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--seconds", type=int, default=300, help="of a run, which should span several compactions")
     parser.set_defaults(ledger="--hours 2 --one-in 1200")
     args = parser.parse_args()
     if not args.dir:
@@ -123,7 +122,9 @@ def main() -> None:
     for name in ["empty", "full"] * args.runs:
         with running(args, driver, name) as cluster:
             costs.setdefault(name, []).append(cost_us(cluster))
-    with running(args, driver, "full") as cluster:
+    # Only here, as a short log makes the store flush and compact that many times more often.
+    short_log = [f"log_keep_bytes={LOG_BYTES // args.one_in}", "log_segment_bytes=4MiB"]
+    with running(args, driver, "full", *short_log) as cluster:
         caught_up = absence(cluster)
     for name, runs in costs.items():
         print(f"{name}: {statistics.median(runs):.0f} us of the gateways' CPU a call, of", *map(round, runs))

@@ -1,0 +1,71 @@
+# A cheap gateway
+
+**The problem.** A call cost a gateway 687 µs at 2,000 calls/s, of which waking threads took 202 and RocksDB 126. The targets were 150 µs at 10,000 calls/s, and 25,000 calls/s on eight cores.
+The first is missed, at 168-183 µs. The second held in two short runs of three.
+
+## Method
+
+One gateway of eight cores, one host with a tiny ledger (`tallybench load --hours 2 --one-in 1200`) and the driver each had cores of their own on an idle 32-core AMD EPYC virtual machine. The mix is `history`, for 3-4 s after 2 s of
+warm-up, three times. CPU is the sum over the gateway's threads. These runs checked no answers, and are too short to be a goodput. "Before" is b0fd1d96. The last row ran on another such machine, beside a benchmark on other cores.
+
+| At 10,000 calls/s | µs a call | Switches a call | p50, ms |
+|---|---|---|---|
+| Before (one run; the script lost the other two) | 349 | 4.2 | 4.6 |
+| A: [one look-up in place of four](result-store.md), warm workers first, cheaper headers | 309, 342, 324 | 3.8-4.5 | 3.3-4.2 |
+| A and a pool with patience of 0.5 ms | 254, 267, 259 | 2.6-3.0 | 3.4-4.1 |
+| A and a beat of up to 1 ms | 278, 309, 297 | 3.5-3.8 | 3.9-4.3 |
+| A and two IO threads in place of four | 280, 317, 300 | 3.7-4.2 | 3.2-4.0 |
+| All of those, with the full beat from eight requests on | 210, 229, 230 | 1.7-2.0 | 4.1-4.8 |
+| **All, with a beat of up to 3 ms and patience of 1 ms** | 168, 181, 183 | 1.4-1.8 | 4.9-6.4 |
+
+The parts of A were not timed apart.
+
+| Offered | Before: µs, on time | After: µs | After: on time |
+|---|---|---|---|
+| 2,000 | 679, all | 504, 541, 507 | all |
+| 20,000 | | 139, 150, 137 | all |
+| 25,000 | 52% | 127, 131 | all, 85%, all |
+| 30,000 | | 125 | all, 63%, 68% |
+| 10,000 on three gateways that share the eight cores; the CPU of all three | 588, 607, 610 | 530, 517, 496 | all |
+| 25,000 on those | | 259, 257, 244 | all |
+
+## The roofline
+
+With batches of hundreds, switches cost nothing and a call takes about 125 µs: the workers 45, the loop 33, the sockets 30 and RocksDB 15. Of the workers' part, the service's own code and the merge take more than half.
+So 150 µs leaves room for about 0.6 switches a call, since each costs some 35 µs with the caches that it cools. A call passes between threads 16 times, so batches must have about 25 calls.
+
+The loop's 33 µs bound one gateway near 28,000 calls/s, on a little over three cores. **It does not use all eight.** Its profile is flat: allocation is a quarter, and no other part has a tenth. Going further needs several loops in
+a node. Three gateways on the same cores have that effect, and their loops were 60% busy at 25,000.
+
+## What was built
+
+- **Patience** (`WorkerPool`). A wave's replies came together, and eight workers then each took one, woke another and woke the loop. Now the loop wakes one worker at the end of its turn, and another only if tasks still wait after
+  the patience. The fair scheduler needed no change: the worker that it asks for waits in the pool's queue like any task.
+- **The same for scans on one core.** At 5,000 calls/s on a shared machine, a host took 66 and 74 µs a call without it, 65 and 66 with 0.5 ms, and 61 and 61 with 2 ms.
+- **A beat** (`Intake`, `PacedPoller`). Clients' sockets are in a second `epoll` set, which is left alone for a moment. No later stage waits for anything, as a batch stays together by itself.
+
+All of it is in `os/`, so the simulator runs the same nodes as before.
+
+## What it costs
+
+A server cannot tell clients that wait for each answer from those that do not, so the beat follows the number of unanswered requests. Calls a second of clients that wait:
+
+| Clients | 1 | 8 | 16 | 64 |
+|---|---|---|---|---|
+| Before | 704 | 2,939 | 5,052 | 11,894 |
+| A beat of up to 1 ms | | 2,710-3,138 | 4,253-5,175 | 11,232-13,418 |
+| Up to 3 ms | 729-826 | 2,876-3,225 | 4,685-4,972 | 9,132-10,331 |
+
+The longer beat was chosen for its fifth less CPU, and costs 64 such clients a fifth of their rate. Writes pass the same beat; their rate was not measured, nor were bulk loads under TLS with half the IO threads.
+
+## What failed
+
+| Tried | Outcome |
+|---|---|
+| Measuring on a busy machine | Stalls batch the calls by themselves, so the old code took 125-170 µs and seemed to meet the target. Only idle cores show the cost of waking |
+| RocksDB's hints for inserts into the memtable | In 7.8 a deletion of a range then trips an assertion of the skip list |
+| Larger thread caches in jemalloc | 187-190 µs against 168-183, and no more calls on time |
+| Patience for `apply` | 200-228 µs against 210-230, which is within the noise |
+| A beat from four requests on | 210-250 µs, and about 8% fewer calls for eight waiting clients |
+
+Not built: passing a call to a coordinator on the same node without encoding it, which saves the loop about 3 µs for only one call in three of a real cluster; and one task for the merge and the reducer, which saves two of the 16 passes.
