@@ -29,6 +29,8 @@ outline that was written before the code.
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |
 | [reference-tables.md](reference-tables.md) | grouping by a column of another table |
+| [cheap-gateway.md](cheap-gateway.md) | what a call costs a gateway, and batches between threads |
+| [result-store.md](result-store.md) | a day of results and a month of keys, and catching up |
 | [publication.md](publication.md) | storing results, and expiring them by two marks |
 
 | User code | Decides |
