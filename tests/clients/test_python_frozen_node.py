@@ -25,6 +25,7 @@ def test_python_tries_another_node_within_its_patience(start_cluster: StartClust
                 cluster.resume(node)
 
 
+@pytest.mark.uncached
 def test_a_deploy_moves_on_from_a_frozen_node(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     cluster.cli("table", "put", "activity", ROOT / "examples/risk/activity.json")

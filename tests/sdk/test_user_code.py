@@ -72,6 +72,7 @@ def check_refusal(response, how):
     assert detail in problem["detail"]
 
 
+@pytest.mark.uncached
 def test_u1_a_changed_layout_deploys_under_load_with_one_host_lagging_and_one_dead(start_cluster, services):
     cluster = start_cluster(nodes=5, partitions=20, replicas=5)
     fill(cluster)
