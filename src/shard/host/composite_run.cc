@@ -67,7 +67,7 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
 
   void start() {
     read_labels(std::exchange(part_.job.references, {}));
-    part_.exact_versions |= windows_.size() > 1;
+    part_.exact_versions |= windows_.size() > 1 || !labellings_.empty();
     if (windows_.empty()) windows_.emplace_back(part_.job.inputs.size());
     if (!part_.job.latest_by) return run_windows();
     // Partials that have a key for each row are not worth keeping.

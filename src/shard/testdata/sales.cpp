@@ -214,3 +214,17 @@ struct Names : Window {
   }
 };
 TH_ROUTE("POST /names", Names);
+
+// The table is its own reference, so within one snapshot each row finds its label.
+struct ViaItself : Window {
+  struct Partial {
+    TallyVia<sales::order, sales::label, Count> rows;
+    TH_FIELDS(rows)
+  };
+
+  static void row(Row<sales::order> row, Partial& out) {
+    auto [order] = row;
+    ++out.rows[order];
+  }
+};
+TH_ROUTE("POST /via-itself", ViaItself);
