@@ -342,6 +342,30 @@ TEST_F(KeyFilesTest, FilesStayFewAsTheTableGrows) {
   expect_scan(notes, key(3));
 }
 
+TEST_F(KeyFilesTest, DeletedRowsStayHiddenAfterACrashHasLeftAFileBesideItsSuccessor) {
+  world.limits().scrub_interval = 1h;
+  std::map<std::string, Bytes> seen;
+  const auto is_replaced = [&](const auto& file) { return std::ranges::count(key_files(), file.first) == 0; };
+  // Up to the join that leaves a fourth large file.
+  for (int block = 0; block < 12 || key_files().size() > 4; ++block) {
+    seen.clear();
+    for (const std::string& path : key_files()) seen[path] = read_file(host.disk().files(), path).value();
+    add_block();
+    world.run_for(300ms);
+  }
+  const auto& [path, bytes] = *std::ranges::find_if(seen, is_replaced);
+  const auto left = env->disk.open(path, FileSystem::Mode::create).value();
+  ASSERT_TRUE(left->write(0, bytes) && left->sync());
+  erase(key(7));
+  boot();
+  // Each scan learns the dead rows of a few blocks.
+  for (int scans = 0; scans < 20; ++scans) expect_scan(notes, key(7));
+  // A further column has the files made again, one by one.
+  expect_scan({kTable, {kAmount}}, key(1));
+  ASSERT_TRUE(world.run_until([&] { return std::ranges::count(key_files(), path) == 0; }));
+  expect_scan(notes, key(7));
+}
+
 TEST_F(KeyFilesTest, TheNextLeaderMakesItsFilesFromTheHeat) {
   ASSERT_TRUE(replica->checkpoint());
   PartitionStore other_store(*env);
