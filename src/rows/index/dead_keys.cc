@@ -21,10 +21,13 @@ std::uint32_t count_gone(const Segment& segment, const KeyedPart& part) {
 std::shared_ptr<const DeadKeys> DeadKeys::Latest::of(const std::shared_ptr<const Layout>& layout,
                                                      std::span<const KeyedPart> parts,
                                                      std::uint32_t key_position) const {
+  std::uint64_t segments_hash = secret_seed();
+  for (const KeyedPart& part : parts) segments_hash = mix_key(segments_hash, part.segment);
   std::unique_lock lock(mutex_);
   std::shared_ptr<const DeadKeys> keys = keys_;
   const bool finished = keys && keys->blocks_asked_ <= kMostBlocksAtOnce;
-  if (finished && !layout_.owner_before(layout) && !layout.owner_before(layout_)) return keys;
+  const bool same_layout = !layout_.owner_before(layout) && !layout.owner_before(layout_);
+  if (finished && same_layout && segments_hash == segments_hash_) return keys;
   lock.unlock();
 
   DeadKeys next;
@@ -39,6 +42,7 @@ std::shared_ptr<const DeadKeys> DeadKeys::Latest::of(const std::shared_ptr<const
   }
   lock.lock();
   layout_ = layout;
+  segments_hash_ = segments_hash;
   return keys_ = std::move(keys);
 }
 

@@ -35,6 +35,7 @@ class DeadKeys {
    private:
     mutable std::mutex mutex_;
     mutable std::weak_ptr<const Layout> layout_;
+    mutable std::uint64_t segments_hash_ = 0;  // Under one layout, a block can still pass from one file to another.
     mutable std::shared_ptr<const DeadKeys> keys_;
   };
 

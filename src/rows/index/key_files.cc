@@ -89,8 +89,7 @@ bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
   if (!KeyFile::fits(head, *layout->shape, key_position_) || std::ranges::none_of(layout->segments, is_held))
     return false;
   demand(head.positions, INT64_MAX);
-  // A crash may leave a file beside those that it replaced. What is known of its dead rows would not follow a block
-  // that passed from one of them to another.
+  // A crash may leave a file beside those that it replaced.
   const auto shares_a_block = [&](const KeyCover::Entry& entry) {
     return std::ranges::find_first_of(head.parts, entry.file->parts()) != head.parts.end();
   };
