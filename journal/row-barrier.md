@@ -108,6 +108,7 @@ A tester, a model that wrote none of this code, read the barrier and then tried 
 | The sign of a NaN, in 45 random expressions over 203 equal rows | C++ on a node | **Three expressions gave 103 rows one sign and 100 the other.** One row had left lockstep, so later ones ran in the other copy |
 
 Thirteen NaN expressions that were chosen by thought had shown nothing. It took random ones, and a row that falls out of step.
+Since 740743ce [every NaN of a turn has the same bits](row-digest.md), and all these attempts held at 0d09ed7f.
 
 ## Deleted
 

@@ -1,0 +1,182 @@
+# The promises on the design of 0.7.0
+
+A tester, a model that wrote none of the product, ported its checker to `row` and `key` and extended it to each new feature. The checker runs every node as a process, records what clients send and get under faults,
+and judges the record by a model. "Held" means only that these checks saw no violation. All ran on four cores of a machine whose load was 60 to 150 on 32, so they say nothing of speed, and few calls overlapped.
+
+**No record lost a confirmed row or had a wrong answer.** Directed checks found two wrong answers and a false report of the archive, which are fixed. A reading of the code then found [two more that all these checks had missed](#what-it-missed).
+
+## Records
+
+| Commit | Aimed at | Answers | Flags |
+|---|---|---|---|
+| 52e0f95b | All kinds of fault, sources, versioned deletes; a backup and the archive restored | 7,628 | 2 of a grown copy |
+| bae39aa0 | The same, with the archive restored to three times and to its end | 6,951 | 2 of a grown copy |
+| bae39aa0 | Losses of power | 3,769 | 2 of a grown copy |
+| bd64bb5b | Gateways, relays, moved folders, exports | 4,386 | 2 of a grown copy |
+| af6b7a9a | An encrypted archive in a MinIO that dies and hangs | 4,072 | 8 of a grown copy |
+| 40ecbc5e | Declared rankings of flat data, through relays | 1,692 | 614 of the checker's own |
+| 9e6e368a | Rankings, windows, indexes | 1,570 | |
+| 9e6e368a | **50 nodes and 1,200 partitions**, without faults of links | 1,766 | |
+| 09044996 | Reference tables | 1,278 | |
+| 4f53f9ce | The new result store, on three gateways | 12,453 | |
+| The tree, just before a5ae8039 | Derived files that are stale, cut, gone or another's; moves and deploys | 3,588 | |
+| the same | Larger blocks and slices | 4,030 | |
+| the same | Default limits and 1.5 M rows | 2,084 | |
+| 7f30a4c7 | **50 nodes and 1,200 partitions** on the tree, without faults of links | 1,548 | |
+| 0d09ed7f | All clients, with faults of derived files and promotions | 3,100 | 2 for E2, 3 of a grown copy |
+| 927e5f76, the last | The same seed, after two fixes | 3,708 | the same |
+
+They hold 2.6 M checks. The answers counted above are those about the ledger; 26,084 more, about a table of every type, were compared with an exact model between bursts of writes. 1,668 overlapped too many writes to be judged.
+The faults included 78 kills, 41 pauses, 46 isolations, 35 reboots, 16 empty and 14 old disks, 65 losses of unsynced bytes, and 27 attacks on the derived files of one node or of all.
+The trap for a change of members sprang 9 times in 10 tries. In the six records on the tree, slices served 201,000 orders, and nodes read 25,800 slice files.
+
+## Flags and finds
+
+| What | Explained by | Outcome |
+|---|---|---|
+| **Wrong answer:** the sign of a NaN depended on earlier rows | [203 equal rows](row-barrier.md#tried-from-outside) | Fixed in 740743ce |
+| **Wrong answer and loss:** a copy of a folder carried the operator's word, and later served without an acknowledged row | A script, whose control copies before the word | Fixed in 1db92b5b |
+| After the archive's folder went back to a snapshot, `archive start` called it whole, and its end could not be restored | The directed check, before and after | Known already; fixed in 6cd68dc5 |
+| Once a grown copy of a file is loaded, the source gets a new name. An edit or a deletion by the old name is refused. After a deletion by the new name, a new file under the old one needs `--if-changed` | Two scripts without faults | Open. Nothing is stored or lost, and each message says what to do |
+| E2: two calls with a deadline of 800 ms got their `503` after 2.6 s, and in the last record after 1.8 s, while syncs were held just after a reboot | A debugger showed the loop in a sync of boot memory, which the checker slows like a disk. That froze 3 of 6 nodes, and none of 42 once it spared that memory | The checker's fault, as long as boot memory is in memory |
+| S4: `bytes` of `Server-Timing` was 20,508 under a `call_bytes` of 20,000 | A tally grown in steps was answered with 19,520 bytes of keys and values, and refused at the next step. `bytes` also counts about 930 of orders and envelopes | The cap holds; the check measures more than it bounds |
+| 614 refusals with `400` | Each says that the checker sent a time as a number | The checker was mended |
+| The flags of 0.6.0 for B2 | One backup went into two clusters. Old keys ran again after 189 s with a `result_retention` of 60 s, and never with the default | As documented |
+
+## What it missed
+
+Another model read the code at the end, and proved two wrong answers by tests. Only the last record ran after their fixes, 638b177c and 927e5f76.
+
+- A `TallyVia` could read its labels from an older moment than its tally. The checker changes labels only between bursts, and never asks while a label and then its row are written.
+- A crash between writing a joined key file and removing its sources could bring deleted rows back in calls by key or index. The checker does put old derived files back, but no record showed it.
+
+## Reproductions of earlier faults
+
+At 52e0f95b, 205 of 213 were right. Three of the others are known issues: a reboot beside a dead node, a proxy that decodes a path, and a keyed write that needs another partition. Two cannot be set up, since they need old programs or their messages.
+Three were right once ported: two used removed marks or two `Rows`, and the third is the stale leader's. Of the first two, the burst of large tallies missed 53 of 60 deadlines as a plain `partition` at a load of about 150, and none as `row` at about 70.
+At 7f30a4c7, the 48 that concern answers, calls, storage, load and erasure ran again, and 45 were right. One is a known issue and one lacked the benchmark's program. The burst of writes, which wants three idle cores, failed in its set-up for a reason that was not kept, and was right in the run that was meant to show it.
+
+The reproduction of a stale leader's partial had stopped working because a replica in doubt now asks its peers twice. Its successor lets the copy hear them in turns that end with the voter who elects it.
+A first version passed even with the check of generations taken out: a call over all partitions waits for some that no witness can confirm, and by then the stale leader knows better.
+It now asks only for partitions that both copies have led and for untouched ones, and keeps all other replicas' news from the stale leader.
+
+| Program | Answers that lack acknowledged rows, of 60 |
+|---|---|
+| b4b186c | 41 |
+| 6cd68dc5 without generations in its testimony | 42 |
+| 9e6e368a, 7f30a4c7 and 0d09ed7f | 0 |
+
+## New promises
+
+| Id | Promise | Verdict | Checks in records | Directed |
+|---|---|---|---|---|
+| G1 | Nothing passes from one row or key to the next | broken at 52e0f95b, held since 740743ce | 0 | 840 |
+| G2 | `key` gets all rows of its key, for every type of key | held | 0 | 48 |
+| K11 | A declared ranking is exact | held | 3982 | 0 |
+| K12 | A call's windows share one snapshot of each partition | held | 1264 | 0 |
+| K13 | Stored slices outlive no deploy that changes what `row` adds | held | 0 | 74 |
+| W12 | After a versioned delete, only a greater version makes the row again | held | 30140 | 51 |
+| I1 | A file that grows is stored once, however its loads die, pause and race | held, but for I6 | 2250 | 8 |
+| I2 | Deleted rows stay so when their file is loaded again | held | 87 | 2 |
+| I3 | A copy, a rotation and an edit do what the options say | held, but for I6 | 447 | 4 |
+| I4 | Deleting a source leaves none of its rows | held, but for I6 | 40 | 2 |
+| I5 | A load goes on from its restored position | held | 13 | 0 |
+| I6 | A file can be corrected or deleted by its name after a grown copy was loaded | **broken**: refused, and nothing is stored | 8 | 0 |
+| B5 | A backup or a restored time is one consistent cut | held | 262 | 0 |
+| B6 | An archive restores to the state of any time that it lists | broken at bae39aa0, held since 6cd68dc5 | 2762 | 10 |
+| B7 | The archive catches up by itself, and `status` names its lag | held | 7 | 15 |
+| R5 | A purge reaches the archive | held | 11 | 5 |
+| D6 | An only disk that may be an old copy serves nothing without the word or `standalone` | broken at bae39aa0, held since 1db92b5b | 0 | 206 |
+| D7 | A folder runs elsewhere only once it is adopted | held | 0 | 7 |
+| D8 | A rescue loses only what the lost disks alone had just acknowledged | held | 0 | 3437 |
+| Q1 | An export has every earlier row once | held | 180 | 0 |
+| Q2 | An unfinished export does not look whole | held | 31 | 0 |
+| Q3 | An export loads back equal, and its condition selects what DuckDB's does | held | 0 | 189 |
+| J1 | A followed PostgreSQL table or folder ends equal to its source | held | 0 | 4 |
+
+## Earlier promises
+
+The ids are those of [the check of 0.3.0](promise-check-0.3.md). One without checks of its own is judged by D1, F1 and K1 under its faults.
+
+| Id | Verdict | Checks in records | Directed |
+|---|---|---|---|
+| D1 | held | 58642 | 0 |
+| D2 | held | 0 | 0 |
+| D3 | held | 0 | 9 |
+| D4 | held | 0 | 0 |
+| D5 | held | 0 | 0 |
+| F1 | held | 62945 | 0 |
+| F2 | held | 87297 | 0 |
+| F3 | held | 127116 | 0 |
+| F4 | held | 36861 | 0 |
+| O1 | held | 13904 | 0 |
+| O2 | held | 38418 | 0 |
+| O3 | held | 1171 | 120 |
+| O4 | held | 4113 | 0 |
+| O5 | held | 0 | 183 |
+| K1 | held | 62945 | 0 |
+| K2 | held | 655169 | 0 |
+| K3 | held | 81637 | 0 |
+| K4 | held | 38877 | 0 |
+| K5 | held here; see what it missed | 58912 | 0 |
+| K6 | held | 26084 | 276 |
+| K7 | held | 39309 | 0 |
+| K8 | held here; see what it missed | 9142 | 0 |
+| K9 | the marks have no effect now | 16 | 25 |
+| K10 | held | 82 | 0 |
+| S1 | held | 0 | 60 |
+| S2 | only by the storm of M3 | 0 | 0 |
+| S3 | held | 38877 | 225 |
+| S4 | held; see the flags | 0 | 284 |
+| S5 | not checked | 0 | 0 |
+| W1 | held | 90304 | 0 |
+| W2 | held | 71425 | 0 |
+| W3 | held | 1076 | 0 |
+| W4 | held | 154536 | 0 |
+| W5 | held | 1778 | 0 |
+| W6 | held | 111199 | 0 |
+| W7 | held | 41726 | 0 |
+| W8 | held | 597 | 0 |
+| W9 | held here; see what it missed | 84408 | 0 |
+| W10 | held | 4095 | 0 |
+| W11 | held | 0 | 180006 |
+| T1 | held | 223 | 0 |
+| T2 | held | 599 | 0 |
+| C1 | held | 38802 | 0 |
+| C2 | held | 2743 | 0 |
+| C3 | held | 84 | 0 |
+| C4 | held | 597 | 0 |
+| C5 | held | 1620 | 0 |
+| C6 | held | 0 | 29 |
+| X1 | held | 11397 | 0 |
+| X2 | not checked | 0 | 0 |
+| X3 | held | 1468 | 0 |
+| X4 | held | 0 | 132 |
+| X5 | held | 0 | 58 |
+| X6 | held | 0 | 8 |
+| R1 | held | 14980 | 0 |
+| R2 | held | 31 | 18 |
+| R3 | held | 0 | 5 |
+| R4 | held | 38 | 0 |
+| B1 | held | 1141 | 0 |
+| B2 | held | 2075 | 27 |
+| B3 | held | 15 | 1 |
+| B4 | held | 15 | 200 |
+| E1 | held | 351929 | 4298 |
+| E2 | held; see the flags | 97779 | 30 |
+| V1 | held, but for a known issue | 384 | 9 |
+| V2 | held, but for a known issue | 6 | 0 |
+| V3 | held | 3 | 0 |
+| V4 | held | 22 | 1 |
+| V5 | held | 661 | 0 |
+| V6 | held | 4 | 0 |
+| V7 | held | 0 | 48 |
+| V8 | only by reproductions | 0 | 0 |
+| V9 | held | 0 | 2632 |
+| M1 | held | 16 | 0 |
+| M2 | held | 0 | 0 |
+| M3 | held | 0 | 39 |
+| P1 | held | 65237 | 60 |
+
+Each directed check ran once its feature had landed, between bae39aa0 and fe07d3dc, and only G1, G2 and S1 ran again at 0d09ed7f. V9 is an upgrade and a restore from b837c4a.
+Nothing after 927e5f76 was checked. Not tried: Kafka, a follower across a restore, exports to S3, and records with TLS or full disks.
