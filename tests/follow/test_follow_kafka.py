@@ -67,6 +67,29 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
         follower.until(lambda: sorted(table_rows(cluster, table)) == expected)
 
 
+def test_a_tombstone_deletes_once_compaction_has_dropped_its_envelope(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    server.send(table, 0, {"op": "c", "after": as_object((1, 7, 1))}, key={"id": 1, "account": 7})
+    server.send(table, 0, None, key={"id": 1, "account": 7})
+    server.send(table, 0, {"op": "c", "after": as_object((2, 7, 1))}, key={"id": 2, "account": 7})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (2, 7, 1) in stored(cluster, table))
+    assert stored(cluster, table) == [(2, 7, 1)]
+
+
+def test_a_repeated_delete_and_its_tombstone_spare_a_later_version(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = server.create(table, 1)
+    delete, insert = {"op": "d", "before": as_object((1, 7, 1))}, {"op": "c", "after": as_object((1, 7, 2))}
+    for value in [delete, None, insert] * 2:
+        server.send(table, 0, value, key={"id": 1, "account": 7})
+    server.send(table, 0, {"op": "c", "after": as_object((2, 7, 1))}, key={"id": 2, "account": 7})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (2, 7, 1) in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 2), (2, 7, 1)]
+
+
 def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     url = server.create(table, 2)

@@ -75,13 +75,13 @@ Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std
   return changes_;
 }
 
-// Debezium sends one after each delete, only so that the topic can be compacted.
+// Debezium sends one after each delete, and compaction leaves only that. Its key need not include the primary key.
 Result<> JsonEvents::read_tombstone(std::string_view key) {
-  if (envelopes_) return {};
+  if (envelopes_ && numbered_) return {};
   Result<> read = key_.parse_unwrapped(key);
   if (read) read = read_key(key_, erase);
-  return read ? read
-              : bad_value("a message without a value deletes the row of its key, but there: {}", read.error().detail);
+  if (read || envelopes_) return {};
+  return bad_value("a message without a value deletes the row of its key, but there: {}", read.error().detail);
 }
 
 Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view key) {

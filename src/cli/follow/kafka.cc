@@ -129,6 +129,8 @@ class Session {
     const std::uint32_t lane = message.partition;
     FeedPosition position{message.offset, 1};
     if (sink_.has_passed(lane, position)) return {};
+    // A tombstone has no version, so after a delete that was sent twice it would erase a later row.
+    if (std::exchange(deleted_keys_[lane], std::nullopt) == message.key && !message.value) return {};
     Result<std::span<JsonEvents::Change>> changes = events_.read(message.key, message.value);
     if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) sink_.state().note = encode(note_);
     if (!changes) {
@@ -138,6 +140,7 @@ class Session {
     }
     for (auto& [kind, row, kept] : *changes) {
       if (kind == RowChange::Kind::clear) return sink_.truncate(lane, position);
+      if (kind == RowChange::Kind::erase && message.value) deleted_keys_[lane] = message.key;
       if (numbering_ && row[numbering_->row] == Value())
         row[numbering_->row] = static_cast<std::int64_t>(message.offset + 1);
       if (numbering_ && row[numbering_->digest] == Value())
@@ -176,6 +179,7 @@ class Session {
   Note note_;
   JsonEvents events_;
   ChangeSink sink_;
+  std::map<std::uint32_t, std::optional<std::string>> deleted_keys_;  // By lane, if its last message was a delete.
   Clock::time_point next_look_;
   std::string trouble_;
   std::deque<Sighting> sightings_;
