@@ -2,6 +2,7 @@
 
 #include "partial/key_set.h"
 #include "sandbox/columns.h"
+#include "tallyhost/detail/key_index.h"
 
 namespace th::slices {
 
@@ -25,19 +26,33 @@ class Spill {
   // No key has gained more from the other rows. It is 0 only if there were none.
   std::int64_t bound() const;
 
- private:
-  // With the 2,000 keys of a window's slices, one other key in 30 is kept as well.
-  static constexpr int kSieveBits = 16;
+  // The rest of what is public is for the vector loop.
+
   // They stay in the CPU's first cache. The rows of two leaves then put eight into each.
   static constexpr std::size_t kBuckets = 2048;
 
-  std::int64_t sign_;
-  std::int64_t most_gain_;
+  struct Sieve {
+    // With the 2,000 keys of a window's slices, one other key in 30 is kept as well.
+    static constexpr int kBits = 16;
+    static std::uint64_t bit_of(std::int64_t key) {
+      return static_cast<std::uint64_t>(key) * tallyhost::detail::QuickHash::kOdd >> (64 - kBits);
+    }
+
+    Sign sign;
+    std::int64_t most_gain;
+    std::array<std::uint64_t, (1 << kBits) / 64> bits{};
+  };
+  struct Parted {
+    std::array<std::int64_t, Emitted::kMostRows> keys;
+    std::array<std::int64_t, Emitted::kMostRows> values;
+    std::array<std::int64_t, Emitted::kMostRows> spilt;  // A row's gain times kBuckets, plus its bucket.
+  };
+
+ private:
+  Sieve sieve_;
   std::uint64_t spilt_rows_ = 0;
-  std::array<std::uint64_t, (1 << kSieveBits) / 64> sieve_{};
   std::array<std::int64_t, kBuckets> gains_{};
-  std::array<std::int64_t, Emitted::kMostRows> keys_;
-  std::array<std::int64_t, Emitted::kMostRows> values_;
+  Parted parted_;
 };
 
 }  // namespace th::slices
