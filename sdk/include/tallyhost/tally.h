@@ -145,7 +145,8 @@ class Tally : protected detail::KeyedValues<Key, Value> {
       const detail::TurnCell& cell = detail::TextAccess::cell(key);
       handle = detail::enter_cell(detail::tally_at(this), cell.input, cell.column);
     } else {
-      detail::KeyRoom room;
+      // Even unused room is a store, which costs a function its vector loop.
+      std::conditional_t<Base::kIntegerKey || std::is_same_v<Key, std::string>, std::nullptr_t, detail::KeyRoom> room{};
       handle = detail::enter(detail::tally_at(this), Base::encode(key, room));
     }
     Value& value = detail::remote_value<Value>(this, handle);
