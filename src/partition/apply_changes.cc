@@ -125,10 +125,17 @@ class Applier {
     return {};
   }
 
+  // An erasure has a version of its own, or the stored row's if `kept` names that column. Otherwise it leaves none.
+  bool has_version(const Pending& erasure) const {
+    const std::optional<std::uint32_t> at = table_.shape().version;
+    return by_version_ && at && (!erasure.kept.empty() || erasure.row[*at] != Value());
+  }
+
   Result<> settle() {
     std::deque<std::string> texts;
     TH_TRY(complete_patches(texts));
     RowBatchBuilder erased(schema_);
+    RowBatchBuilder erased_by_version(schema_);
     RowBatchBuilder written(schema_);
     for (const Pending& one : pending_) {
       if (one.needs_row) {
@@ -136,22 +143,24 @@ class Applier {
         continue;
       }
       // A replace would go by the stored row's version.
-      if (one.erases() || (schema_.version_by && !by_version_)) erased.append(one.row);
+      if (one.erases() || (schema_.version_by && !by_version_))
+        (has_version(one) ? erased_by_version : erased).append(one.row);
       if (!one.erases()) written.append(one.row);
     }
     pending_.clear();
     places_.clear();
-    if (erased.rows() > 0) TH_TRY(erase_rows(std::move(erased).finish()));
+    if (erased.rows() > 0) TH_TRY(erase_rows(std::move(erased).finish(), /*by_version=*/false));
+    if (erased_by_version.rows() > 0) TH_TRY(erase_rows(std::move(erased_by_version).finish(), /*by_version=*/true));
     return written.rows() > 0 ? write_rows(std::move(written).finish()) : Result<>();
   }
 
-  Result<> erase_rows(const Bytes& encoded) {
+  Result<> erase_rows(const Bytes& encoded, bool by_version) {
     const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
     const bool by_text = table_.shape().type(table_.shape().partition) == ColumnType::string;
     const abi::Values none = by_text ? abi::Values(std::vector<std::string>()) : std::vector<std::int64_t>();
     const WriteOutcome counts =
-        by_version_ ? TH_TRY(contents_.deleted.erase(table_, none, keys, contents_.writes.surely_after(keep_us_)))
-                    : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
+        by_version ? TH_TRY(contents_.deleted.erase(table_, none, keys, contents_.writes.surely_after(keep_us_)))
+                   : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
     outcome_.counts.deleted += counts.deleted;
     outcome_.counts.stale += counts.stale;
     return {};

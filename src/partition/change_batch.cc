@@ -13,7 +13,10 @@ constexpr std::size_t kDecodedCells = 256'000;  // 6 MiB.
 std::unexpected<Error> malformed() { return fail(Code::bad_request, "bad_batch", "a batch of changes is malformed"); }
 
 bool fits(const Schema& schema, const RowChange& change, std::span<const Value> row) {
-  if (change.kind > clear || change.lane >= kMostLanes || change.kept.empty() == (change.kind == patch)) return false;
+  if (change.kind > clear || change.lane >= kMostLanes) return false;
+  const bool keeps_version = change.kind == erase && change.kept.size() == 1 && change.kept.front() < row.size() &&
+                             schema.columns[change.kept.front()].id == schema.version_by;
+  if (change.kept.empty() == (change.kind == patch) && !keeps_version) return false;
   const auto in_key = [&schema](std::size_t at) { return contains(schema.primary_key, schema.columns[at].id); };
   if (std::ranges::any_of(change.kept, [&](std::uint32_t at) { return at >= row.size() || in_key(at); })) return false;
   for (std::uint32_t at = 0; at < row.size() && change.kind != clear; ++at) {

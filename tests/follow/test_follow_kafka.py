@@ -58,7 +58,7 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
     send("u", (2, 1, 1, "moves"), (2, 2, 2, UNCHANGED))
     send("c", None, (2, 1, 1, "moves"))
     send("c", None, (3, 1, 4, "goes"))
-    send("d", (3, 1, 0, ""), None)
+    send("d", (3, 1, 4, ""), None)
     server.send(table, 0, None, key={"id": 3})
     send("c", None, (3, 1, 4, "goes"))
     send("c", None, (4, 1, 1, "last"))
@@ -145,3 +145,29 @@ def test_the_lag_grows_while_the_brokers_are_away(cluster: Cluster, server: Kafk
             server.start()
         follower.until(lambda: report_of(cluster, table).get("lag_us", 4e6) < 4e6)
         follower.until(lambda: sum(cluster.metric("source_lag_seconds", node) for node in cluster.ids) > 0)
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+def test_any_resent_end_of_a_log_whose_deletes_lack_versions(cluster: Cluster, server: Kafka, compacted: bool) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = server.create(table, 1)
+    for number in range(6):
+        first, second = ({"op": "c", "after": as_object((number, 7, step))} for step in (1, 2))
+        delete = [] if compacted else [{"op": "d", "before": as_object((number, 7, 0))}]
+        log = [first, *delete, None, second]
+        for value in log + log[number:]:
+            server.send(table, 0, value, key={"id": number, "account": 7})
+    server.send(table, 0, {"op": "c", "after": as_object((6, 7, 2))})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (6, 7, 2) in stored(cluster, table))
+    assert stored(cluster, table) == [(number, 7, 2) for number in range(7)]
+
+
+def test_a_tombstone_among_plain_rows_keeps_the_stored_version(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = server.create(table, 1)
+    for row in [(1, 7, 2), None, (1, 7, 2), (2, 7, 1)]:
+        server.send(table, 0, as_object(row), key={"id": 1, "account": 7})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (2, 7, 1) in stored(cluster, table))
+    assert stored(cluster, table) == [(2, 7, 1)]

@@ -80,6 +80,12 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
   if (envelopes_ && numbered_) return {};
   Result<> read = key_.parse_unwrapped(key);
   if (read) read = read_key(key_, erase);
+  // Plain rows may be repeated singly, so there the stored version must outlast the row. Debezium sends all again from
+  // some point, and the stored row may be a later one, which has to come back.
+  if (read && !envelopes_ && schema_.version_by) {
+    const auto at = static_cast<std::uint32_t>(position_of(schema_, schema_.version_by));
+    if (changes_.back().row.at(at) == Value()) changes_.back().kept = {at};
+  }
   if (read || envelopes_) return {};
   return bad_value("a message without a value deletes the row of its key, but there: {}", read.error().detail);
 }
