@@ -42,11 +42,11 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
     columns = [*MOVING["columns"], {"name": "note", "type": "string"}]
     table = create(cluster, {**MOVING, "columns": columns, "version_by": "step"})
     url = server.create(table, 1)
+    key = {"schema": {}, "payload": {"id": 0, "account": 0}}
 
     def send(operation: str, before: tuple[Any, ...] | None, after: tuple[Any, ...] | None) -> None:
         old, new = (row and dict(zip(("id", "account", "step", "note"), row, strict=True)) for row in (before, after))
         envelope = {"before": old, "after": new, "source": {"lsn": 1}, "op": operation, "ts_ms": 5}
-        key = {"schema": {}, "payload": {"id": 0, "account": 0}}
         server.send(table, 0, {"schema": {"fields": []}, "payload": envelope} if operation == "u" else envelope, key)
 
     send("c", None, (9, 9, 1, "truncated"))
@@ -59,7 +59,7 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
     send("c", None, (2, 1, 1, "moves"))
     send("c", None, (3, 1, 4, "goes"))
     send("d", (3, 1, 4, ""), None)
-    server.send(table, 0, None, key={"id": 3})
+    server.send(table, 0, None, key)
     send("c", None, (3, 1, 4, "goes"))
     send("c", None, (4, 1, 1, "last"))
     with following(cluster, table, url) as follower:
@@ -171,3 +171,24 @@ def test_a_tombstone_among_plain_rows_keeps_the_stored_version(cluster: Cluster,
     with following(cluster, table, url) as follower:
         follower.until(lambda: (2, 7, 1) in stored(cluster, table))
     assert stored(cluster, table) == [(2, 7, 1)]
+
+
+def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
+    cluster: Cluster, server: Kafka, tmp_path: Path
+) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    for number in (1, 2):
+        server.send(table, 0, {"op": "c", "after": as_object((number, 7, 1))}, key={"id": number})
+    server.send(table, 0, {"op": "d", "before": as_object((1, 7, 1))}, key={"id": 1})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) == [(2, 7, 1)])
+        follower.stop()
+    for number in (1, 2):
+        server.send(table, 0, None, key={"id": number})
+    server.send(table, 0, {"op": "c", "after": as_object((3, 7, 1))}, key={"id": 3})
+    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+        follower.until(lambda: (3, 7, 1) in stored(cluster, table))
+    (reject,) = rejects_in(tmp_path / "rejects")
+    assert (reject["position"], reject["record"]) == ("offset 4 of partition 0", '{"id": 2}')
+    assert "column account" in reject["cause"]

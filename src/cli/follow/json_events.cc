@@ -75,7 +75,7 @@ Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std
   return changes_;
 }
 
-// Debezium sends one after each delete, and compaction leaves only that. Its key need not include the primary key.
+// Debezium sends one after each delete, and compaction leaves only that.
 Result<> JsonEvents::read_tombstone(std::string_view key) {
   if (envelopes_ && numbered_) return {};
   Result<> read = key_.parse_unwrapped(key);
@@ -86,7 +86,7 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
     const auto at = static_cast<std::uint32_t>(position_of(schema_, schema_.version_by));
     if (changes_.back().row.at(at) == Value()) changes_.back().kept = {at};
   }
-  if (read || envelopes_) return {};
+  if (read) return {};
   return bad_value("a message without a value deletes the row of its key, but there: {}", read.error().detail);
 }
 

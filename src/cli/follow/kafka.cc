@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "cli/follow/change_sink.h"
 #include "cli/follow/json_events.h"
 #include "cli/follow/kafka_consumer.h"
@@ -26,7 +27,11 @@ constexpr std::size_t kMostSightings = 1000;
 struct Note {
   std::string cluster;
   bool envelopes = false;
+  std::map<std::uint32_t, std::uint32_t> deleted;  // By lane, mark_of() the last message's key if that was a delete.
 };
+constexpr std::size_t kMostSavedMarks = 32;  // They share 4,096 bytes with the positions.
+
+std::uint32_t mark_of(std::string_view key) { return static_cast<std::uint32_t>(checksum(key)) | 1U; }
 
 std::string spell_position(std::uint32_t lane, FeedPosition position) {
   return fmt::format("offset {} of partition {}", position.major, lane);
@@ -130,7 +135,9 @@ class Session {
     FeedPosition position{message.offset, 1};
     if (sink_.has_passed(lane, position)) return {};
     // A tombstone has no version, so after a delete that was sent twice it would erase a later row.
-    if (std::exchange(deleted_keys_[lane], std::nullopt) == message.key && !message.value) return {};
+    // Its key may also lack a part of the primary key.
+    const std::uint32_t deleted = note_deleted(lane, 0);
+    if (!message.value && deleted == mark_of(message.key)) return {};
     Result<std::span<JsonEvents::Change>> changes = events_.read(message.key, message.value);
     if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) sink_.state().note = encode(note_);
     if (!changes) {
@@ -140,7 +147,7 @@ class Session {
     }
     for (auto& [kind, row, kept] : *changes) {
       if (kind == RowChange::Kind::clear) return sink_.truncate(lane, position);
-      if (kind == RowChange::Kind::erase && message.value) deleted_keys_[lane] = message.key;
+      if (kind == RowChange::Kind::erase && message.value) note_deleted(lane, mark_of(message.key));
       if (numbering_ && row[numbering_->row] == Value())
         row[numbering_->row] = static_cast<std::int64_t>(message.offset + 1);
       if (numbering_ && row[numbering_->digest] == Value())
@@ -149,6 +156,17 @@ class Session {
       ++position.minor;
     }
     return {};
+  }
+
+  // Gives the lane's earlier mark. 0 is none.
+  std::uint32_t note_deleted(std::uint32_t lane, std::uint32_t mark) {
+    const std::uint32_t earlier = std::exchange(note_.deleted[lane], mark);
+    if (mark == 0) note_.deleted.erase(lane);
+    if (earlier == mark) return earlier;
+    const auto first = note_.deleted.begin();
+    const auto last = std::ranges::next(first, kMostSavedMarks, note_.deleted.end());
+    sink_.state().note = encode(Note{note_.cluster, note_.envelopes, {first, last}});
+    return earlier;
   }
 
   Result<> watch() {
@@ -179,7 +197,6 @@ class Session {
   Note note_;
   JsonEvents events_;
   ChangeSink sink_;
-  std::map<std::uint32_t, std::optional<std::string>> deleted_keys_;  // By lane, if its last message was a delete.
   Clock::time_point next_look_;
   std::string trouble_;
   std::deque<Sighting> sightings_;
