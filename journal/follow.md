@@ -57,3 +57,4 @@ Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a
 - The property test found that two partial updates of an absent row added up to a whole one if they shared a batch, and not otherwise. The result no longer depends on where batches are cut.
 - A delete without a version kept the stored row's, as over HTTP. When Debezium sent a delete and a later insert again, that insert was stale and the row lost. Such a delete now keeps none, so any resent end of the log ends right. Going by the event's position would take a rule for each database. Tombstones among plain rows still keep the stored version.
 - A tombstone whose key lacks a part of the primary key was passed over, also when compaction had dropped its delete. It is now a bad record unless it directly follows that delete. The feed's record keeps a hash of the key, since a follower may stop between the two.
+- A follower that stopped soon after a crash stored what it had read, even if that was only the start of the batch that the crash had left open. That could put a row back where it was before a move. It now stores nothing then.

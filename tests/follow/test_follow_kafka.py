@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from conftest import StartCluster
 from exports import table_rows
 from feeds import MOVING, as_object, stored
 from harness import Cluster
@@ -192,3 +193,35 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     (reject,) = rejects_in(tmp_path / "rejects")
     assert (reject["position"], reject["record"]) == ("offset 4 of partition 0", '{"id": 2}')
     assert "column account" in reject["cause"]
+
+
+def test_a_stop_stores_no_part_of_a_batch_that_a_crash_left_open(start_cluster: StartCluster, server: Kafka) -> None:
+    cluster = start_cluster(nodes=4, replicas=1)
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+
+    def read(account: int) -> Any:
+        return cluster.retrying("GET", f"/v1/tables/{table}/rows?key={account}").ok()
+
+    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+        follower.until(lambda: any(cluster.metric("source_lag_seconds", n) for n in cluster.ids))
+        needed = {1, cluster.status()["catalog"]["leader"]}
+        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
+        nodes = {account: read(account)["node"] for account in range(60)}
+        stuck = next(account for account in nodes if nodes[account] == away)
+        free, goal = [account for account in nodes if nodes[account] != away][:2]
+        server.send(table, 0, as_object((1, free, 1)))
+        follower.until(lambda: read(free)["rows"])
+        cluster.pause(away)
+        for value in [as_object((4, goal, 1)), as_object((2, free, 1)), b"bad"]:
+            server.send(table, 0, value)
+        for number, account in [(1, free), (2, free), (3, stuck)]:
+            before, after = as_object((number, account, 1)), as_object((number, goal, 2))
+            server.send(table, 0, {"op": "u", "before": before, "after": after})
+        follower.until(lambda: read(free)["rows"] == [])
+    with following(cluster, table, url) as follower:
+        assert "offset 3 of partition 0" in follower.failure()
+    assert read(free)["rows"] == []  # For all that the follower knows, row 2 is at its goal.
+    cluster.resume(away)
+    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])

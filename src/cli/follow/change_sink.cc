@@ -73,6 +73,8 @@ Result<> ChangeSink::flush() {
 }
 
 Result<> ChangeSink::finish(const Result<>& outcome) {
+  TH_TRY(await_sending());
+  if (state_.positions.front() < state_.sent) return outcome;
   TH_TRY(flush());
   TH_TRY(flush());
   return outcome;

@@ -35,7 +35,7 @@ class ChangeSink {
   Result<> send_if_due(bool idle);
   // Stores all that was added.
   Result<> flush();
-  // The same, and saves the state. Then it gives the outcome of the reading.
+  // The same, and saves the state, unless FeedState::sent has not been reached. It gives the outcome of the reading.
   Result<> finish(const Result<>& outcome);
 
  private:
