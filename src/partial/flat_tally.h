@@ -40,6 +40,9 @@ class FlatTally {
   // values, it stays as well.
   void keep_best(std::size_t count, Latest latest);
 
+  // Between batches, forgets all keys but keeps its table for the next. Not for a scalar tally.
+  void clear() { retain({}); }
+
   std::size_t size() const { return scalar_ ? 1 : keys_.size(); }
   // Less its sparse entries, which may yet cancel out. So it only grows, unless keep_best() is called.
   Footprint least_footprint() const;

@@ -108,6 +108,7 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
     append(chunk, row);
     chunk.orders.push_back(order);
     chunk.reach.include(order);
+    reaches_[&lane - lanes_.data()].include(order);
     chunk.positions.push_back(chunk.last_position = ++position);
     chunk.last_added = now;
   }
@@ -189,6 +190,10 @@ void ChangeLog::trim(std::uint64_t position, std::uint64_t most_rows, Instant no
     last_checkpoint_ = now;
   }
   lasting_from_ = std::max(lasting_from_, position - std::min(position, most_rows / 2));
+  reaches_ = {};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    for (const Chunk& chunk : lanes_[lane]) reaches_[lane] = reaches_[lane] | chunk.reach;
+  }
   const Instant before = now - kChangeLife;
   while (auto* lane = oldest_lane()) {
     std::size_t chunks = 0;
@@ -203,6 +208,7 @@ std::optional<ChangeLog::Patch> ChangeLog::patch(Range orders, std::uint64_t fro
   if (forgot(orders, earlier)) return std::nullopt;
   Patch patch{.lasts = lasting_from_ <= earlier};
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    if (!reaches_[lane].overlaps(orders)) continue;
     for (const Chunk& chunk : lanes_[lane] | std::views::reverse) {
       if (chunk.last_position <= earlier) break;
       if (!chunk.reach.overlaps(orders)) continue;

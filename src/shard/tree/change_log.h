@@ -73,6 +73,7 @@ class ChangeLog {
   std::shared_ptr<const std::vector<std::uint32_t>> columns_ = std::make_shared<std::vector<std::uint32_t>>();
   std::shared_ptr<const rows::Shape> shape_;  // Of those columns alone.
   std::array<std::deque<Chunk>, kLanes> lanes_;
+  std::array<rows::Range, kLanes> reaches_;  // Each contains the orders of its lane.
   std::vector<std::int64_t> newest_orders_;
   std::int64_t late_below_ = INT64_MIN;  // Their median, when there were last enough of them.
   // From each order up to the next: the position of the last change there that is forgotten.

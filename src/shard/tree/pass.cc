@@ -26,7 +26,10 @@ struct Walk {
     const rows::Shape& shape = *member.table->layout->shape;
     if (axis == nullptr || axis->filter.compare == abi::Compare::eq || axis->position >= shape.columns()) return;
     passing = rows::Predicate(shape, axis->position, axis->filter.compare, axis->filter.values).bounds();
-    if (!passing.empty()) ladder = {axis->wider->id(), axis->position + 1, axis->filter.compare};
+    const Column& column = shape.schema.columns[axis->position];
+    is_rung = !passing.empty();
+    splits_all_rows = is_rung && !column.nullable && column.type != ColumnType::float64;
+    if (is_rung) ladder = {axis->wider->id(), axis->position + 1, axis->filter.compare};
   }
 
   const Errand& errand;
@@ -37,6 +40,9 @@ struct Walk {
   // Families of one ladder differ only in a threshold, so each passes all the rows of a stricter one.
   std::tuple<std::uint64_t, std::uint32_t, abi::Compare> ladder{errand.family->id(), 0, abi::Compare::eq};
   Range passing;
+  bool is_rung = false;
+  bool splits_all_rows = false;  // Each passes either its threshold or the opposite.
+  bool tops_ladder = false;
 };
 
 // Passes just the values that this bound does not.
@@ -95,8 +101,17 @@ void make_block(std::deque<Walk>& walks, const Walk& leader) {
     if (walk.progress.state == going && walk.errand.window.contains(block.orders) && walk.tree.needs_all_rows(block))
       lacking.push_back(&walk);
   }
+  // The family without a threshold is the top of a ladder, if no row lacks a number there.
+  for (Walk* walk : lacking) {
+    if (walk->is_rung || walk->tops_ladder) continue;
+    const auto below = std::ranges::find_if(lacking, [&](const Walk* other) {
+      return other->splits_all_rows && std::get<0>(other->ladder) == walk->errand.family->id();
+    });
+    walk->tops_ladder = below != lacking.end();
+    if (walk->tops_ladder) walk->ladder = (*below)->ladder;
+  }
   std::ranges::stable_sort(lacking, {}, [&](const Walk* walk) {
-    return std::tuple(walk->ladder != leader.ladder, walk->ladder, walk->passing.spread());
+    return std::tuple(walk->ladder != leader.ladder, walk->ladder, walk->tops_ladder, walk->passing.spread());
   });
   lacking.resize(std::min(lacking.size(), kMostOfABlock));
   if (lacking.size() > 1) TH_PROBE("slices.block_shared");

@@ -106,6 +106,7 @@ std::unique_ptr<const Sheet> Sheet::make(const Moment& moment, Range orders, std
 
 rows::Run Sheet::run_of(Range values) const {
   const auto first_not = [this](auto is_before) {
+    if (is_before(INT64_MAX)) return rows_;
     const auto fence = static_cast<std::uint32_t>(std::ranges::partition_point(fences_, is_before) - fences_.begin());
     const auto near = std::views::iota((std::max(fence, 1U) - 1) * kFenceRows, std::min(fence * kFenceRows, rows_));
     const auto value_at = [this](std::uint32_t row) { return views_[axis_].values[row]; };

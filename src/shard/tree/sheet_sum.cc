@@ -58,8 +58,9 @@ Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted&
   for (std::int64_t order = filled.min;;) {
     Cell cell = cell_at(order, narrow_bits_ + kWiderBits);
     // Cutting a sheet by time needs it sorted by time, and then it has no slices for an axis.
-    const bool suits = family_.axis() != nullptr ? window.contains(cell.orders & moment_.orders())
-                                                 : (cell.orders & filled).spread() >> narrow_bits_ > 1;
+    const bool suits = family_.axis() != nullptr && !cuts_by_value(slices)
+                           ? window.contains(cell.orders & moment_.orders())
+                           : (cell.orders & filled).spread() >> narrow_bits_ > 1;
     const bool starts = order == cell.orders.min || order == filled.min;
     bool added = suits && starts && TH_TRY(add_cell(cell, window, slices, wanted, terms));
     if (!added) added = TH_TRY(add_cell(cell = cell_at(order, narrow_bits_), window, slices, wanted, terms));
@@ -74,10 +75,17 @@ Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted&
   return rest;
 }
 
+// The rows of one value are few, so testing their orders costs less than visiting narrower cells.
+bool SheetSum::cuts_by_value(Using slices) const {
+  return slices != Using::none && family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
+}
+
 // False if the cell has no sheet.
 Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wanted& wanted, Terms& terms) {
   const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
-  const Family::Axis* axis = window.contains(cell.orders & moment_.orders()) ? family_.axis() : nullptr;
+  const bool is_inside = window.contains(cell.orders & moment_.orders());
+  const Family::Axis* axis = is_inside || cuts_by_value(slices) ? family_.axis() : nullptr;
+  const bool tests_orders = axis != nullptr && !is_inside;
   const std::uint32_t position = axis != nullptr ? axis->position : shape.order.value_or(0);
   auto [kept, patch] = current_sheet(cell, position);
   if (!kept) return false;
@@ -86,10 +94,13 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
   Family& owner = axis != nullptr ? *axis->wider : family_;
   const rows::Run run = sheet.run_of(
       axis != nullptr ? rows::Predicate(shape, position, axis->filter.compare, axis->filter.values).bounds() : window);
-  const auto stretch_of = [&](rows::Run some) { return rows::Stretch{{kept, &sheet.views()}, some}; };
+  const auto stretch_of = [&](rows::Run some) {
+    return rows::Stretch{{kept, &sheet.views()}, some, tests_orders ? window : Range::all()};
+  };
 
   for (Stretches* changes : {&patch.added, &patch.removed}) {
-    for (rows::Stretch& stretch : *changes) stretch.orders = axis != nullptr ? cell.orders : cell.orders & window;
+    for (rows::Stretch& stretch : *changes)
+      stretch.orders = axis != nullptr && is_inside ? cell.orders : cell.orders & window;
   }
   add_rows(family_.input(), std::move(patch.added), terms.added);
   add_rows(family_.input(), std::move(patch.removed), terms.removed);
@@ -100,7 +111,7 @@ Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wan
   const std::uint32_t least_rows = is_of_a_value && !owner.form().abridges_any ? shelf_.sizes.step / 2 : step_rows;
   const Steps steps(run, is_of_a_value ? 1 : step_rows, sheet.rows());
   Shared slice;
-  if (slices != Using::none && steps.whole.size() >= least_rows && (axis != nullptr || family_.axis() == nullptr)) {
+  if (slices != Using::none && steps.whole.size() >= least_rows && (is_inside || family_.axis() == nullptr)) {
     slice = TH_TRY(
         slice_of({owner, cell, position, kept, is_of_a_value ? sheet.rows() : step_rows}, steps.whole, slices, wanted));
   }

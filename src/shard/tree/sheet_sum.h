@@ -34,6 +34,7 @@ class SheetSum {
   };
 
   Result<Shared> slice_of(const Sliced& of, rows::Run run, Using slices, const Wanted& wanted);
+  bool cuts_by_value(Using slices) const;
   Result<bool> add_cell(Cell cell, Range window, Using slices, const Wanted& wanted, Terms& terms);
   std::pair<Shared, ChangeLog::Patch> current_sheet(Cell cell, std::uint32_t axis);
   void add_rows(const ScanSpec& input, Stretches stretches, std::vector<Reading>& readings) const;

@@ -287,6 +287,7 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
     std::vector<Job> jobs(24);
     for (Job& job : jobs)
       job = Host::job_for(seed % kRoutes, R"("k":2)" + random_threshold(host, seed / kRoutes + host.below(2)));
+    jobs[host.below(24)] = Host::job_for(seed % kRoutes, R"("k":2)");
     host.expect_same_in_a_burst(jobs, INT_MAX);
   }
   EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);

@@ -96,6 +96,17 @@ Total::Total(const Form& form, const abi::Budget& budget) : form_(form), budget_
   for (const abi::TallyLayout& layout : form.tallies) tallies_.push_back({FlatTally(layout)});
 }
 
+void Total::clear() {
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    Tally& tally = tallies_[at];
+    TH_CHECK(!tally.spill && tally.homes.empty());
+    form_.tallies[at].scalar ? void(tally.flat = FlatTally(form_.tallies[at])) : tally.flat.clear();
+    tally.floor = 0;
+    tally.listed_by.clear();
+  }
+  rows_ = 0;
+}
+
 bool Total::is_whole() const {
   return std::ranges::all_of(tallies_, [](const Tally& tally) { return tally.floor == 0; });
 }

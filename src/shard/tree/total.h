@@ -18,6 +18,9 @@ class Total final : public EmitSink {
   std::uint64_t rows() const { return rows_; }
   bool is_whole() const;
 
+  // Starts afresh, but with tables as large as they have grown. No partition has ended.
+  void clear();
+
   Result<> add(const Emitted& emitted) override;
   void count_rows(std::uint64_t rows) { rows_ += rows; }
   Result<> add(const Slice& slice);

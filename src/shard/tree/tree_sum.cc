@@ -57,8 +57,9 @@ double TreeSum::missing_rows(Range window) {
   };
   const double rows = count();
   // Edges need the leaves too, so a family that repeats loads its file before anything is found missing.
-  return (rows > shelf_.sizes.scale || (family_.repeats() && !family_.has_loaded(partition_))) && load() ? count()
-                                                                                                         : rows;
+  return (rows > shelf_.sizes.turn || ((rows > 0 || family_.repeats()) && !family_.has_loaded(partition_))) && load()
+             ? count()
+             : rows;
 }
 
 double TreeSum::coming_rows(Range window) const {
@@ -217,9 +218,10 @@ Result<Shared> TreeSum::make_block(const Part& block, std::span<TreeSum* const> 
   std::deque<Total> sums;
   while (leaf_rows != 0 && sums.size() < trees.size()) sums.emplace_back(form, work.budget());
   Shared last;
+  Total total(form, work.budget());
   for (rows::Run run; run.end < all_rows;) {
     run = rows::Run{run.end, all_rows}.first(leaf_rows != 0 ? leaf_rows : all_rows);
-    Total total(form, work.budget());
+    total.clear();
     Reading reading = trees[0]->reading_of(block, run);
     for (std::size_t at = 0; at < trees.size(); ++at) {
       TreeSum& tree = *trees[at];
