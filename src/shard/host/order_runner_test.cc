@@ -263,6 +263,9 @@ TEST(OrderRunner, ARemovalCostsOnlyItsOwnRowsAndAFloodEndsNothing) {
   const Job older = Host::job_for(kSums, R"("k":5,"from":100,"to":900)");
   const Job newer = Host::job_for(kSums, R"("k":5,"from":1000)");
   const auto cached_rows = [&](const Job& job) {
+    for (const char* window : {R"("k":5,"from":100,"to":900)", R"("k":5,"from":1000)"})
+      host.expect_same_with_runner(Host::job_for(kMixed, window), host.versions());
+
     return host.expect_same_with_runner(job, host.versions()).cached_rows;
   };
   ASSERT_TRUE(reaches_reuse(host, older) && reaches_reuse(host, newer));
@@ -289,6 +292,8 @@ TEST(OrderRunner, AHostKeepsItsSlicesWhenItGainsOrLosesAPartition) {
   host.make_cold();
   const Job job = Host::job_for(0, R"("k":40,"lowest_grade":20)");
   for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions(1));
+  const Job mixed = Host::job_for(kMixed, R"("k":5)");
+  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(mixed, host.versions(1));
   host.keep_slices();
   const double waits = host.count("slice_waits_total");
   for (const std::optional<std::uint32_t> absent :
@@ -297,6 +302,8 @@ TEST(OrderRunner, AHostKeepsItsSlicesWhenItGainsOrLosesAPartition) {
     EXPECT_GT(host.expect_same_with_runner(job, host.versions(absent)).cached_rows, kSpan / 4);
   }
   EXPECT_EQ(host.count("slice_waits_total"), waits);
+  for (const Versions& versions : {host.versions(), host.versions(1), host.versions(0)})
+    EXPECT_TRUE(host.expect_same_with_runner(mixed, versions).reused);
 }
 
 TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {

@@ -1,5 +1,6 @@
 #include "shard/tree/slicer.h"
 
+#include "partial/protocol.h"
 #include "shard/host/test_host.h"
 
 namespace th::slices {
@@ -108,8 +109,27 @@ void start_families_together(std::uint64_t seed, int repeats) {
 
 TEST(Slices, OneRepeatOfAnOrderIsEnough) {
   for (std::uint64_t seed = 1; seed <= seeds_or(1); ++seed) start_families_together(seed, INT_MAX);
-  // In the first, two orders of a burst are repeated. In the second, only its family keeps a repeat from abridging.
   for (const std::uint64_t seed : {381, 692}) start_families_together(seed, INT_MAX);
+
+  // A shuffle asks for every key, which a host cannot tally at once in a long window.
+  const Bytes shuffle = encode(disclosure::Question(disclosure::Slice{.tallies = {{.position = 2}}}));
+  int repeats = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Host host(seed);
+    slice_by(host, 64);
+    host.make_cold();
+    const auto order_and_ask = [&] {
+      const OrderRun::Outcome outcome =
+          host.expect_same_with_runner(Host::job_for(kTotals, R"("k":1)"), host.versions());
+      return outcome.disclosure.value().kept->answer(shuffle);
+    };
+    const Result<Bytes> first = order_and_ask();
+    if (first) continue;
+    ++repeats;
+    EXPECT_EQ(first.error().reason, "tallies_gone");
+    EXPECT_TRUE(order_and_ask()) << seed;
+  }
+  EXPECT_GT(repeats, 0);
 }
 
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
