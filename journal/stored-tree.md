@@ -36,18 +36,43 @@ family of its own, which is where [the last attempt](short-windows.md) lost: the
 
 ## What each step gained
 
-The machine was shared, at a load of 70 on 32 cores, and the same plain scan took between 27 and 39 ms from run to run. So each `order_bench` figure is scaled by the
-plain scan of its own run. They are the hosts' ms for one wide call of `recent`, one run each of 8,000 calls.
+The machine was shared, at a load of 70 on 32 cores, and every figure is one run. So they show proportions only.
+
+### `share`
+
+The host had one core, and the answers of these runs were not checked, but for the first two.
+
+| | Warm-up | Offered | On time | µs a call on time | Rows read for a wide order |
+|---|---|---|---|---|---|
+| The old slices | 60 s, cold | 2,000 | 88% | 562 | |
+| The tree, with leaves made where windows are cut | 45 s, cold | 2,000 | 8% | 5,807 | |
+| Leaves made with their blocks; buckets for unlisted keys | 75 s, cold | 2,000 | 72% | 694 | |
+| Cold orders wait for the builder; a faster index of integers | 60 s, from files | 4,000 | 59% | 408 | 20,000 |
+| Blocks sorted apart after a load; edges from the shorter side of a leaf | 40 s, from files | 5,000 | 90% | 197 | 4,600 |
+| The same | 60 s, cold | 2,000 | 87% | 474 | |
+
+**The target of 80 µs is missed.** In the last profile, moving kept sums took 7% of the core. Windows that have none, which are class I and the first calls of class H, took 49%: reading files 10, decoding 7, finding the ends of their runs 5,
+tallying and bounding rows 11, and adding slices 6. Such a window has eight edges of 4,000 rows, which lie packed in files. The prototype's 10 µs had all columns decoded in memory, and one sorted run for the whole host.
+
+Making the 51 families takes about 22 s of CPU, but a host under load gives the builder only 43% of its core, so a cold start is no quicker than before. Their files take 780 MB, or 5.9 bytes a row, and 1.1 GB in memory.
+
+### `recent`
+
+These are the hosts' ms for one wide call in `order_bench`, over 8,000 calls. In brackets is the plain scan of a summary in the same run, which shows how busy the machine was.
 
 | | 12 hosts | 300 hosts |
 |---|---|---|
-| Table copies and the old slices | 1.38 | 13.1 |
-| The tree, as first written | 3.5 | 20.0 |
-| Rows of unlisted keys go to buckets; leaders are chosen against a sampled bar; finer sheets for short windows; an open window keeps its sum | 2.3 | 16.0 |
-| A threshold's slice is made from that of a nearby one | 2.0 | not run |
+| Table copies and the old slices | 1.38 (21.4) | 13.1 (23.8) |
+| The tree, as first written | 4.99 (30.0) | 29.3 (34.6) |
+| Buckets for unlisted keys; leaders chosen against a sampled bar; finer sheets for short windows; an open window keeps its sum | 2.95 (26.6) | 19.7 (28.4) |
+| A threshold's slice is made from that of a nearby one | 2.96 (30.5) | |
+| Twice the steps; the run of one value has its own slice; the other index of integers | 2.72 (26.3) | |
+| One value's wide sheets are cut by time | 2.71 (27.0) | |
 
-The four changes of the third line were not timed apart. The last of them cut the rows of an unfiltered call from 135,000 to 50,000, and the finer sheets those of a threshold on 300 hosts from 2.2 M to 0.5 M.
-**Wide orders on a host of 100 partitions thus cost more than on table copies.** They read half as many rows, but visit some fourteen sheets, each with its own search, patch and slice, and the profile is flat.
+The changes of one line were not timed apart. An open window's sum cut the rows of an unfiltered call from 135,000 to 50,000, finer sheets those of a threshold on 300 hosts from 2.2 M to 0.5 M, and nearby slices those on 12 hosts by a quarter.
+
+**Wide orders of `recent` thus cost about 1.5 times what they did on 12 hosts, and 1.3 times on 300.** A threshold reads half as many rows there, but visits a dozen sheets, each with its own search, patch and slice, at some 7 µs each.
+The profile is flat. On the 2,000 rows of the unit test a threshold reads 240, where bands read fewer than 200.
 
 ## What went wrong
 
@@ -64,4 +89,5 @@ The four changes of the third line were not timed apart. The last of them cut th
 - Long windows still need a family for each filter. One pass shares the decoding, the function and the hashing, but not the memory, so 500 filters do not fit.
 - Making slices is charged to the principal's share of the cores, but their memory and disk are not.
 - A block that the scrub rewrites has its slices made again, although it names its predecessor.
-- An edge could be read from the shorter side of its leaf, and subtracted.
+- A kept sum could move along its threshold as well as in time, as the partials of table copies did. That would spare a threshold of `recent` most of its sheets.
+- The simulator's service has no minimum or maximum, so only the unit tests require a subtraction that fails.
