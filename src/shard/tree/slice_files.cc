@@ -165,7 +165,9 @@ void SliceFiles::save(PartitionId partition, const Tree& tree, Folder& folder) {
   Written& written = folder[name];
   const auto note = [&](std::uint64_t size_bytes, std::span<const StoredSlice> slices) {
     written = {size_bytes, now};
-    for (const StoredSlice& one : slices) written.parts.emplace_back(one.name, one.stamp);
+    for (const StoredSlice& one : slices) {
+      if (one.leaf.end == 0) written.parts.emplace_back(one.name, one.stamp);
+    }
     std::ranges::sort(written.parts);
   };
   if (exists && written.size_bytes == 0) {
