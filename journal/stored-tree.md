@@ -34,6 +34,9 @@ A visit to a partition costs 3 µs or more, so a host of 100 cannot add up its p
 what is cheap to lose: the sums of recent windows, and sheets. A sheet that is sorted by a filtered column is sliced by position, like a block. So a threshold needs no cut, no band and no
 family of its own, which is where [the last attempt](short-windows.md) lost: there 250 families each read their own window.
 
+Dry runs went with the copies. They replayed a host's last orders over its next partitions, because a new set of partitions cost it a copy and all its small slices. It now costs only sheets and the sums of
+windows, each of which is one odd window's work from the trees. We did not time a resize under load without them.
+
 ## What each step gained
 
 The machine was shared, at a load of 70 on 32 cores, and every figure is one run. So they show proportions only.
