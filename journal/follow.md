@@ -22,7 +22,7 @@ PostgreSQL leaves an unchanged long text out of an update. Refusing every table 
 
 ## The first copy
 
-Its snapshot dies with its connection. Emptying the table before a second attempt would erase the rows of other writers, so the slot stays, and its log is applied over the later copy.
+Its snapshot dies with its connection. Emptying the table before a second attempt would erase the rows of other writers, so the slot stays, and its log tells which rows have gone in between.
 
 A server's usual shutdown waits until its follower has flushed all. Holding the log back for the archive would therefore have kept it from stopping. Most reports now name no flushed position, and the server then goes by the received one.
 A table that is swapped for another of its name only falls silent in the log, with a lag of zero, so the follower looks every five seconds.
@@ -58,3 +58,4 @@ Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a
 - A delete without a version kept the stored row's, as over HTTP. When Debezium sent a delete and a later insert again, that insert was stale and the row lost. Such a delete now keeps none, so any resent end of the log ends right. Going by the event's position would take a rule for each database. Tombstones among plain rows still keep the stored version.
 - A tombstone whose key lacks a part of the primary key was passed over, also when compaction had dropped its delete. It is now a bad record unless it directly follows that delete. The feed's record keeps a hash of the key, since a follower may stop between the two.
 - A follower that stopped soon after a crash stored what it had read, even if that was only the start of the batch that the crash had left open. That could put a row back where it was before a move. It now stores nothing then.
+- The log between two tries of a copy was applied over the later one. A move then took its long text from a newer row under the old key, or found none. Keeping the text of the new key would fail for a row that moves and comes back. The follower now gathers, in memory, the keys whose last change there erases them, and erases only those.

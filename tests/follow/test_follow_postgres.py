@@ -281,3 +281,23 @@ def test_the_manuals_example(cluster: Cluster, server: Postgres, tmp_path: Path)
                 background.enter_context(following(cluster, *shlex.split(line)[2:-1]))
             else:
                 await_output(line, printed)
+
+
+@pytest.mark.parametrize("truncates", [False, True])
+def test_long_texts_that_move_between_two_tries_of_a_copy(cluster: Cluster, server: Postgres, truncates: bool) -> None:
+    definition = """create table $ (id int, account int, step int, note text, primary key (account, id));
+        alter table $ alter note set storage external"""
+    pair = Pair(cluster, server, NOTED, definition)
+    fill = "insert into $ select n, 1, 1, repeat(n::text, 3000) from generate_series(1, 5) n"
+    pair.run(f"{fill}; insert into $ select n, 9, nullif(n, 60000) from generate_series(6, 60000) n")
+    assert "row 60000 of the first copy" in pair.refusal()
+    pair.run(f"truncate $; {fill}" if truncates else "delete from $ where account = 9")
+    pair.run("""update $ set account = 2 where id = 1; insert into $ values (1, 1, 2, repeat('new', 1000));
+        update $ set account = 2 where id = 2; update $ set account = 1 where id = 2;
+        delete from $ where id = 3; update $ set id = 3 where id = 4""")
+    with pair.follow() as follower:
+        follower.until(lambda: report_of(cluster, pair.name).get("copying") is False)
+        assert table_rows(cluster, pair.name) == as_exact(NOTED, server.rows(pair.name))
+    pair.run("update $ set account = 3 where id = 5")
+    with pair.follow() as follower:
+        pair.await_equal(follower)

@@ -12,6 +12,8 @@ using enum RowChange::Kind;
 // After this long without a message, a batch that was not yet due is looked at again.
 constexpr Duration kIdleWait = 10ms;
 constexpr Duration kCheckInterval = 5s;  // A check takes some milliseconds.
+// No row of a copy has so great a number.
+constexpr FeedPosition kAfterCopiedRows{0, std::uint64_t{1} << 62U};
 
 std::string spell_position(std::uint32_t /*lane*/, FeedPosition position) {
   return fmt::format("change {} of the commit at {}", (position.minor + 1) / 2, spell_lsn(position.major));
@@ -63,7 +65,7 @@ Result<> PgStream::take(const pg::Keepalive& keepalive) {
 
 Result<> PgStream::take(const pg::Begin& begin) {
   position_ = {begin.commit, 0};
-  return {};
+  return begin.commit >= copied_ ? erase_gone_rows() : Result<>();
 }
 
 Result<> PgStream::take(const pg::Commit& commit) {
@@ -73,7 +75,8 @@ Result<> PgStream::take(const pg::Commit& commit) {
 }
 
 Result<> PgStream::pass(Lsn lsn, std::int64_t time_us) {
-  sink_.reach(0, {lsn, 0});
+  if (lsn >= copied_) TH_TRY(erase_gone_rows());
+  if (!is_within_copy()) sink_.reach(0, {lsn, 0});
   if (lsn < copied_) return {};
   if (sink_.state().copying) {
     TH_TRY(sink_.flush());
@@ -82,6 +85,31 @@ Result<> PgStream::pass(Lsn lsn, std::int64_t time_us) {
     return sink_.flush();
   }
   sink_.state().current_us = time_us;
+  return {};
+}
+
+PgStream::Key PgStream::key_of(const PgRows::Row& row) const {
+  Key key;
+  for (const ColumnId id : sink_.schema().primary_key) {
+    const Value& value = row.values[position_of(sink_.schema(), id)];
+    const auto* const text = std::get_if<std::string_view>(&value);
+    key.push_back(text != nullptr ? Key::value_type(std::string(*text)) : std::get<std::int64_t>(value));
+  }
+  return key;
+}
+
+Result<> PgStream::erase_gone_rows() {
+  if (!is_within_copy()) return {};
+  const Schema& schema = sink_.schema();
+  std::vector<Value> row(schema.columns.size());
+  for (FeedPosition position = kAfterCopiedRows; const Key& key : std::exchange(gone_, {})) {
+    for (std::size_t at = 0; at < key.size(); ++at)
+      row[position_of(schema, schema.primary_key[at])] = std::visit([](const auto& in) { return Value(in); }, key[at]);
+    ++position.minor;
+    TH_TRY(sink_.add({erase, 0, position}, row));
+    TH_TRY(sink_.send_if_due(/*idle=*/false));
+  }
+  sink_.reach(0, {copied_, 0});
   return {};
 }
 
@@ -114,6 +142,11 @@ Result<> PgStream::take(const pg::Change& change) {
   const bool has_new_key = puts || (change.after && rows_.read_key(*change.after, after_));
   const bool erases =
       change.before && old_key && !(has_new_key && same_key(sink_.schema(), before_.values, after_.values));
+  if (is_within_copy()) {
+    if (erases) gone_.insert(key_of(before_));
+    if (puts) gone_.erase(key_of(after_));
+    return {};
+  }
   if (erases && puts && !after_.kept.empty()) return move_with_stored_values(first, second);
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (puts) TH_TRY(sink_.add({after_.kept.empty() ? put : patch, 0, second, after_.kept}, after_.values));
@@ -136,6 +169,7 @@ Result<> PgStream::move_with_stored_values(FeedPosition first, FeedPosition seco
   return sink_.flush();
 }
 
+// It also moves the position beyond the copy, as the log alone has every row from here on.
 Result<> PgStream::take(const pg::Truncate& truncate) {
   if (!contains(truncate.relations, table_.id)) return {};
   std::ignore = TH_TRY(next_position());

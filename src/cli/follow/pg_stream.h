@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "cli/follow/change_sink.h"
 #include "cli/follow/pg_table.h"
 #include "cli/follow/safe_position.h"
@@ -13,6 +15,9 @@ namespace th::follow {
 // Transactions come whole, in the order of their commits. The position of a change is the LSN at which its
 // transaction's commit starts, and its number in there. Each takes two numbers, since it may both erase a row and put
 // one.
+//
+// After a copy that was cut short, the log starts before the moment of the whole copy. That part only tells which rows
+// of the earlier tries have gone. The position stays within the copy until they are erased, so a restart reads it anew.
 class PgStream {
  public:
   // The first copy has all that was committed before `copied`. The arguments outlive it.
@@ -23,6 +28,8 @@ class PgStream {
   Result<> run(absl::FunctionRef<Result<>()> check) { return sink_.finish(read(check)); }
 
  private:
+  using Key = std::vector<std::variant<std::int64_t, std::string>>;
+
   Result<> read(absl::FunctionRef<Result<>()> check);
   Result<> report(bool at_once);
   Result<> take(const pg::Keepalive& keepalive);
@@ -36,6 +43,9 @@ class PgStream {
   Result<> pass(Lsn lsn, std::int64_t time_us);
   Result<> move_with_stored_values(FeedPosition first, FeedPosition second);
   Result<FeedPosition> next_position();
+  bool is_within_copy() const { return !sink_.has_passed(0, {1, 0}); }
+  Key key_of(const PgRows::Row& row) const;
+  Result<> erase_gone_rows();
 
   Follower& follower_;
   PgConnection& connection_;
@@ -47,6 +57,7 @@ class PgStream {
   PgRows::Row before_;
   PgRows::Row after_;
   std::optional<FeedPosition> position_;  // Of the last change, within a transaction.
+  std::set<Key> gone_;                    // Within the copy, the keys whose last change has erased them.
   Lsn received_ = 0;
   Clock::time_point reported_;
 };

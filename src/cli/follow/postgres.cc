@@ -16,6 +16,7 @@ struct Note {
   std::string publication;
   Lsn copied = 0;       // The moment of the first copy, once that has been read to its end.
   bool clears = false;  // The copy starts by erasing the table's rows.
+  Lsn log_start = 0;    // Of the slot, when the copy ended.
 };
 
 Note note_of(const FeedState& state) { return decode<Note>(state.note).value_or(Note()); }
@@ -51,7 +52,7 @@ class Postgres {
     Note note = TH_TRY(prepare(connection, table));
     if (note.copied == 0) TH_TRY(copy(connection, table, columns, note));
     PgConnection beside = TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql));
-    const Lsn start = follower_.state().positions.at(0).major;
+    const Lsn start = std::max(follower_.state().positions.at(0).major, note.log_start);
     // The plugin takes a list of names in a literal that knows no backslashes.
     std::ignore = TH_TRY(
         connection.run(R"(START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '"{}"'))", slot_,
@@ -125,7 +126,7 @@ class Postgres {
     const auto slot = TH_TRY(find_slot(connection));
     if (slot.empty() || slot[0].at(1) == "lost")
       return broken_off(fmt::format("PostgreSQL has lost the slot {}", slot_));
-    const Lsn position = follower_.state().positions.at(0).major;
+    const Lsn position = std::max(follower_.state().positions.at(0).major, note.log_start);
     if (position > end) return broken_off("PostgreSQL has gone back to an earlier state");
     if (note.copied != 0 && parse_lsn(slot[0].at(0)) > position)
       return broken_off(
@@ -159,8 +160,9 @@ class Postgres {
     std::ignore = TH_TRY(connection.run("COMMIT"));
     if (!slot.empty()) std::ignore = TH_TRY(connection.run("DROP_REPLICATION_SLOT {}_copy", slot_));
     note.copied = moment;
+    note.log_start = slot.empty() ? moment : parse_lsn(slot[0].at(0));
     sink.state().note = encode(note);
-    sink.reach(0, {slot.empty() ? moment : parse_lsn(slot[0].at(0)), 0});
+    if (slot.empty()) sink.reach(0, {moment, 0});
     return sink.finish({});
   }
 
