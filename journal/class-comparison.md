@@ -1,6 +1,6 @@
 # Each class against the peers: every trial
 
-These are the trials behind [the published tables](../docs/performance.md#each-class-and-the-peers). They ran once, at f4f4010, on one idle
+These are the trials behind [the published tables](earlier-runs.md#each-class-and-the-peers). They ran once, at f4f4010, on one idle
 32-core AMD EPYC (Zen 3: family 25, model 1) virtual machine, in this order:
 
 ```sh

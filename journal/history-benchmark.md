@@ -9,7 +9,7 @@ pinned but not reserved, so CPU times are more reliable than rates and latencies
 
 ## dd4aff7 on `share`
 
-Each run is 60 s after a warm-up of 20 s. No checked answer was wrong. [history-dd4aff7.json](../docs/history-dd4aff7.json) has these runs and the whole curve.
+Each run is 60 s after a warm-up of 20 s. No checked answer was wrong. [history-dd4aff7.json](history-dd4aff7.json) has these runs and the whole curve.
 
 | Offered, calls/s | On time | p50 | p99 | Host's cores | Host's CPU a call on time | Load average |
 |---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 At 50e48d5 one core answered 73-93% of 2,000 calls/s of `history` on time, after 60 to 100 s of warm-up. We had blamed the windows that are asked for once. A line of trace for every order and every turn of
 the builder showed that the host was simply never warm: 100 s into a run it was still making slices.
 
-All figures here are CPU time on shared Zen 5 cores, whose speed wandered by a factor of two from run to run. They show proportions. The [docs](../docs/performance.md#long-windows) have the timed runs.
+All figures here are CPU time on shared Zen 5 cores, whose speed wandered by a factor of two from run to run. They show proportions. The [docs](earlier-runs.md#long-windows) have the timed runs.
 
 ## What the time went to
 

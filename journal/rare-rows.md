@@ -53,7 +53,7 @@ These are the workers' milliseconds for a call, as means of 50 and 4 calls on a 
 | `summary` | 0.083 | 72 | 860 |
 | `top-merchants` | 0.14 | 152 | 1,050 |
 
-The cost grows with the window. A host's share of a year is 133 million rows, and before slices one core held [8 calls/s there, against 2,000](../docs/performance.md#long-windows). So ignoring the mark would refuse nearly all calls
+The cost grows with the window. A host's share of a year is 133 million rows, and before slices one core held [8 calls/s there, against 2,000](earlier-runs.md#long-windows). So ignoring the mark would refuse nearly all calls
 of right services over long windows, in order to protect wrong ones. It was not done.
 
 `top-accounts` gained nothing from slices on that table, where 12 partitions hold the accounts that the benchmark spreads over 1,200, and took seconds of the workers' time with the mark. Its first check took 36 s, against 1.6 s for `summary` and 2.1 s for `top-merchants`.

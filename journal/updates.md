@@ -12,7 +12,7 @@ left out null, and a late `settled` overwrote `charged_back`. A client could onl
 | **When the log entry is applied** | One step of the partition's log. All that follows sees a replace, so the journal of changes and the caches are untouched |
 
 Only the last was built. Its cost is that each replica reads the whole stored row, where a replace mostly stops at the first column that differs.
-[performance.md](../docs/performance.md#updates) has the times: within about a tenth of a replace for 1 and 100 rows, and 1.15 to 1.5 times it for 50,000 random ones.
+[Earlier runs](earlier-runs.md#updates) has the times: within about a tenth of a replace for 1 and 100 rows, and 1.15 to 1.5 times it for 50,000 random ones.
 
 The planner goes key by key in the order of the stored rows, so it reads each page once. Replicas lay rows out differently, so the counts, the
 rows that an error names and the limit below are all defined without that order.

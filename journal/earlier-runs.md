@@ -1,0 +1,224 @@
+# Earlier runs on one machine
+
+These were the published figures up to 0.6.0. All are from b4b186c or earlier, also where a table says "now". The present ones are in
+[docs/performance.md](../docs/performance.md). No run here had a wrong answer; [one void run](void-run.md) had 26 wrong sums.
+
+## Long windows
+
+![A host's CPU for one call against the window, at dd4aff7 and now](history.svg)
+
+The plot is `bench/run curve` on `share`: one core with one host's part of a year, 133 M rows. It is one run for each release ([before](history-dd4aff7.json), [after](history.json)), and leaves out the first making of
+[slices](../docs/slices.md). The earlier run was on a 32-core machine at a load average near 100. All the present figures of this section are from one core of an 8-core virtual machine (AMD EPYC Zen 5), whose speed varies by up to a factor of two.
+
+| Host's CPU for a lone call, ms: now (dd4aff7) | Last hour | Last day | Last 30 days | Last year | A day anywhere | 30 days anywhere |
+|---|---|---|---|---|---|---|
+| `summary` | 0.2 (0.09) | 0.4 (0.3) | 0.5 (8.8) | 0.3 (176) | 2.5 (3.2) | 2.5 (20) |
+| `top-accounts` | 0.1 (0.5) | 0.1 (2.2) | 0.8 (80) | 0.2 (1,454) | 5.5 (8.7) | 2.6 (97) |
+| `top-merchants` | 0.3 (0.4) | 0.2 (1.2) | 0.2 (35) | 0.2 (584) | 4.6 (5.4) | 4.6 (53) |
+| `summary` of a list | 0.2 (0.1) | 0.2 (0.1) | 0.8 (0.3) | 2.8 (284) | 0.3 (2.4) | 0.4 (11) |
+
+A year costs about what an hour costs, except for lists. The first call with a new threshold over 30 days takes 59, 68 and 55 ms for the three routes, against 85, 154 and 58.
+
+The next runs are of the `history` mix, each after a restart, with new filters and no slices. **`share` held 2,000 calls/s, and `hot-share` did not.** On a busier machine, 0.4.0 had only 75-81% of them on time on `share`, against 85-96% for b4b186c.
+
+| Ledger | Offered for 60 s, calls/s | Warm-up | On time | p50, ms | p99, ms | Host's CPU a call, ms |
+|---|---|---|---|---|---|---|
+| `share`, three runs | 2,000 | 60 s | 100%; 99.999%; 100% | 2.9-3.6 | 20-34 | 0.32-0.36 |
+| `share` | 2,600 | 110 s | 97.9% | 8.6 | 606 | 0.35 |
+| `hot-share` | 1,000 | 240 s | 99.3% | 10 | 369 | 0.97 |
+| `hot-share` | 2,000 | 300 s | 85.4% | 17 | 579 | 0.57 |
+| `share` at dd4aff7, on the busy machine | 8 | 20 s | 93.1% | 21 | 742 | 52 |
+
+A warm-up of 60 s is only just enough. Straight after a bulk load, when the host also makes its key files, one run had 100% on time and another 98.1%. [The journal](one-pass.md#the-timed-runs) has every run and its commit.
+
+| Calls/s on one core | Mix | E | F | G | H | I |
+|---|---|---|---|---|---|---|
+| Tallyhost | 2,000 | 20,636¹ | 18,760¹ | 3,084¹ | 2,500 | 400 |
+| ClickHouse 26.7.2.1 with rollups | 118 | 619 | 170 | 43 | 326 | 71 |
+| DuckDB 1.5.1 with rollups | 222 | 1,080 | 274 | 68 | 1,040 | 112 |
+| Over the better peer | 9.0x, **missed** | 19x | 68x | 45x | 2.4x | 3.6x |
+
+¹ Measured at release 50e48d5, and held for 15 s.
+
+The targets are 10x on the mix and 2x in each class. The mix, H and I are rates that were offered and held, and not the outcome of a search: H and I for 30 s, after 100 s of warm-up. **The comparison favours Tallyhost in two ways:** [the peers ran](history-benchmark.md#the-peers-on-share) on the busy machine, and Tallyhost's gateway has four more cores, of which
+the mix uses 1.2. The peers have no writes, no replacements and no limit on memory.
+
+Key files add about 7 bytes a row to the risk service's table, and an index of merchants as much again.
+
+## The `recent` mix
+
+Against dd4aff7, three runs in turn on a 32-core machine, with 12 nodes and `day`. Goodput was held for 8 s.
+
+| | dd4aff7 | Now |
+|---|---|---|
+| Goodput, calls/s (ffca13c) | 6,608; 5,557; 6,060 | 7,207; 8,724; 8,000 |
+| On time a second, of 22,000 calls/s with instant retries for 10 s (a8966a8) | 694; 2,227; 6,247 | 2,669; 2,930; 6,624 |
+| The worst second of that | 1; 173; 3,078 | 1,294; 102; 3,867 |
+
+The medians differ by 32%, but that is no proof of a gain: dd4aff7 waited longer for the machine's CPU in these runs, and [has reached 7,930](one-pass.md#the-timed-runs) in others. In the storm's first two pairs of runs the machine was short of CPU, so only the third is comparable. The storm was not repeated on one machine with the present admission;
+[Overload](../docs/overload.md#measured) has that on separate machines.
+
+**The rest of this page was measured before slices and the present admission.** Unless a line says otherwise: commit f4f4010, with 12 nodes, 1,200 partitions, 3 replicas and `day` (109 M rows) on 28 cores of an otherwise idle
+32-core AMD EPYC (Zen 3) virtual machine. The ledger was not tuned on (`--ledger-seed 52361`), and 20,000 rows/s are being written.
+A commit in brackets is an earlier one, whose figure was not taken again. Each figure is one run, and short runs differ by 10% or more.
+
+**Goodput is 6,930 calls/s**, held for 60 s. *Peak* is 2,000 calls/s. A call matches 1.3 M rows on average. CPU is that of all nodes,
+with writes and compaction.
+
+| Run | Calls/s | p50, ms | p99, ms | p99.9, ms | CPU a call, ms | Write p99, ms |
+|---|---|---|---|---|---|---|
+| Goodput, 60 s | 6,930 | 53 | 155 | 188 | 3.4 | 56 |
+| Peak, 600 s, on Zen 5 with the default seed (0902f05) | 2,000 | 13 | 19 | 27 | 6.2 | 10 |
+| Goodput, 8 s, on skews that were not tuned on¹ (d9b01fe) | 3,668 | 22 | 61 | 94 | 5.9 | 25 |
+
+¹ `--ledger-seed 7731 --account-skew 0.5 --merchant-skew 0.8 --late-share 0.05`
+
+That is **[11 times the first version](baseline-comparison.md)** in holds of 8 s: the medians of three runs in turn, on the default seed,
+are 8,372 and 735 calls/s.
+
+## Each class, and the peers
+
+All on one machine. Tallyhost's figure is goodput held for 8 s, after probes that rise by half at a time. A peer's is a closed loop of 3 s without
+writes or replication. `--caches off` stops calls from building on each other's work. [The commands, and every probe and hold](class-comparison.md), are recorded.
+
+| Calls/s | Mix | A | B | C | D | A with whales |
+|---|---|---|---|---|---|---|
+| **Tallyhost** | **7,640** | **10,830** | **12,058** | **6,863** | **4,841** | **3,395** |
+| Tallyhost, caches off | 1,749 | 8,860 | 1,925 | 615 | 410 | 3,743 |
+| Tarantool 2.6.0 | 170 | 2,339 | 164 | 51 | 59 | 56 |
+| ClickHouse 18.16.1 | 158 | 282 | 199 | 43 | 85 | 186 |
+| DuckDB 1.5.1, one process | 228 | 228 | 553 | 87 | 180 | 150 |
+| Over the best distributed peer | 45x | 4.6x | 61x | 135x | 57x | 18x |
+| The same, caches off | 10x | 3.8x | 9.7x | 12x | 4.8x | 20x |
+| Over the best of all | 34x | 4.6x | 22x | 79x | 27x | 18x |
+| The same, caches off | 7.7x | 3.8x | 3.5x | 7.1x | 2.3x | 20x |
+
+| p50, p99 at that rate, ms | Mix | A | B | C | D | A with whales |
+|---|---|---|---|---|---|---|
+| Tallyhost | 103, 219 | 79, 223 | 159, 282 | 144, 285 | 102, 232 | 80, 151 |
+| Tallyhost, caches off | 186, 475 | 44, 133 | 124, 220 | 75, 148 | 46, 124 | 61, 145 |
+| Tarantool | 330, 541 | 48, 66 | 687, 773 | 283, 387 | 249, 368 | 245, 308 |
+| ClickHouse | 85, 625 | 93, 207 | 270, 501 | 151, 391 | 176, 315 | 296, 606 |
+| DuckDB | 74, 627 | 30, 589 | 51, 652 | 70, 329 | 145, 389 | 42, 736 |
+
+| CPU a call, ms | Mix | A | B | C | D | A with whales |
+|---|---|---|---|---|---|---|
+| Tallyhost, with its writes | 3.0 | 2.1 | 1.9 | 3.5 | 4.8 | 7.0 |
+| Tallyhost, caches off | 15 | 2.6 | 14 | 40 | 55 | 6.4 |
+| Tarantool | 135 | 9.3 | 134 | 433 | 366 | 70 |
+| ClickHouse | 173 | 98 | 139 | 595 | 316 | 148 |
+| DuckDB | 100 | 115 | 45 | 314 | 148 | 178 |
+| The floor of a scan | 3.2 | 0.8 | 3.6 | 9.4 | 11 | |
+| Caches off, over the floor | 4.6x | 3.2x | 3.8x | 4.3x | 5.0x | |
+
+The floor is 3 M rows times the best cost of a row: 0.45 ns to [stream it](scan-speed.md), and in the guest
+[0.76 ns for B](order-cost.md) and [2.7 or 3.2 ns for C and D](partials.md). A has about 0.15 M rows and 2 µs for each of about 280
+partitions. The floor omits messages, writes and stored results, and its costs are from single threads on the faster Zen 5. With the
+caches, B, C and D cost less than the floor, because a call does not read most of its rows.
+
+- **Short holds give more than long ones**: about a tenth more for the mix.
+- The caches give little for A and nothing for whales. Each run draws its own lists.
+- With the caches off, D is 30% below its figure at d9b01fe on another machine and seed. The cause is not known.
+- Writes exceeded 50 ms at p99 in six of the twelve holds, with 55 to 136 ms.
+
+## Targets
+
+Faults are from `bench/scenarios` on Zen 5. In those without a commit, other work took one to six of the machine's cores, except where stated.
+
+| Target | Result | |
+|---|---|---|
+| 2,000 calls/s at p99 ≤ 100 ms | see the first table; 18 ms during the three deploys below | met |
+| 10x the best distributed peer | 41x over 60 s; 10x over 8 s with the caches off | met |
+| 2x the best peer in each class | 4.6x to 79x; from 2.3x with the caches off | met |
+| Idle: 10 ms for all partitions, 3 ms for 50 accounts | 4.0 and 3.1 ms at the median | the second is **missed**, narrowly |
+| 20 kills at peak: no miss | none of 483,882 calls, and the slowest took 282 ms (b86924b). Two runs [on a busy machine](class-comparison.md#on-a-shared-machine) missed 9,516 and 1,582 | met on a quiet machine |
+| A pause: 99.9% of that minute on time, recovered within 1 s | no miss, and normal after 0.6 s; the slowest call took 662 ms | met |
+| Ten minutes at peak without an election | no election, hand-over or miss (0902f05) | met |
+| A rolling restart at peak | none of 292,047 calls missed (3b720f5) | met |
+| Three deploys at peak: no miss, live in 10 s | no miss; live after 2.9 to 3.3 s | met |
+| 20 shards of 100 ms on four cores, inside 800 ms | p50 508 ms, at most 605 ms (ff576ff) | met |
+| A partition at 15x the mean | no miss at 1,400 calls/s on four hours of ledger; p99 52 ms (ff576ff) | met |
+| Exact top of a million merchants, 40% refunds | Zipf: 26 ms and 27 KiB a call; flat: 61 ms and 231 KiB (ff576ff) | met |
+| Writes at p99 ≤ 50 ms; a load of 2 M rows/s | see the first table, and below | met at peak; **missed** at the goodput |
+| 24 bytes a row on disk | [17.5 in blocks](row-layout.md); 18.2 on [a full-size node](../docs/scaling.md#a-full-size-node) with its log and results | met |
+| An idle node within 40 MB | [28 MiB](transport.md), before the relays and table copies | met |
+
+Between nodes, a call moves 15 KiB in class A, 13 KiB in B, 16 KiB in C and 33 KiB in D.
+
+**Nodes need their cores.** While other work took about 25 of the 32, the cluster [missed 0.5% of calls at peak](class-comparison.md#on-a-shared-machine),
+and two thirds in the 10 s after a restart.
+
+**Cold caches.** The runs above follow a few seconds of warm-up. Straight after a bulk load, 6.5% of 200 calls/s missed in the first 5 s, and 11% of 2,000 on Zen 5.
+A restarted node [reads its hot blocks in](balance.md#cold-starts) before it is ready. Offered the peak as it restarted, the cluster missed none of 19,860 calls.
+
+## Everything else
+
+| One call on an idle cluster | p50, ms | p99, ms |
+|---|---|---|
+| `summary` of 50 accounts | 3.1 | 3.9 |
+| `summary` of all 1,200 partitions, over a minute | 3.5 | 5.1 |
+| The same, over 30-90 minutes | 4.0 | 7.2 |
+| `top-accounts` | 4.9 | 11 |
+| `top-merchants` | 4.8 | 12 |
+| `velocity` | 15 | 26 |
+| A replayed key | 0.7 | 0.9 |
+
+| Operation, on Zen 5 | Figure |
+|---|---|
+| `cluster up`, new (0902f05) | 0.4 s; 0.8 s with TLS |
+| `cluster up` again, with `day` (0902f05, which did not read hot blocks in) | 1.7 to 2.1 s |
+| A killed node's start, until it leads its partitions again | 6.1 s, of which `steady_after` is 5 |
+| Bulk load of `day` | 9.3 M rows/s; with TLS, 4.9 M (0902f05) |
+
+### Updates
+
+One run of `bench/updates.py`: one client changes the status of random rows among 4 M, which have nine columns and UUIDs for keys, in CSV through HTTP. Three nodes with
+24 partitions shared 20 cores of an AMD EPYC machine that other work kept at a load of about 10. At a higher load, all times were up to twice these.
+
+| Rows of a body | Replace, median | Update | With `version_by`: replace | Update |
+|---|---|---|---|---|
+| 1 | 2.2 ms | 2.2 ms | 1.9 ms | 2.0 ms |
+| 100 | 9.8 ms | 10.9 ms | 10.9 ms | 11.0 ms |
+| 50,000 | 168 ms | 192 ms | 143 ms | 215 ms |
+
+An update sends fewer bytes, but reads every column of the rows that it changes.
+
+### Commands and the other examples
+
+One run of `bench/everyday` at de05bf9. Three nodes with 120 partitions **and the client shared two cores** of a Zen 5 machine
+that other work kept at a load of 50 to 85. Runs differ by up to a third, and times of a few milliseconds by more. CPU is that of the
+client and all nodes. The largest node's peak was 147 MiB in the small run and 463 MiB in the large one.
+
+| Operation | 400,000 rows a table | 4 M rows | CPU at 4 M | The command's peak at 4 M |
+|---|---|---|---|---|
+| `load`: CSV | 0.50 s | 3.7 s | 7.3 s | 166 MiB |
+| gzip; zstd | 0.40; 0.32 s | 5.5; 4.8 s | 11; 9.5 s | 170 MiB |
+| NDJSON; a JSON array; Parquet | 0.57; 0.46; 0.69 s | 5.6; 7.5; 7.5 s | 11; 15; 15 s | 168 MiB |
+| The same CSV again; with `--on-conflict=replace` | 0.46; 0.39 s | 3.5; 3.9 s | 7.0; 6.3 s | 166; 72 MiB |
+| `table rows`, a 40th of the rows under one key | 58 ms | 304 ms | 0.28 s | 99 MiB |
+| `table delete` of a 40th: `--key`; `--rows` | 24; 33 ms | 25; 120 ms | 0.02; 0.16 s | 30 MiB |
+| Python, a 40th: `insert`; `rows` | 26; 27 ms | 228; 252 ms | 0.26; 0.30 s | |
+| Python, `insert` of 100 rows | 4 ms | 12 ms | 8 ms | |
+| `backup` | 1.0 s | 1.6 s | 1.9 s | 43 MiB |
+| `restore`, most of it compiling three services | 10 s | 16 s | 21 s | 66 MiB |
+| `cluster up`: new; again | 0.2; 1.0 s | 0.3; 3.1 s | 0.2; 5.9 s | 27 MiB |
+| `status`; `call payments/spend` | 24; 26 ms | 25; 22 ms | 24; 28 ms | 27 MiB |
+
+A load keeps its rate as the table grows, and its memory stops growing at eight pieces in flight. A restart replays the log, which
+`log_keep_bytes` bounds.
+
+| A call over all rows, from Python: the first; the median of nine more | 400,000 rows, ms | 4 M rows, ms |
+|---|---|---|
+| `payments/spend` | 15; 2 | 57; 2 |
+| `payments/percentile` | 3; 3 | 8; 8 |
+| `payments/exposure`, a join | 14; 13 | 167; 74 |
+| `payments/favourite-merchants` | 16; 15 | 61; 25 |
+| `sensors/sites` | 20; 15 | 221; 145 |
+| `sensors/outages` | 19; 16 | 107; 113 |
+| `sensors/devices/…/days`, of one device | 4; 7 | 3; 2 |
+
+| For any of the three example services | Time |
+|---|---|
+| `build` | 7.7 to 10 s, in 330 MiB |
+| `deploy`; of the same file again | 3.7 to 4.3 s, nearly all compiling; 45 ms |
+| `test` of `sensors`; of the same source again | 11 s; 0.2 to 0.3 s |
