@@ -118,6 +118,8 @@ outline that was written before the code.
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
+| [host-profile.md](host-profile.md) | where a host on the stored tree spends its time |
+| [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |
