@@ -42,12 +42,12 @@ void Callers::send(CallNumber number, NodeId via, Duration deadline, Fn<void(con
 void Callers::persist(CallNumber number, unsigned tries) {
   fake::Random& random = bed_.random();
   const auto deadline = random.one_of<Duration>({kDeadline, kDeadline, kDeadline, kDeadline, 3s, 50ms, 3ms});
-  ++pending_;
+  if (!declared(number)) ++pending_;
   send(number, random.pick(bed_.nodes()), deadline, [this, number, tries](const Reply& reply) {
     const bool again = tries > 1 && calls_[number].keyed && is_retryable(reply);
     bed_.world().after(again ? bed_.random().between(0ms, 300ms) : 0ms, [this, number, tries, again] {
       if (again) persist(number, tries - 1);
-      --pending_;
+      if (!declared(number)) --pending_;
     });
   });
 }

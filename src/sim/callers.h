@@ -27,6 +27,7 @@ class Callers {
   bool published(CallNumber number) const { return publications_.find(number) != nullptr; }
   CallNumber count() const { return calls_.size(); }
   bool keyed(CallNumber number) const { return calls_[number].keyed; }
+  bool declared(CallNumber number) const { return calls_[number].question.declared; }
 
   // Tries through random nodes until the call has a result or `tries` are used up.
   void persist(CallNumber number, unsigned tries);
@@ -35,6 +36,7 @@ class Callers {
   // Reads the rows of one key, once.
   void read(std::int64_t account, NodeId via);
 
+  // The calls that persist, apart from declared ones, so that those take no other's place.
   std::size_t pending() const { return pending_; }
 
  private:

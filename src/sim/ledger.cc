@@ -114,14 +114,20 @@ void Ledger::check_declared(const std::vector<std::int64_t>& marks, std::size_t 
   };
   std::map<std::int64_t, Bucket> buckets;
   std::map<std::int64_t, std::int64_t> accounts;
+  std::map<std::int64_t, std::optional<std::int64_t>> last_even;  // By word.
   for (const std::int64_t mark : marks) {
     if (mark == kAbsent) continue;
+    if (auto& last = last_even[mark / kMarksPerWord]; mark % 2 == 0 && last < mark) last = mark;
     const Version& version = versions_[mark];
     Bucket& bucket = buckets[version.bucket];
     accounts[version.account] += version.amount;
     bucket.sum += version.amount;
     ++bucket.rows;
     version.minute() < 30 ? bucket.early_sum += version.amount : ++bucket.late_rows;
+  }
+  for (const Answer::Word& word : answer.words) {
+    if (word.last_even != last_even[word.index])
+      verdict_.violate("P4", "the maximum of word {} is not that of the rows that were counted", word.index);
   }
   std::vector<Answer::Total> top;
   for (const auto& [key, bucket] : buckets) {

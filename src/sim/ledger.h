@@ -18,6 +18,7 @@ struct Answer {
     std::int64_t index;
     std::int64_t count;
     std::int64_t bits;
+    std::optional<std::int64_t> last_even;  // Its highest even mark. Only a declared question asks for it.
   };
   struct Total {
     std::int64_t bucket;

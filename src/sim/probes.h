@@ -79,6 +79,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "slices.file_read",
     "slices.file_refused",
     "slices.subtracted",
+    "slices.cannot_subtract",
     "slices.order_waited",
     "partitions_asked_again",
     "published_through_new_leader",

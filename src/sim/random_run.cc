@@ -180,16 +180,28 @@ class RandomRun {
   void call() {
     for (int left = random_.one_of({1, 1, 1, 1, 3}); left > 0 && stage_.callers.pending() < kMostPending; --left) {
       Question question{.k = random_.chance(0.3) ? random_.between(1, 5) : 0};
-      question.declared = question.k > 0 && stage_.callers.count() % 3 == 0;
       if (random_.chance(0.4)) question.accounts = some_accounts();
       const bool keyed = random_.chance(0.85);
-      const Callers::CallNumber number = stage_.callers.prepare(std::move(question), keyed);
+      const Callers::CallNumber number = stage_.callers.prepare(question, keyed);
       stage_.callers.persist(number, 5);
-      if (keyed && random_.chance(0.2)) {
-        world_.after(random_.between(0ms, random_.one_of<Duration>({3ms, 500ms})),
-                     [this, number] { stage_.callers.persist(number, 3); });
-      }
+      if (number % 3 == 0) add_contest(question, keyed);
+      sometimes_race(number);
     }
+  }
+
+  void sometimes_race(Callers::CallNumber number) {
+    if (!stage_.callers.keyed(number) || !random_.chance(0.2)) return;
+    world_.after(random_.between(0ms, random_.one_of<Duration>({3ms, 500ms})),
+                 [this, number] { stage_.callers.persist(number, 3); });
+  }
+
+  // Follows a call for a top with one for the declared rankings of the same rows.
+  void add_contest(Question question, bool keyed) {
+    if (question.k == 0) return;
+    question.declared = true;
+    const Callers::CallNumber number = stage_.callers.prepare(std::move(question), keyed);
+    stage_.callers.persist(number, 5);
+    sometimes_race(number);
   }
 
   // A spell of calls that differ only in their filters, which hosts serve from sheets.
@@ -199,18 +211,21 @@ class RandomRun {
     const bool graded = random_.chance(0.7);
     for (int number = 0; number < kCalls; ++number) {
       Question question{.k = k, .from_minute = random_.below(30)};
-      question.declared = k > 0 && number % 4 == 3;
       if (graded) question.least_amount = static_cast<std::int64_t>(random_.below(16)) - 8;
-      world_.after(number * 30ms, [this, question] {
+      world_.after(number * 30ms, [this, question, number] {
         if (!suffering_ || stage_.callers.pending() >= kMostPending) return;
         stage_.callers.persist(stage_.callers.prepare(question, true), 5);
+        if (number % 4 == 3) add_contest(question, true);
       });
     }
   }
 
   void revisit() {
     const std::uint64_t count = stage_.callers.count();
-    if (count > 0) stage_.callers.revisit(count - 1 - random_.below(std::min(count, random_.one_of({8UL, count}))));
+    if (count == 0) return;
+    const Callers::CallNumber number = count - 1 - random_.below(std::min(count, random_.one_of({8UL, count})));
+    stage_.callers.revisit(number);
+    if (stage_.callers.declared(number)) stage_.callers.revisit(number - 1);  // The call that it followed.
   }
 
   void redeploy() {

@@ -104,8 +104,11 @@ std::string describe(const Reply& reply) {
 std::optional<Answer> parse_answer(std::string_view body) {
   return read_json(body, [](const json& all) {
     Answer answer;
-    for (const json& word : all.at("words"))
+    for (const json& word : all.at("words")) {
       answer.words.push_back({word.at("index"), word.at("count"), word.at("bits")});
+      if (const json last = word.value("last_even", json()); !last.is_null())
+        answer.words.back().last_even = last.get<std::int64_t>();
+    }
     for (const json& total : all.at("top")) answer.top.push_back({total.at("bucket"), total.at("sum")});
     answer.top_accounts.emplace();
     for (const json& total : all.at("top_accounts"))

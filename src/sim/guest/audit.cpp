@@ -53,7 +53,7 @@ struct Audit {
   }
 
   static void add_mark(std::int64_t mark, auto& out) {
-    Word& word = out.words[mark / kMarksPerWord];
+    auto& word = out.words[mark / kMarksPerWord];
     ++word.count;
     word.bits += std::int64_t{1} << (mark % kMarksPerWord);
   }
@@ -91,13 +91,19 @@ TH_ROUTE("POST /audit", Audit);
 // first window decide every ranking, so they also show whether both windows saw one snapshot.
 struct Contest {
   using Args = Audit::Args;
+  struct Word {
+    Count count;
+    Sum<> bits;
+    Max<> last_even;  // Of the marks. The row that has it cannot be subtracted.
+    TH_FIELDS(count, bits, last_even)
+  };
   struct Totals {
     Sum<> sum;
     Count count;
     TH_FIELDS(sum, count)
   };
   struct Partial {
-    Tally<std::int64_t, Audit::Word> words;
+    Tally<std::int64_t, Word> words;
     Top<std::int64_t, Totals> top;
     LocalTop<marks::account, Sum<>> top_accounts;
     TH_FIELDS(words, top, top_accounts)
@@ -124,6 +130,7 @@ struct Contest {
   static void row(Row<marks::account, marks::mark, marks::bucket, marks::amount> row, Partial& out) {
     auto [account, mark, bucket, amount] = row;
     Audit::add_mark(mark, out);
+    if (mark % 2 == 0) out.words[mark / Audit::kMarksPerWord].last_even.add(mark);
     add_to_each(out.top[bucket], amount);
     out.top_accounts[account] += amount;
   }
