@@ -93,7 +93,7 @@ class Plan:
             product,
             self.pytest("system-shared", "build", self.workers, "-m", "not serial"),
             self.pytest("system-timed", "build", 1, "-m", "serial", lane=Lane.TIMED),
-            self.differential("differential", "build", min(self.jobs, MANY_JOBS), 16),
+            self.differential("differential", "build", min(self.jobs, MANY_JOBS), 24),
             pack := Step("bundle-pack", Lane.COMPUTE, shell("assemble_bundle; pack build/tallyhost.tar.gz")),
         )
         yield from after(product, tests := build("unit-build", "all"))
