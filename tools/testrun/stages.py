@@ -20,6 +20,7 @@ SANITIZER_OPTIONS = {"ASAN_OPTIONS": "", "UBSAN_OPTIONS": "print_stacktrace=1", 
 THREADED_MODULES = ["os", "sandbox"]
 # These tests have no real timers, so they can wait for a core.
 SIMULATIONS = "^sim_"
+SEEDS = "^sim_seeds$"
 
 
 def stage_of(step: Step) -> str:
@@ -101,8 +102,10 @@ class Plan:
         if many:
             yield from after(
                 asan,
+                # Two of these take one core for some eight minutes each, so they must not wait for it.
+                self.ctest("asan-simulations", "build-asan", Lane.LIVE, "-R", SIMULATIONS, "-E", SEEDS),
                 self.ctest("asan-modules", "build-asan", Lane.LIVE, "-E", SIMULATIONS),
-                self.ctest("asan-simulations", "build-asan", Lane.COMPUTE, "-R", SIMULATIONS),
+                self.ctest("asan-seeds", "build-asan", Lane.COMPUTE, "-R", SEEDS),
             )
         yield from after(
             tests,
@@ -134,7 +137,7 @@ class Plan:
         seeds = ["build/bin/tallysim", "--seeds=1..40", f"--jobs={self.jobs}"]
         yield from after(
             tests,
-            self.ctest("quick-simulations", "build", Lane.COMPUTE, "-R", SIMULATIONS, "-E", "^sim_seeds$"),
+            self.ctest("quick-simulations", "build", Lane.COMPUTE, "-R", SIMULATIONS, "-E", SEEDS),
             Step("quick-seeds", Lane.COMPUTE, seeds),
         )
 
