@@ -68,6 +68,18 @@ includes. `-O1` under ASan saved 0 to 17% of the compile, and would check other 
   So `--nice` is for warming caches, more than for a verdict. In that run the tests of `quick` (966 system tests among them) took 340 s and
   1,116 s of CPU without their nodes', which would be 140 s of eight cores.
 
+## Whole runs
+
+The first, with cold sanitizer builds and beside other work, had passed all but clang-tidy after 40 minutes. Its simulations under ASan took 24 of them: two tests each needed one core for 15 minutes in the idle class, and the
+60 seeds waited behind them. At normal priority and beside the seeds, on a quieter machine, they took 6 minutes.
+
+| Step | CPU minutes |
+|---|---|
+| The builds for ASan, the fuzzers and TSan, cold | over 109, 98 and 64 |
+| The simulator's tests and 2,000 seeds | 91 |
+| The tests of modules under ASan; its simulations and seeds | 43; 35 |
+| The system tests | 42 |
+
 ## Missed: an edit to a passing `tallyhost test` in 4 s
 
 It takes about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end, 4.3 s in its optimiser and back end, and 3.3 s for native code.
