@@ -125,8 +125,8 @@ Result<CallRequest> take_call(Exchange& exchange, const Env& env) {
   const auto receipt = exchange.request.header("tallyhost-receipt");
   if (receipt && receipt != "full") return fail(Code::bad_request, "bad_receipt", "Tallyhost-Receipt must be full");
   std::ignore = TH_TRY(exchange.deadline(env.limits));
-  // A call that is overdue already is refused like any other, under its route.
-  const Duration deadline = std::max<Duration>(*exchange.due - env.loop.now(), 1ms);
+  // A call that is overdue already has no time, and is refused like any other, under its route.
+  const Duration deadline = std::max(*exchange.due - env.loop.now(), Duration{});
   std::optional<std::string> key = TH_TRY(exchange.idempotency_key());
   return CallRequest{.service = exchange.parameters[0],
                      .principal = exchange.caller.principal->id,

@@ -56,6 +56,18 @@ def test_a_calls_deadline_counts_from_its_arrival(start_cluster: StartCluster) -
         assert answer().retryable
 
 
+def test_an_overdue_call_is_refused_however_quick_it_would_be(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1)
+    Ledger(cluster)
+    for _ in range(20):
+        cluster.retrying("POST", "/services/risk/summary", ALL_TIME).ok()
+        cluster.pause(1)
+        with cluster.queued(1, "POST", "/services/risk/summary", ALL_TIME, {"Tallyhost-Deadline-Ms": "20"}) as answer:
+            time.sleep(0.2)
+            cluster.resume(1)
+            assert answer().retryable
+
+
 def test_a_stored_result_is_awaited_for_as_long_as_the_deadline_says(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     Ledger(cluster)
