@@ -87,6 +87,33 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
   }
 }
 
+// Scores tie, cancel out, or lie at the bounds of spills, of floors and of 64 bits.
+TEST(Slices, GiveWhatAScanGivesForTiesAndExtremes) {
+  constexpr std::array<std::uint32_t, 6> kTestedRoutes{kTotals, kSums, 2, 4, 7, 10};
+  for (std::uint64_t seed = 1; seed <= seeds_or(12) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({64, 1024, 8192}));
+    const auto size = host.random().one_of<std::int64_t>({0, 1, 1L << 38, 1L << 49, 1L << 52, INT64_MAX - 1});
+    const double losses = host.random().one_of({0.0, 0.1, 0.5, 1.0});
+    const auto add = [&](std::int64_t late_by) {
+      const std::int64_t amount = host.random().chance(0.2) ? host.below(2) : size + host.below(2);
+      host.insert_with(host.clock() - late_by, host.random().chance(losses) ? -amount - host.below(2) : amount);
+    };
+    for (int i = 0; i < 2 * kSpan; ++i) add(0);
+    const std::string k = fmt::format(R"("k":{})", host.random().one_of({1, 2, 9}));
+    const std::int64_t length = 1 + host.below(2 * kSpan);
+    for (int step = 0; step < 60 && !HasFailure(); ++step) {
+      for (std::int64_t i = host.below(20); i > 0; --i) add(host.random().chance(0.2) ? host.below(kSpan) : 0);
+      while (host.random().chance(0.5)) host.erase(host.below(host.clock()));
+      if (host.random().chance(0.1)) host.expire(step * kSpan / 30);
+      if (host.random().chance(0.03)) host.disturb();
+      host.expect_same_with_runner(Host::job_for(kTestedRoutes[seed % 6], k + random_window(host, length)),
+                                   host.versions());
+    }
+  }
+}
+
 // The slices of their blocks are made side by side.
 // Up to `repeats` orders of each burst may have to be ordered once more.
 void start_families_together(std::uint64_t seed, int repeats) {
