@@ -262,7 +262,8 @@ def report(folder: Path) -> None:
         )
         start, seconds = drivers[0]["started_unix_s"], drivers[0]["seconds"]
         wrong, share = sum(run["check"]["wrong"] for run in drivers), on_time / max(1, offered)
-        print(f"{name}: {offered / seconds:.0f} calls/s, {share:.3%} on time, {wrong} wrong")
+        verdict = f"{wrong} wrong" if all(run["check"]["classes"] for run in drivers) else "not checked here"
+        print(f"{name}: {offered / seconds:.0f} calls/s, {share:.3%} on time, {verdict}")
         print(f"  the worst of {len(drivers)} drivers: {worst}")
         roles = defaultdict(list)
         for samples in machines:

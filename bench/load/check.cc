@@ -179,6 +179,12 @@ Json tally_classes(const std::vector<Item>& items) {
 
 }  // namespace
 
+Records sample_answers(const Records& records, size_t sample) {
+  Records chosen;
+  for (const Item& item : choose(records, sample)) chosen.emplace_back(*item.record).timed = item.representative;
+  return chosen;
+}
+
 Json check_answers(const Traffic& traffic, const Records& records, const CheckOptions& options) {
   const int64_t start_us = now_us();
   std::vector<Item> items = choose(records, options.sample);

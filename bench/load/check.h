@@ -14,6 +14,9 @@ struct CheckOptions {
   size_t threads = std::max(1U, std::thread::hardware_concurrency());
 };
 
+// The answers that check_answers would take. Only those that are evenly spread stay `timed`.
+Records sample_answers(const Records& records, size_t sample);
+
 // Returns {"wrong", "examples", "seconds", "classes": {"A": {"exact", "bounds", "shape", "rows_matched"}}}.
 // "exact" counts only calls that match a row.
 Json check_answers(const Traffic& traffic, const Records& records, const CheckOptions& options);

@@ -49,7 +49,8 @@ struct RunOptions {
   std::optional<int64_t> write_body_rows;
   bool replaces = true;  // in the history mix
   bool checked = true;
-  int min_exact = 100;  // a class; calls after the timed part make up what it lacked
+  std::filesystem::path answers_file;  // If it is set, the answers go there in place of being checked.
+  int min_exact = 100;                 // a class; calls after the timed part make up what it lacked
 
   bool is_history() const { return kHistoryClasses.contains(types.front()); }
   double rows_a_second(const LedgerShape& shape) const {

@@ -7,6 +7,7 @@
 
 #include "commands.h"
 #include "report.h"
+#include "saved_answers.h"
 #include "sizes.h"
 
 namespace tallybench {
@@ -217,11 +218,25 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--rate", args.rate, "Calls a second, or a schedule such as 2000:10s,12000:10s");
   command.add_option("--seconds", args.seconds)->check(CLI::Range(0.1, 86'400.0));
   command.add_flag("!--unchecked", args.run.checked, "Check no answers: a trial, whose figures do not count");
+  command.add_option("--save-answers", args.run.answers_file, "Leave the answers in this file, for `check`");
   command.add_option("--start-at", args.run.start_unix_s, "Unix time of the timed part, to keep drivers in step");
   command.add_option("--greedy-token", args.run.greedy_token,
                      "Of a principal who asks class N meanwhile, without pause");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
+}
+
+void add_check_command(CLI::App& app, Arguments& args, Json& result) {
+  CLI::App& command = *app.add_subcommand("check", "Check the answers that a run has saved");
+  command.add_option("file", args.run.answers_file)->required()->check(CLI::ExistingFile);
+  command.add_option("--exact", args.run.check.exact, "Unraced answers a class to compare in full; 0 is all");
+  command.add_option("--check-threads", args.run.check.threads, "Threads of the oracle")->check(CLI::Range(1, 1024));
+  command.add_option("--json", args.json_file, "Also write the results to this file");
+  command.callback([&] {
+    const Json check = check_saved_answers(args.run.answers_file, args.run.check);
+    print_check(check);
+    result = {{"check", check}, {"void", check["wrong"] != 0}};
+  });
 }
 
 void add_goodput(CLI::App& app, Arguments& args, Json& result) {
@@ -311,7 +326,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1)->option_defaults()->always_capture_default();
   Arguments args;
   Json result;
-  for (const auto add : {add_load, add_run, add_goodput, add_curve, add_writes, add_idle, add_new_filters, add_export})
+  for (const auto add : {add_load, add_run, add_check_command, add_goodput, add_curve, add_writes, add_idle,
+                         add_new_filters, add_export})
     add(app, args, result);
   prepare_process();
   CLI11_PARSE(app, argc, argv);

@@ -2,6 +2,7 @@
 
 #include "commands.h"
 #include "report.h"
+#include "saved_answers.h"
 #include "usage.h"
 
 namespace tallybench {
@@ -176,7 +177,9 @@ Json measure(Setup& setup, const RunOptions& options) {
   report.update(summarise_calls(records, run_us, options.policy.deadline_ms));
   add_writes(report, writes, reserved.body_rows, run_us);
   add_cpu_a_call(report);
-  if (!options.checked) records.clear();
+  if (!options.answers_file.empty())
+    save_answers(options.answers_file, ledger.shape(), options.traffic, sample_answers(records, options.check.sample));
+  if (!options.checked || !options.answers_file.empty()) records.clear();
   add_check(report, check_answers(traffic, records, options.check));
   report.update({{"seed", seed}, {"seconds", seconds(run_us)}, {"void", report["check"]["wrong"] != 0}});
   return report;

@@ -168,6 +168,7 @@ void print_run(const Json& report) {
 }
 
 void print_check(const Json& check) {
+  if (check["classes"].empty()) return fmt::print("no answer was checked\n");
   for (const Json& example : check["examples"]) {
     const std::string request = example["request"];
     fmt::print("WRONG at {:.3f} s: {} {:.300}\n  got      {}\n  expected {}\n", number(example, "/scheduled_s"),

@@ -181,6 +181,17 @@ def test_one_answer_off_by_one_voids_the_run(bench, cluster, traffic):
     assert json.loads(report["check"]["examples"][0]["got"]) == spoiled[0]
 
 
+@pytest.mark.parametrize("status", [0, VOID])
+def test_saved_answers_are_checked_later(year, cluster, tmp_path, status):
+    cluster.loses_replaces = status == VOID
+    calls = ["--rate", 60, "--seconds", 1, "--write-rate", 2000, "--min-exact", 10]
+    assert year("run", *HISTORY, *calls, "--save-answers", "answers.json")["check"]["classes"] == {}
+    command = [PROGRAM, "check", "answers.json", "--check-threads", "2", "--json", "check.json"]
+    assert subprocess.run(command, cwd=tmp_path, check=False).returncode == status
+    classes = json.loads((tmp_path / "check.json").read_text())["check"]["classes"]
+    assert all(classes[name]["exact"] > 0 for name in "FGHI")
+
+
 def test_lost_writes_void_the_run(bench, cluster):
     cluster.loses_writes = True
     assert bench("run", *RUN, "--class", "B", "--min-exact", 10, status=VOID)["check"]["wrong"] > 0
