@@ -27,6 +27,11 @@ logging, and more than about ten conditions in a row, since paths are never join
 
 Joining paths, and following pointers through the frozen memory, would widen this. The second needs the module's code in the host, and was not tried.
 
+## Time zones
+
+A turn cannot look a zone up, but a static constructor and `th_prepare` can. A function that was not traced had a name without the memory, so a table of offsets outlived an update of the machine's rules in its stored slices.
+The name now covers every offset that the guest was told. Refusing those look-ups would have refused a `NamedZone` at namespace scope, and hashing the memory would cost each new argument some 50 µs.
+
 ## A wrong answer on the way
 
 [The barrier's entry](row-barrier.md) said that the bits of a NaN could not change what valid code computes. They can: `std::signbit` reads them. The CPU takes a NaN from the first operand, the compiler orders operands

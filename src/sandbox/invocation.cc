@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "sandbox/guest_log.h"
 #include "tallyhost/abi/chunk.h"
 #include "tallyhost/abi/shapes.h"
@@ -257,7 +258,9 @@ Result<std::uint32_t> Invocation::zone_offset(std::string_view name, std::uint32
   std::int64_t time_s = 0;
   std::memcpy(&time_s, TH_TRY(guest_bytes(time_address, sizeof time_s)).data(), sizeof time_s);
   if (!zone_ || zone_->name() != name) zone_ = find_system_zone(std::string(name.substr(0, kLongestName)));
-  return zone_ ? zone_->At(absl::FromUnixSeconds(time_s)).offset : abi::kNoZone;
+  const std::int32_t offset_s = zone_ ? zone_->At(absl::FromUnixSeconds(time_s)).offset : abi::kNoZone;
+  zone_rules_ = checksum(encode(zone_rules_) + encode(offset_s));
+  return offset_s;
 }
 
 std::unexpected<Error> Invocation::guest_failure(std::uint32_t failure, std::string_view message) const {

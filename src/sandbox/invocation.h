@@ -43,6 +43,9 @@ class Invocation {
   // After the last loop, if none failed.
   void end_turns(std::string_view args);
 
+  // A hash of the time zones' offsets that the guest has been told, which are all that it can know of this machine.
+  std::uint64_t zone_rules() const { return zone_rules_; }
+
   // Restarts the caps on rows and CPU.
   void begin_partition();
   Result<> count_rows(std::uint32_t rows);
@@ -83,6 +86,7 @@ class Invocation {
   Position position_ = Position::before_partitions;
   std::uint64_t partition_rows_ = 0;
   std::optional<absl::TimeZone> zone_;  // The last that the guest named.
+  std::uint64_t zone_rules_ = 0;
   bool awaits_initial_memory_ = false;  // The next growth is to the size that the module declares.
 };
 

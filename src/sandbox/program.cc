@@ -118,11 +118,14 @@ struct Program::Parts {
   Result<> start() {
     TH_TRY(Watch::prepare_thread());
     const auto instance = TH_TRY(Instance::create());
-    const auto run = [&](ThEntry entry) { return Invocation(*code, *instance, kLoadAllowance).run(entry); };
-    if (const auto started = run(TH_INITIALIZE); !started) return failed_to_start(started.error());
+    {
+      Invocation starting(*code, *instance, kLoadAllowance);
+      if (const auto started = starting.run(TH_INITIALIZE); !started) return failed_to_start(started.error());
+      zone_rules = starting.zone_rules();
+    }
     const bool of_sdk = is_of_sdk(open_memory(*instance));
     image = instance->capture(code->module().globals_bytes, guard_for(*instance, of_sdk));
-    const auto output = run(TH_MANIFEST);
+    const auto output = Invocation(*code, *instance, kLoadAllowance).run(TH_MANIFEST);
     if (!output) return failed_to_start(output.error());
     manifest = TH_TRY(read_manifest(*output));
     needs_rebuild = manifest.sdk_revision < abi::kSdkRevision && of_sdk;
@@ -178,9 +181,10 @@ struct Program::Parts {
 
   // What decides the emits of a `row` stage, given its inputs and tallies.
   Result<Bytes> describe_rows(Invocation& invocation, std::uint32_t stage, std::string_view args) const {
-    Bytes everything = "all" + encode(native_hash) + encode(stage) + encode(args);
     ThTurns turns{};
     TH_TRY(invocation.prepare_turns(manifest.stages[stage], stage, args, turns));
+    Bytes everything = "all" + encode(native_hash) + encode(stage) + encode(args) + encode(zone_rules) +
+                       encode(invocation.zone_rules());
     Bytes reach = "traced" + encode(turns.scratch);
     for (const std::uint32_t function : manifest.stages[stage].functions) {
       const ThTrace* const trace = code->trace_of(function);
@@ -207,6 +211,7 @@ struct Program::Parts {
   Digest native_hash{};
   std::unique_ptr<NativeCode> code;
   Image image;
+  std::uint64_t zone_rules = 0;  // That went into the image.
   abi::Manifest manifest;
   bool needs_rebuild = false;
   MemoryAccount::Lease resident;  // For the code and the image.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <set>
 
 #include "test_turns.h"
@@ -17,7 +18,8 @@ std::string above(int least, std::string_view then) {
 }
 
 // A stage for each body.
-std::shared_ptr<const Program> program_of(const std::vector<std::string>& bodies, std::string definitions) {
+std::shared_ptr<const Program> program_of(const std::vector<std::string>& bodies, std::string definitions,
+                                          std::string_view prepare = "") {
   std::vector<abi::Stage> stages;
   std::string table;
   for (const std::string& body : bodies) {
@@ -31,7 +33,7 @@ std::shared_ptr<const Program> program_of(const std::vector<std::string>& bodies
     stage.functions = {number};
     stage.tallies = {{.name = "all", .scalar = true, .columns = {{}}}};
   }
-  return load(stages, definitions, table).value();
+  return load(stages, definitions, table, prepare).value();
 }
 
 Digest digest_of(const Program& program, std::uint32_t stage, std::string_view args = "") {
@@ -112,6 +114,37 @@ TEST(RowDigest, CoversJustTheMemoryAndTheCodeThatItCanShowToMatter) {
 
   EXPECT_EQ(digest_of(*first, kByArguments, "ab"), digest_of(*moved, kByArguments, "ac"));
   EXPECT_NE(digest_of(*first, kByArguments, "ab"), digest_of(*first, kByArguments, "bb"));
+}
+
+// As after an update of the machine's time zones. A process reads each zone once, so another has the other rules.
+TEST(RowDigest, CoversTheRulesOfTheTimeZonesThatWentIntoTheMemory) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const std::string look_up =
+      "(i32.store (i32.const 300) (call $zone_offset (i32.const 200) (i32.const 12) (i32.const 400)))";
+  const std::string name = R"((data (i32.const 200) "Asia/Kolkata"))";
+  const std::string by_cell = adding(fmt::format("(i64.load offset=300 (i32.wrap_i64 {}))", kCell));
+  const auto digests = [&] {
+    const auto at_start = program_of({by_cell}, fmt::format(R"({} (func (export "_initialize") {}))", name, look_up));
+    return to_hex(digest_of(*at_start, 0)) + ' ' + to_hex(digest_of(*program_of({by_cell}, name, look_up), 0));
+  };
+  const auto folder = [](pid_t owner) {
+    return std::filesystem::temp_directory_path() / fmt::format("zones-{}", owner);
+  };
+  const auto under_other_rules = [&](const std::filesystem::path& zones) {
+    std::filesystem::create_directories(zones / "Asia");
+    std::filesystem::copy_file("/usr/share/zoneinfo/Asia/Tokyo", zones / "Asia/Kolkata");
+    setenv("TZDIR", zones.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+    std::ofstream(zones / "digests") << digests();
+    _exit(0);
+  };
+  ASSERT_EXIT(under_other_rules(folder(getppid())), testing::ExitedWithCode(0), "");
+  std::string at_start;
+  std::string when_prepared;
+  std::ifstream(folder(getpid()) / "digests") >> at_start >> when_prepared;
+  std::filesystem::remove_all(folder(getpid()));
+  const std::string usual = digests();
+  EXPECT_FALSE(usual.starts_with(at_start));
+  EXPECT_FALSE(usual.ends_with(when_prepared));
 }
 
 }  // namespace

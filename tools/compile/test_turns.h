@@ -33,6 +33,7 @@ inline Result<std::shared_ptr<const Program>> load(std::vector<abi::Stage> stage
       (import "tallyhost" "next_chunk" (func $next_chunk (param i32 i32 i32) (result i32)))
       (import "tallyhost" "next_partition" (func $next_partition (result i32)))
       (import "tallyhost" "owns_int_key" (func $owns_int_key (param i32 i64) (result i32)))
+      (import "tallyhost" "zone_offset" (func $zone_offset (param i32 i32 i32) (result i32)))
       (import "tallyhost" "each_row" (func $each_row))
       (import "tallyhost" "each_key" (func $each_key))
       (import "tallyhost" "scratch" (func $scratch (result i32)))
