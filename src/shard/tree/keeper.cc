@@ -14,8 +14,9 @@ constexpr Duration kFirstRoundAfter = 1s;
 // A busy partition fills a block in minutes, so a new leader lacks at most one.
 constexpr Duration kBetweenRounds = 10s;
 constexpr Duration kAskTimeout = 500ms;
-// For this long after a purge, a node learns nothing from its peers, whom the same purge may not have reached yet.
-constexpr Duration kDeafAfterForgetting = 1min;
+// A peer's purge may end hours after this node's, so this node learns only of families that were asked for since its
+// own. A recipe's idle time stands still while it is inherited, which is for less than this.
+constexpr Duration kLongestInherited = 1min;
 
 bool reads_alike(const abi::Stage& a, const abi::Stage& b) {
   return a.name == b.name && b.shape == abi::Shape::row && encode(a.inputs) == encode(b.inputs);
@@ -116,7 +117,10 @@ void Keeper::ask_for_recipes(PartitionId partition, Task done) {
       std::ranges::any_of(held_partitions(), [this](PartitionId each) { return replicas_.leads(group_of(each)); });
   if ((leads && !recipes().empty()) || !leader || leader == env_.self) return done();
   bus_.ask(leader, AskRecipes{}, kAskTimeout, [this, done = std::move(done)](Result<AskRecipes::Reply> theirs) mutable {
-    if (theirs && !theirs->empty() && env_.loop.now() >= deaf_until_) inherited_ = *std::move(theirs);
+    std::vector<Recipe> later = std::move(theirs).value_or(std::vector<Recipe>());
+    std::erase_if(later,
+                  [this](const Recipe& each) { return env_.loop.now() - Duration(each.idle_us) < learns_from_; });
+    if (!later.empty()) inherited_ = std::move(later);
     done();
   });
 }
@@ -194,7 +198,7 @@ void Keeper::end_round() {
 void Keeper::forget(Done<bool> done) {
   slicer_.end_standing();
   inherited_.clear();
-  deaf_until_ = env_.loop.now() + kDeafAfterForgetting;
+  learns_from_ = env_.loop.now() + kLongestInherited;
   if (saving_) return forgetting_.push_back(std::move(done));
   write(encode(std::vector<Recipe>()), [this, done = std::move(done)](const Result<>& written) mutable {
     if (!written) return done(std::unexpected(written.error()));

@@ -52,7 +52,7 @@ class Keeper {
   Bytes saved_;
   bool saving_ = false;
   std::vector<Done<bool>> forgetting_;  // They wait for that.
-  Instant deaf_until_;
+  Instant learns_from_ = Instant::min();
   bool may_have_files_ = true;
   bool awaits_artifacts_ = false;  // Some inherited recipe lacked its artifact when this round began.
   Timer next_round_;
