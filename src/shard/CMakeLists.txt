@@ -5,3 +5,5 @@ th_service(sales testdata/sales.cpp ${CMAKE_CURRENT_BINARY_DIR})
 th_compile_native(${guest}.wasm ${guest}.so sales_wasm)
 target_sources(shard_test PRIVATE ${guest}.so)
 target_compile_definitions(shard_test PRIVATE TH_SALES_NATIVE="${guest}.so")
+
+th_fuzzer(slice_format th_shard)

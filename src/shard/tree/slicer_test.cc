@@ -412,6 +412,23 @@ TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   for (const std::int64_t account : named_accounts()) EXPECT_FALSE(erased.contains(account)) << account;
 }
 
+TEST(Slices, ADamagedFileGoesEvenIfNoSliceTakesItsPlace) {
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  const Job job = Host::job_for(kTotals, R"("k":2)");
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.keep_slices();
+  const auto files = slice_files(host);
+  ASSERT_FALSE(files.empty());
+  for (const auto& [path, bytes] : files) ASSERT_TRUE(write_file(host.env().disk, path, bytes.substr(1)));
+  host.lose_memory();
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.expire(INT64_MAX);
+  host.keep_slices();
+  EXPECT_TRUE(slice_files(host).empty());
+}
+
 TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
   Host host(1);
   slice_by(host, 4);
