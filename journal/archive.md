@@ -54,7 +54,23 @@ The writer kept the head in memory, and wrote it over whatever the folder had. A
 | The head, the newest segments, and one more folder each of logs and blocks in every round | A fixed cost, and one remedy. A pass over 1,200 partitions takes 20 minutes |
 
 Segments moved into folders of a thousand for this. A small cluster has its new base within seconds, before any alert could fire, so the head records the loss and it is shown for a day.
-The audit sees names, and only those of the latest span. A file that is there and damaged is found by `restore --check`, and a damaged block is replaced by the next base.
+That audit saw names, and only those of the latest span. It now also reads four objects a round, through all spans in turn. A loss in an old span marks that span, so that it is reported once, and costs no base.
+
+## The folder went back while nobody looked
+
+A new writer believes the head that it finds. If the folder was put back while no node ran, it caught up or took a base, and said nothing.
+
+| Option | Why not, or why |
+|---|---|
+| The catalog notes how far the archive has come | Each note is a new version, which every node fetches and stores |
+| An entry in the catalog's log for each round, without a version | An idle cluster never rests, and a checkpoint forgets it just when it is needed |
+| Each node remembers the last head that it heard of | A deposed writer's late head looks like a loss, and the one node that knows may be down |
+| Report the harm instead of its cause | Built. If the logs still reach, the archive fills up again and nothing is lost. If not, there is a gap, and every gap is now a loss |
+
+An upgrade and a lost disk make gaps on purpose. They stay quiet only if the head is under ten seconds old, so they cannot hide a folder that went back. Bases without any head are a loss too.
+
+A second reader found the mirror image. If the *cluster's* only disk is put back, and its logs grow past the head before a writer reads them, the archive joined two histories. A restore then had rows that the cluster
+had lost, and lacked acknowledged ones. The head now has a sum of each log's last entry, which a new writer has checked. The S3 store, the encryption and the restore of results gave no loss on that reading.
 
 ## S3
 
@@ -93,4 +109,4 @@ and its first and last files always change. The records of idempotency keys are 
 - The archive grows until a purge. It has no retention of its own.
 - A purge removes the old objects between two rounds, so the lag grows for as long as that takes, and the purge has to be repeated if it takes over a minute.
 - A restore reads the segments six times, or eight with `--to`. That is cheap from a folder, and is paid for in S3.
-- If the folder goes back while no node keeps it, the next writer catches up or takes a base, and reports no loss.
+- A dump of results may be ahead of its checkpoint, and the restore replays the entries between once more. That changes no result, but can count up to ten seconds of ageing twice.

@@ -69,7 +69,7 @@ groups:
         expr: max by (job) (tallyhost_archive_recent_loss) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Something has gone missing from the archive. Run `tallyhost status`."
+          summary: "The archive has lost a file, or has a gap. Run `tallyhost status`."
       - alert: TallyhostSourceBehind
         expr: max by (job, table, source) (tallyhost_source_lag_seconds) > 60
         for: 2m

@@ -199,8 +199,8 @@ std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<Archiv
   if (report && !report->loss.empty()) {
     problems.push_back(
         {"warning", "The archive has lost " + report->loss,
-         fmt::format("{} Find out what has deleted from {}, or put an older copy there.",
-                     report->following ? "It has a new base, and earlier times may be lost."
+         fmt::format("{} Find out what has happened to {}. If an older copy was put there, repeat the later purges.",
+                     report->following ? "It can be restored to the present, but not to every earlier time."
                                        : "It cannot be restored to the present until its new base is whole.",
                      catalog.archive)});
   }

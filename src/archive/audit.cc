@@ -5,6 +5,10 @@ namespace {
 
 using Names = std::vector<std::string>;
 
+// A round adds one segment, so the reading gains on the writing. It costs a tenth of a round in S3.
+constexpr int kReadsOfAStep = 4;
+constexpr std::int64_t kBytesOfAStep = 4_MiB;
+
 Names segments_in(const Head& head, std::uint64_t folder) {
   Names names;
   const std::uint64_t first = std::max(folder * kSegmentsOfAFolder, head.spans.back().first_segment);
@@ -13,21 +17,25 @@ Names segments_in(const Head& head, std::uint64_t folder) {
   return names;
 }
 
-std::vector<Names> objects_of(const Span& span, const Base& base, const std::set<Digest>& modules) {
-  std::vector<Names> folders(1);
-  for (const Digest& hash : modules) folders.back().push_back(artifact_name(hash));
-  for (std::size_t group = 0; group < base.groups.size(); ++group) {
-    Names& names = folders.emplace_back();
-    for (const CheckpointFile& file : base.groups[group].files)
-      names.push_back(fmt::format("{}/{}/{}", name_in(kBlocks, span.era), group, file.name));
-  }
-  std::erase(folders, Names());
-  return folders;
-}
-
 }  // namespace
 
-Result<std::string> Audit::step(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
+std::vector<Audit::Object> Audit::objects_of(const Span& span, const Base& base, const std::set<Digest>& modules) {
+  std::vector<Object> objects;
+  for (const Digest& hash : modules) objects.push_back({.name = artifact_name(hash), .module = hash});
+  for (std::size_t group = 0; group < base.groups.size(); ++group) {
+    for (const CheckpointFile& file : base.groups[group].files)
+      objects.push_back({fmt::format("{}/{}/{}", name_in(kBlocks, span.era), group, file.name), file.sum});
+  }
+  return objects;
+}
+
+Result<Lack> Audit::step(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
+  const std::string missing = TH_TRY(list_latest(store, head, modules));
+  if (!missing.empty()) return Lack{missing, head.spans.size() - 1};
+  return read_on(store, head, modules);
+}
+
+Result<std::string> Audit::list_latest(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
   const Span& span = head.spans.back();
   if (std::exchange(base_, span.base) != span.base || unseen_.empty()) {
     const Result<Base> base = read<Base>(store, name_in(kBases, base_));
@@ -39,12 +47,41 @@ Result<std::string> Audit::step(ObjectStore& store, const Head& head, const std:
   Names names = segments_in(head, newest);
   if (oldest < newest)
     std::ranges::move(segments_in(head, oldest + steps_++ % (newest - oldest)), std::back_inserter(names));
-  if (!unseen_.empty()) {
-    std::ranges::move(unseen_.back(), std::back_inserter(names));
-    unseen_.pop_back();
-  }
+  const std::string folder = unseen_.empty() ? "" : folder_of(unseen_.back().name);
+  for (; !unseen_.empty() && folder_of(unseen_.back().name) == folder; unseen_.pop_back())
+    names.push_back(unseen_.back().name);
   const std::size_t present = TH_TRY(count_present(store, names));
   return present < names.size() ? names[present] : "";
+}
+
+Result<Lack> Audit::read_on(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
+  allowed_bytes_ = std::min(allowed_bytes_ + kBytesOfAStep, kBytesOfAStep);
+  for (int left = kReadsOfAStep; left > 0 && allowed_bytes_ > 0; --left) {
+    const std::size_t span = std::ranges::find(head.spans, reading_.base, &Span::base) - head.spans.begin();
+    if (unread_.empty() && reading_.first_segment < reading_.end_segment)
+      unread_.push_back({head.segment_name(reading_.first_segment++)});
+    if (span < head.spans.size() && !head.spans[span].has_lost && !unread_.empty()) {
+      if (!TH_TRY(is_sound(store, unread_.back()))) return Lack{unread_.back().name, span};
+      unread_.pop_back();
+      continue;
+    }
+    const std::size_t next = spans_read_++ % head.spans.size();
+    reading_ = head.spans[next];
+    if (reading_.has_lost) continue;
+    const Result<Base> base = read<Base>(store, name_in(kBases, reading_.base));
+    if (is_lost(base)) return Lack{name_in(kBases, reading_.base), next};
+    unread_ = objects_of(reading_, TH_TRY(base), next + 1 == head.spans.size() ? modules : std::set<Digest>());
+  }
+  return Lack();
+}
+
+Result<bool> Audit::is_sound(ObjectStore& store, const Object& object) {
+  const Result<Bytes> bytes = store.get(object.name);
+  if (is_lost(bytes)) return false;
+  if (!bytes) return std::unexpected(bytes.error());
+  allowed_bytes_ -= std::ssize(*bytes);
+  if (object.module) return sha256(*bytes) == *object.module;
+  return object.sum ? checksum(*bytes) == *object.sum : !is_lost(unseal(object.name, *bytes));
 }
 
 }  // namespace th::archive

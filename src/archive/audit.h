@@ -6,18 +6,44 @@
 
 namespace th::archive {
 
-// Looks whether the store still has what a restore of the latest state needs. Each step looks at the newest segments,
-// and at one more folder each of the logs and of the base, so its cost does not grow with the archive. Steps block, and
-// must not overlap.
+// An object that is missing or damaged.
+struct Lack {
+  std::string what;                 // Empty if all is well.
+  std::optional<std::size_t> span;  // The place of one that needs it.
+};
+
+// Looks whether the store still has what restores need. A step's cost does not grow with the archive: it lists the
+// newest segments and one more folder each of the latest span's logs and base, and reads the next few objects of a pass
+// through all spans. Steps block, and must not overlap.
 class Audit {
  public:
-  // Names something that is missing, or is empty. `head` is growing, and was the last to be stored.
-  Result<std::string> step(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
+  // The pass begins at a random span, so that writers who do not last see all of them.
+  explicit Audit(std::uint64_t seed) : spans_read_(seed) {}
+
+  // `head` is growing, and was the last to be stored.
+  Result<Lack> step(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
 
  private:
+  // A file of a base, a module, or else a sealed object.
+  struct Object {
+    std::string name;
+    std::optional<std::uint64_t> sum;
+    std::optional<Digest> module;
+  };
+
+  Result<std::string> list_latest(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
+  Result<Lack> read_on(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
+  Result<bool> is_sound(ObjectStore& store, const Object& object);
+  static std::vector<Object> objects_of(const Span& span, const Base& base, const std::set<Digest>& modules);
+
   Epoch base_;
-  std::vector<std::vector<std::string>> unseen_;  // The base's objects that this pass has yet to look for, by folder.
+  std::vector<Object> unseen_;  // Of that base, which this pass of listing has yet to look for.
   std::uint64_t steps_ = 0;
+
+  std::uint64_t spans_read_;
+  Span reading_;  // Its `first_segment` is the next to read.
+  std::vector<Object> unread_;
+  std::int64_t allowed_bytes_ = 0;
 };
 
 }  // namespace th::archive

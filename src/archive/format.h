@@ -46,9 +46,10 @@ struct Span {
   Point until;
   std::uint64_t base_bytes = 0;
   std::uint64_t log_bytes = 0;  // Of the segments since `from`.
+  bool has_lost = false;        // One of its objects, which has been reported.
 };
 
-// Something that the archive was given and no longer had.
+// Something that the archive no longer had, or times that it will never have.
 struct Loss {
   std::string what;
   std::int64_t found_us = 0;
@@ -66,6 +67,8 @@ struct Head {
   std::string release;
   std::vector<Member> lost;
   std::optional<Loss> loss;  // The latest.
+  std::int64_t written_us = 0;
+  std::vector<std::uint64_t> sums;  // By GroupId: the LogPage::sum of the entry in `logged`, or zero.
 
   std::string segment_name(std::uint64_t number) const;
 };

@@ -4,12 +4,14 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "catalog/commands.h"
+#include "ingest/formats/timestamps.h"
 
 namespace th::archive {
 namespace {
 
-constexpr Duration kRoundInterval = 1s;  // What a lost cluster loses. Each round costs a fence and four syncs.
-constexpr Duration kRetryPause = 200ms;  // Time for the router to find a new leader.
+constexpr Duration kRoundInterval = 1s;     // What a lost cluster loses. Each round costs a fence and four syncs.
+constexpr Duration kRetryPause = 200ms;     // Time for the router to find a new leader.
+constexpr Duration kLongestHandover = 10s;  // From one writer's last head to the next writer, as in a failover.
 
 void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
   for (Done<>& done : std::exchange(from, {})) to.push_back(std::move(done));
@@ -46,14 +48,16 @@ Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStor
     : context_(context),
       blobs_(blobs),
       connection_(std::make_shared<Connection>(context.env, std::move(store))),
+      audit_(std::make_shared<Audit>(context.env.loop.random())),
       release_(std::move(release)),
       term_(context.replicas.hint(kCatalogGroup).term) {
   connection_->run(
-      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::pair<Label, Head>> {
+      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::tuple<Label, Head, bool>> {
         const Label label = TH_TRY(read_own_label(objects, cluster));
-        return std::pair(label, TH_TRY(read_head(objects)));
+        const bool has_bases = !TH_TRY(objects.list(kBases)).empty();  // First, as a head precedes every base.
+        return std::tuple(label, TH_TRY(read_head(objects)), has_bases);
       },
-      [this](std::pair<Label, Head> found) { resume(found.first, std::move(found.second)); });
+      [this](std::tuple<Label, Head, bool> found) { std::apply(std::bind_front(&Writer::resume, this), found); });
 }
 
 Writer::~Writer() { connection_->end({}); }
@@ -70,14 +74,19 @@ void Writer::end(const Error& cause) {
 
 std::string Writer::trouble() const { return trouble_.empty() && coming_ ? coming_->copy->trouble() : trouble_; }
 
-void Writer::resume(Label label, Head head) {
+void Writer::resume(Label label, Head head, bool has_bases) {
   context_.bus.epochs().witness(head.written.next());
   id_ = context_.bus.epochs().now();
   label_ = label;
   stored_ = head_ = std::move(head);
   head_.writers[head_.segments] = id_;
   head_.logged.resize(context_.cluster.catalog()->placement.size());
-  if (std::exchange(head_.release, release_) != release_) break_off("the nodes run a new release");
+  head_.sums.resize(head_.logged.size());
+  unchecked_sums_ = head_.sums;
+  found_old_head_ = head_.written && Duration(context_.bus.epochs().time_us() - head_.written_us) > kLongestHandover;
+  if (has_bases && !head_.written) note_loss("its heads, and with them all earlier times");
+  if (std::exchange(head_.release, release_) != release_) break_off("the nodes run a new release", /*is_planned=*/true);
+  if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
   begin_round();
 }
 
@@ -85,7 +94,8 @@ void Writer::begin_round() {
   move_all(asked_purges_, purges_before_round_);
   round_began_ = context_.env.loop.now();
   std::vector<LogCursor> cursors;
-  for (const std::optional<LogIndex> logged : head_.logged) cursors.push_back({GroupId(cursors.size()), logged});
+  for (const std::optional<LogIndex> logged : head_.logged)
+    cursors.push_back({GroupId(cursors.size()), logged, unchecked_sums_[cursors.size()]});
   const Epoch epoch = context_.bus.epochs().now();
   const bool leads = context_.replicas.leads(kCatalogGroup) && context_.replicas.hint(kCatalogGroup).term == term_;
   read_logs(context_, cursors, epoch, connection_->guard([this, epoch, leads](Reading reading) {
@@ -106,25 +116,29 @@ void Writer::begin_round() {
 
 void Writer::audit(Epoch epoch, Task then) {
   connection_->run(
-      [audit = audit_, head = head_, modules = stored_artifacts_,
-       label = label_](ObjectStore& store) -> Result<std::string> {
-        std::string missing;
+      [audit = audit_, head = head_, modules = stored_artifacts_, label = label_](ObjectStore& store) -> Result<Lack> {
+        Lack lack;
         const Result<Head> found = read_head(store);
         if (is_lost(found) || TH_TRY(found).written < head.written) {
-          missing = "its latest state";
+          lack = {"its latest state"};
         } else if (head.growing) {
-          missing = TH_TRY(audit->step(store, head, modules));
+          lack = TH_TRY(audit->step(store, head, modules));
         }
         // Last, because a folder that is not mounted lacks everything and has lost nothing.
         TH_TRY(check_label(store, label));
-        return missing;
+        return lack;
       },
-      [this, epoch, then = std::move(then)](const std::string& missing) mutable {
-        if (missing.empty()) return then();
+      [this, epoch, then = std::move(then)](const Lack& lack) mutable {
+        if (lack.what.empty()) return then();
+        if (lack.span) head_.spans[*lack.span].has_lost = true;
+        if (lack.span && *lack.span + 1 < head_.spans.size()) {
+          note_loss(lack.what);
+          return then();
+        }
         head_.written = epoch;
-        head_.loss = {missing, context_.bus.epochs().time_us()};
         stored_artifacts_.clear();
-        break_off("it has lost " + missing);
+        break_off("it has lost " + lack.what, /*is_planned=*/false);
+        note_loss(lack.what);
         move_all(purges_before_removal_, asked_purges_);
         store_round({}, std::nullopt, kRetryPause);
       });
@@ -147,10 +161,20 @@ void Writer::drop_older(Task then) {
       });
 }
 
-void Writer::break_off(std::string_view why) {
+void Writer::break_off(std::string_view why, bool is_planned) {
   if (head_.growing || coming_follows_logs_) log::warn("the archive needs a new base, as {}", why);
+  if ((head_.growing && !is_planned) || std::exchange(found_old_head_, false)) {
+    const std::int64_t last_us = head_.spans.empty() ? head_.written_us : head_.spans.back().until.time_us;
+    note_loss(fmt::format("the times from {} to its next base, as {}", format_timestamp(last_us), why));
+  }
   head_.growing = coming_follows_logs_ = false;
   std::ranges::fill(head_.logged, std::nullopt);
+  unchecked_sums_ = head_.sums = std::vector<std::uint64_t>(head_.logged.size());
+}
+
+void Writer::note_loss(std::string what) {
+  log::warn("the archive has lost {}", what);
+  head_.loss = {std::move(what), context_.bus.epochs().time_us()};
 }
 
 void Writer::take(Epoch epoch, Reading reading) {
@@ -161,7 +185,8 @@ void Writer::take(Epoch epoch, Reading reading) {
       reading.pages, [](const Result<LogPage>& page) { return !page && page.error().code == Code::expired; });
   if (cut != reading.pages.end() ||
       !std::ranges::all_of(head_.lost, [&](Member disk) { return contains(known, disk); })) {
-    break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost");
+    break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost",
+              /*is_planned=*/cut == reading.pages.end());
     return store_round({}, std::nullopt, 0us);
   }
 
@@ -175,6 +200,8 @@ void Writer::take(Epoch epoch, Reading reading) {
     }
     has_more = has_more || !page->complete;
     head_.logged[page->group.value] = page->through;
+    unchecked_sums_[page->group.value] = 0;
+    if (page->through > page->after) head_.sums[page->group.value] = page->sum;
     if (page->group == kCatalogGroup) wanted_artifacts_.merge(deployed_modules(*page));
     for (const LoggedCommand& command : page->commands) {
       if (head_.growing) head_.spans.back().log_bytes += command.bytes.size();
@@ -193,6 +220,7 @@ void Writer::extend(Point point) {
   if (head_.growing) {
     Span& span = head_.spans.back();
     span.until = point;
+    found_old_head_ = false;
     span.end_segment = head_.segments;
   }
   if (!coming_ || !coming_->stored_at || point.epoch < *coming_->stored_at) return;
@@ -216,6 +244,7 @@ void Writer::store_artifacts(Task then) {
   blobs_.get(
       hash, NodeId(), connection_->guard([this, hash, then = std::move(then)](Result<deploy::Blob> blob) mutable {
         if (!blob && listed_modules(*context_.cluster.catalog()).contains(hash)) return connection_->end(blob.error());
+        if (!blob && head_.growing) note_loss(artifact_name(hash) + ", which no node had any more");
         if (!blob) return store_artifacts(std::move(then));
         stored_artifacts_.insert(hash);
         connection_->run([hash, wasm = *blob](ObjectStore& store) { return store.put(artifact_name(hash), *wasm); },
@@ -225,6 +254,8 @@ void Writer::store_artifacts(Task then) {
 
 void Writer::store_round(Segment segment, std::optional<std::string> name, Duration pause) {
   const bool complete = segment.point.has_value();
+  // While it catches up, the head is as old as the one that it found.
+  if (!found_old_head_) head_.written_us = context_.bus.epochs().time_us();
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
        writer = id_](ObjectStore& store) -> Result<> {

@@ -13,7 +13,9 @@ namespace th::archive {
 // the copy, whose epoch follows all of its checkpoints.
 //
 // The store is not trusted to keep what it took. A round builds on the earlier ones only after a step of the audit, and
-// whatever has gone missing costs a new base.
+// whatever has gone missing costs a new base. A writer cannot tell a head that was put back from the last one, and need
+// not: either the logs still have all that followed it, or there is a gap. So every gap counts as a loss, but for the
+// few seconds of a break that the operator has made.
 //
 // A deposed writer may still be at work. It does no harm: it writes only committed entries, under names of its own, and
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
@@ -44,11 +46,12 @@ class Writer {
     std::vector<Done<>> purges;
   };
 
-  void resume(Label label, Head head);
+  void resume(Label label, Head head, bool has_bases);
   void begin_round();
   void audit(Epoch epoch, Task then);
   void take(Epoch epoch, Reading reading);
-  void break_off(std::string_view why);
+  void break_off(std::string_view why, bool is_planned);
+  void note_loss(std::string what);
   void extend(Point point);
   void store_artifacts(Task then);
   void store_round(Segment segment, std::optional<std::string> name, Duration pause);
@@ -58,7 +61,7 @@ class Writer {
   Context context_;
   deploy::Blobs& blobs_;
   const std::shared_ptr<Connection> connection_;
-  const std::shared_ptr<Audit> audit_ = std::make_shared<Audit>();
+  const std::shared_ptr<Audit> audit_;
   const std::string release_;
   const Term term_;
 
@@ -66,6 +69,9 @@ class Writer {
   Label label_;
   Head head_;
   std::optional<Head> stored_;
+  // By GroupId. A cluster that is put back in time has a new writer, so its first page of each log shows it.
+  std::vector<std::uint64_t> unchecked_sums_;
+  bool found_old_head_ = false;
   Instant round_began_;
   std::optional<Instant> covered_at_;
   std::string trouble_;

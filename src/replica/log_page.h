@@ -12,6 +12,7 @@ namespace th {
 struct LogCursor {
   GroupId group;
   std::optional<LogIndex> after;  // Nothing only asks how far the log is committed.
+  std::uint64_t sum = 0;          // If given, the LogPage::sum of that entry. Another history of the log has another.
 };
 
 struct LoggedCommand {
@@ -28,6 +29,7 @@ struct LogPage {
   LogIndex through;
   std::vector<LoggedCommand> commands;
   bool complete = false;  // No further committed entry is of the epoch that was asked for, or of an earlier one.
+  std::uint64_t sum = 0;  // Of entry `through`, if the page has any entry.
 };
 
 }  // namespace th

@@ -1,3 +1,4 @@
+#include "base/hash.h"
 #include "replica/engine.h"
 #include "replica/stamp.h"
 
@@ -8,7 +9,13 @@ namespace {
 struct Draft {
   LogPage page;
   replica::Run run;
+  std::uint64_t known_sum = 0;  // If given, the run begins with the entry that the reader has already.
 };
+
+// A stamp has the time in microseconds, so the start of an entry tells it from any other.
+std::uint64_t sum_of(const raft::Entry& entry) {
+  return checksum(std::string_view(*entry.payload).substr(0, replica::kStampBytes), entry.term.value) | 1U;
+}
 
 Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uint64_t& left_bytes) {
   if (replica == nullptr || replica->raft.state().set_aside)
@@ -22,6 +29,9 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uin
     return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after.next());
   replica->read_after = after;
   replica::Run run{cursor.group, after.next()};
+  const bool is_in_log = after > log.base().index;
+  const bool compares = cursor.sum != 0 && (is_in_log || (after > earlier.after && after <= earlier.last()));
+  if (compares) run = {cursor.group, after, {is_in_log ? log.at(after) : earlier.at(after)}};
   LogIndex last = after;
   while (last < (is_early ? earlier.last() : commit) && left_bytes > 0) {
     const raft::Entry& entry = is_early ? earlier.at(last.next()) : log.at(last.next());
@@ -29,23 +39,25 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uin
     run.entries.push_back(entry);
     last = last.next();
   }
-  return Draft{{cursor.group, after, last, {}, last == commit}, std::move(run)};
+  return Draft{{cursor.group, after, last, {}, last == commit}, std::move(run), compares ? cursor.sum : 0};
 }
 
 // Stamps never fall within a log, so the first that is too late ends the page.
 Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch through) {
-  auto [page, run] = TH_TRY(std::move(drafted));
+  auto [page, run, known_sum] = TH_TRY(std::move(drafted));
   TH_TRY(store.load(run));
+  if (known_sum != 0 && sum_of(run.entries.front()) != known_sum)
+    return fail(Code::expired, "log_cut", "the log of group {} has gone back in time", page.group);
   LogIndex index = page.after;
-  for (const raft::Entry& entry : run.entries) {
+  for (const raft::Entry& entry : std::span(run.entries).subspan(known_sum != 0 ? 1 : 0)) {
     index = index.next();
-    if (entry.is_membership) continue;
-    const Command command = replica::unstamp(index, *entry.payload);
+    const Command command = entry.is_membership ? Command() : replica::unstamp(index, *entry.payload);
     if (command.epoch > through) {
       page.through = raft::before(index);
       page.complete = true;
       break;
     }
+    page.sum = sum_of(entry);
     if (!command.bytes.empty())
       page.commands.push_back({index, command.epoch, replica::stamped_time_us(*entry.payload), Bytes(command.bytes)});
   }

@@ -4,10 +4,11 @@ import shutil
 from pathlib import Path
 
 import pytest
-from archives import rows_of
+from archives import now, rows_of
 from conftest import StartCluster
-from harness import eventually
+from harness import Cluster, eventually
 from test_archive import archived, files_in, note, refusal, restored
+from test_backup_faults import NOTES
 
 
 @pytest.mark.parametrize("lost", ["its_latest_state", "logs", "blocks", "bases"])
@@ -63,3 +64,92 @@ def test_a_refusal_names_the_time_before_the_lost_segment(start_cluster: StartCl
     next(path for path in files_in(folder / "logs") if b"ZQXJ-2" in path.read_bytes()).unlink()
     moment = refusal(folder).split("it is whole up to --to ")[1].strip()
     assert [row["n"] for row in rows_of(restored(start_cluster, folder, "--to", moment))] == [0, 1]
+
+
+def await_loss(source: Cluster, what: str) -> None:
+    eventually(lambda: f"The archive has lost {what}" in str(source.status()["problems"]), "the warning")
+
+
+@pytest.mark.parametrize("lost", ["the times from", "its heads"])
+def test_a_folder_that_went_back_while_no_node_ran_raises_an_alert(
+    start_cluster: StartCluster, tmp_path: Path, lost: str
+) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    shutil.copytree(folder, tmp_path / "snapshot")
+    source.start(1)
+    source.insert("notes", [note(1)])
+    source.cli("table", "purge", "notes")  # It cuts the logs.
+    source.stop(1)
+    shutil.rmtree(folder)
+    (tmp_path / "snapshot").rename(folder)
+    if lost == "its heads":
+        shutil.rmtree(folder / "heads")
+    source.start(1)
+    await_loss(source, lost)
+    source.cli("archive", "start", folder)
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+def test_a_folder_that_went_back_within_the_logs_gets_every_time_again(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.pause(1)
+    shutil.copytree(folder, tmp_path / "snapshot")
+    source.resume(1)
+    source.insert("notes", [note(1)])
+    between = now()
+    source.insert("notes", [note(2)])
+    source.cli("archive", "start", folder)
+    source.kill(1)
+    shutil.rmtree(folder)
+    (tmp_path / "snapshot").rename(folder)
+    source.start(1)
+    source.cli("archive", "start", folder)
+    assert "The archive has lost" not in str(source.status()["problems"])
+    assert rows_of(restored(start_cluster, folder, "--to", between)) == [note(0), note(1)]
+
+
+@pytest.mark.parametrize("span", ["latest", "earlier"])
+def test_a_damaged_file_of_any_span_raises_an_alert(start_cluster: StartCluster, tmp_path: Path, span: str) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive", limits={"archive_log_bytes": "64KiB"})
+    source.insert("notes", [note(1, text="ZQXJ")])
+    source.cli("archive", "start", folder)
+    if span == "earlier":
+        source.insert("notes", [note(n, key=2, text="x" * 1000) for n in range(300)])
+        eventually(lambda: len(list((folder / "bases").glob("*[0-9]"))) == 2, "the second base")
+        source.cli("archive", "start", folder)
+    segment = next(path for path in files_in(folder / "logs") if path.exists() and b"ZQXJ" in path.read_bytes())
+    segment.write_bytes(segment.read_bytes().replace(b"ZQXJ", b"ZQXK"))
+    await_loss(source, str(segment.relative_to(folder)))
+    source.cli("archive", "start", folder)
+    assert len(files_in(folder / "bases")) == 2
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1, text="ZQXJ")]
+
+
+def test_a_cluster_that_went_back_is_not_joined_to_its_earlier_history(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "boot"))
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.kill(1)
+    shutil.copytree(source.data_dir(1), tmp_path / "copy")
+    source.start(1)
+    source.insert("notes", [note(1)])
+    source.cli("archive", "start", folder)
+
+    # The logs grow past the archive's head before it is in reach again.
+    source.kill(1)
+    source.wipe(1)
+    shutil.copytree(tmp_path / "copy", source.data_dir(1))
+    shutil.rmtree(tmp_path / "boot")
+    folder.rename(tmp_path / "aside")
+    source.up()
+    for n in range(2, 6):
+        source.insert("notes", [note(n)])
+        source.create_table(f"table{n}", NOTES)
+    (tmp_path / "aside").rename(folder)
+    source.cli("archive", "start", folder)
+    assert rows_of(restored(start_cluster, folder)) == rows_of(source) == [note(n) for n in (0, 2, 3, 4, 5)]
+    await_loss(source, "the times from")
