@@ -196,7 +196,7 @@ std::string join(const Joining::Body& body, const Table& sales = {{1, "a", 10}, 
 TEST(Key, RunsForTheKeysOfEitherTable) {
   EXPECT_EQ(join([](Sales sales, Owners owners, auto& out) {
               const auto owner = owners.only();
-              std::string story = std::to_string(sales.key()) + (owner ? std::get<0>(*owner) : "none");
+              std::string story = std::to_string(sales.key()).append(owner ? std::get<0>(*owner) : "none");
               for (const auto& [its_name, its_amount] : sales.all()) story += its_name;
               out.sums[story] += (sales.empty() ? 100 : 0) + (owners.empty() ? 10 : 0) + owners.key();
             }),
@@ -215,6 +215,15 @@ TEST(Key, CanReadItsOwnTalliesAndKeepViews) {
               for (const auto& [best, sum] : own) out.sums[std::string(names.front()) + best] += sum.narrow();
             }),
             R"({"ac":30,"bb":20})");
+}
+
+TEST(Key, ViewsOfRowsInMemoryLastUntilItReturns) {
+  EXPECT_EQ(join([](Sales sales, Owners /*owners*/, auto& out) {
+              std::vector<std::string_view> names;
+              for (auto [its_name, its_amount] : sales.distinct()) names.push_back(its_name);
+              for (const std::string_view each : names) out.sums[each] += 1;
+            }),
+            R"({"a":1,"b":1,"c":1})");
 }
 
 TEST(Key, EveryReadOfThePartialIsRefusedByName) {

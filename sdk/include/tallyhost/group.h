@@ -18,6 +18,19 @@ namespace detail {
   fail_in_function("can read the rows of a Group only once: keep them with `const auto kept = rows.all()`");
 }
 
+// A cell that lasts until the function returns. A string is a view as Text gives it, and no std::string: a view of that
+// would end with the loop over all() or distinct(), where the same line in a loop over the Group is right.
+template <class Cell>
+[[gnu::always_inline]] inline auto lasting(const Cell& cell) {
+  if constexpr (Optional<Cell>) {
+    return cell ? std::optional(lasting(*cell)) : std::nullopt;
+  } else if constexpr (std::is_same_v<Cell, Text>) {
+    return cell.view();
+  } else {
+    return cell;
+  }
+}
+
 // The order of a tally's keys, in which all NaNs are equal.
 struct SortsBefore {
   template <class T>
@@ -94,7 +107,7 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
  public:
   using HashedAs = typename decltype(Key)::Operand;  // An int32 lies where the same int64 does.
   using Reader = detail::GroupReader<Key, Columns...>;
-  using Kept = std::tuple<detail::TypeOf<Columns>...>;  // A row that owns its strings.
+  using Kept = std::tuple<decltype(detail::lasting(std::declval<detail::CellOf<Columns>>()))...>;
 
   explicit Group(Reader& reader) : reader_(reader) {}
 
@@ -137,7 +150,7 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
 
  private:
   [[gnu::always_inline]] static Kept keep(const detail::CellOf<Columns>&... cells) {
-    return Kept(detail::own<detail::TypeOf<Columns>>(cells)...);
+    return {detail::lasting(cells)...};
   }
 
   Reader& reader_;
