@@ -179,7 +179,7 @@ void Execution::gather() {
 // a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
   const bool too_large = error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
-  if (!too_large) return refuse(std::move(error));
+  if (!too_large || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));
   if (!plan_.forecast.empty()) {
     TH_PROBE("forecast_withdrawn");
     set_forecast(plan_, {});

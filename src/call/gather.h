@@ -18,6 +18,8 @@ class Gather final : Waves::Asker {
   ~Gather() override;
 
   std::uint64_t network_bytes() const { return network_bytes_; }
+  // Once it has failed. See Combiner.
+  bool can_never_fit() const { return can_never_fit_; }
 
  private:
   // Shared with the worker that runs the combiner's step.
@@ -57,6 +59,7 @@ class Gather final : Waves::Asker {
   std::optional<SourceWatch> watch_;  // During a shuffle.
   std::uint64_t network_bytes_ = 0;
   std::uint64_t answer_bytes_ = 0;
+  bool can_never_fit_ = false;
 };
 
 }  // namespace th

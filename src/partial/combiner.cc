@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -226,6 +227,10 @@ Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies
     told.retain({});
   }
   return state_->advance();
+}
+
+bool Combiner::can_never_fit() const {
+  return std::ranges::any_of(state_->labelled | std::views::values, &Relabelling::too_large);
 }
 
 Result<Combiner::Step> Combiner::resume(std::span<const Bytes> answers) {

@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kNoLabel("\0", 1);
 // A cache of small copies stays short enough to search.
 constexpr std::size_t kMostCopies = 32;
+constexpr std::uint64_t kBytesPerLine = 5;  // Beside its label and key: where it ends, and a count.
 
 struct Line {
   std::string_view label;
@@ -66,6 +67,12 @@ Result<LabelPiece::Shared> LabelPiece::of(std::shared_ptr<const Tallies> tallies
     if (lines.header.key_kind != abi::KeyKind::bytes) return malformed();
   }
   return std::make_shared<const LabelPiece>(sha256(tallies->bytes()), tallies);
+}
+
+std::uint64_t LabelPiece::size_bytes() const {
+  std::uint64_t total = 0;
+  for (const abi::TallyView& lines : tallies->views()) total += lines.key_bytes.size() + lines.size() * kBytesPerLine;
+  return total;
 }
 
 Result<std::shared_ptr<const Labels>> Labels::of(std::vector<LabelPiece::Shared> pieces, abi::KeyKind kind) {

@@ -18,6 +18,9 @@ struct LabelPiece {
   // From the partial of a reference's stage, which is untrusted.
   static Result<Shared> of(std::shared_ptr<const Tallies> tallies);
 
+  // What it counts against a cap. The sum over all pieces does not depend on how the table is cut.
+  std::uint64_t size_bytes() const;
+
   Digest digest;
   std::shared_ptr<const Tallies> tallies;
 };

@@ -139,6 +139,8 @@ class Combiner {
 
   Result<Step> start(std::span<const std::string_view> replies, std::string_view forecast = {});
   Result<Step> resume(std::span<const Bytes> answers);
+  // After it has failed for a cap: whether it is known that no other set of replies for the same rows would fit.
+  bool can_never_fit() const;
 
  private:
   struct State;

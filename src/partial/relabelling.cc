@@ -14,6 +14,7 @@ Result<bool> Relabelling::plan() {
     // Whether or not any host lacks a piece now, so that a restart cannot make a call fail.
     const std::uint64_t most_bytes = budget_.call_bytes - budget_.call_bytes / 4;
     if (withheld_.piece_bytes > most_bytes) {
+      too_large_ = true;
       return fail(Code::budget, "partial_bytes",
                   "the labels of a TallyVia take {} bytes, and call_bytes has room for {}", withheld_.piece_bytes,
                   most_bytes);
@@ -53,6 +54,7 @@ Bytes Relabelling::question(std::uint32_t source) const {
 
 Result<> Relabelling::take(std::uint32_t source, std::string_view answer) {
   if (answer.empty()) {
+    too_large_ = true;
     return fail(Code::budget, "partial_bytes", "a tally by labels takes more than the cap of {} bytes",
                 budget_.call_bytes);
   }

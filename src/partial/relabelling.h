@@ -21,6 +21,8 @@ class Relabelling {
   Result<bool> plan();
   Bytes question(std::uint32_t source) const;
   Result<> take(std::uint32_t source, std::string_view answer);
+  // Whether it has failed for the size of the table or of the totals, which are the same whoever leads what.
+  bool too_large() const { return too_large_; }
   // Once it has no more questions.
   MergedTally totals() && { return *std::move(totals_); }
 
@@ -31,6 +33,7 @@ class Relabelling {
   abi::Budget budget_;
   Phase phase_ = Phase::start;
   Int128 answered_hosts_ = 0;
+  bool too_large_ = false;
   std::optional<MergedTally> totals_;
   std::map<std::uint32_t, std::vector<Digest>> lacking_;  // By source.
   std::map<Digest, std::optional<Bytes>> borrowed_;

@@ -71,7 +71,7 @@ Result<TallyRows> Withholding::tell(std::uint32_t position, disclosure::Reply& r
   disclosure::Withheld withheld{.tally = position, .keys = tally.size(), .bytes_per_key = bytes_per_key(tally)};
   if (const Labelling* const labelling = labelling_of(position)) {
     withheld.pieces = {labelling->own->digest};
-    withheld.piece_bytes = labelling->own->tallies->bytes().size();
+    withheld.piece_bytes = labelling->own->size_bytes();
     held.hold(*labelling);
     reply.withheld.push_back(std::move(withheld));
     return {};
