@@ -137,3 +137,13 @@ For the same reason it checks a quantile's bracket and rank, which are exact.
 
 Writes to the second table that race calls, two tables whose partition columns have different names, arrays of measures, clusters of more than about ten nodes, tables of more than 100,000 rows, cuts of the network, and pauses
 long enough for an idle cache to end. A call that races a write is checked only if the write has one row; after larger ones, the next calls are.
+
+## Three seeds that failed when the declared rankings were first drawn
+
+| Seed | Symptom | Cause | Mended by |
+|---|---|---|---|
+| 9103 | A `key` stage listed keys that no row had | The drawn service kept `std::string_view`s of cells in a loop over `distinct()`. Those cells were `std::string`s that died with the loop, while the same line in a loop over the `Group` is right | `all()`, `distinct()` and `only()` give views that last until the function returns |
+| 9114, 9135 | A `503` for as long as a node was away | A reference table was over `call_bytes`. With a stand-in leader, the coordinator takes every such refusal for one that may pass | The size of the labels no longer counts headers, so it is the same whoever leads, and its refusal is final |
+
+We first suspected tuple keys, ties and the shuffle, since the first difference was a neighbouring key. The second had control characters in a key, which only freed memory explains.
+Strictly, the service was at fault. But a rule with an exception that the compiler does not report is a trap, so we changed the SDK and left the test as it was.
