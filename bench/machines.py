@@ -1,7 +1,8 @@
 """Runs the benchmark on separate machines. Give every machine the same command, and each does its own part of the step.
 
 Steps:
-  start    hosts and gateways start their node, and drivers form the cluster; all begin to sample their CPU
+  start    hosts and gateways start their node; all begin to sample their CPU
+  form     forms the cluster, and gives every machine its token
   load     the machines of --load-from each load a part of the ledger, and the first driver deploys the risk service
   run      each driver offers calls, and the first one also writes
   goodput  the first driver searches for the goodput
@@ -50,7 +51,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
     )
-    parser.add_argument("step", choices=["start", "load", "run", "goodput", "stop", "report"])
+    parser.add_argument("step", choices=["start", "form", "load", "run", "goodput", "stop", "report"])
     for role in ROLES:
         parser.add_argument(f"--{role}", nargs="+", default=[], metavar="NAME")
     parser.add_argument("--me", default=socket.gethostname(), help="this machine's name (default: its host name)")
@@ -136,9 +137,7 @@ class Machine:
         os.umask(0o077)
         shutil.copyfile(self.args.secret_file, self.secret)
         self.spawn("sampler", [sys.executable, __file__, *sys.argv[1:], "--sampler"])
-        if self.role == "drivers":
-            self.form()
-        else:
+        if self.role != "drivers":
             self.start_node()
 
     def start_node(self) -> None:
@@ -155,11 +154,11 @@ class Machine:
             raise SystemExit((self.args.out / "node.log").read_text()[-1000:])
 
     def form(self) -> None:
-        """Forming again changes nothing and prints the same token, which is how every machine gets it."""
+        """Until the cluster is used, forming it again prints the same token, which is how every machine gets it."""
+        os.umask(0o077)
         shape = ["--nodes", len(self.nodes), "--partitions", self.args.partitions, "--secret-file", self.secret]
         self.token.write_bytes(keep_trying(lambda: self.tallyhost("cluster", "init", *shape)))
         if self.is_first_driver:
-            keep_trying(lambda: self.request("PUT", STATE_TABLE, STATE_SCHEMA))
             print(f"formed {len(self.nodes)} nodes; the admin token is in {self.token}")
 
     def tallybench(self, command: str, role: str, *options: object) -> None:
@@ -179,9 +178,8 @@ class Machine:
         loaders: list[str] = getattr(self.args, self.args.load_from)
         if self.args.me not in loaders and not self.is_first_driver:
             return
-        if not self.token.exists():
-            os.umask(0o077)
-            self.form()
+        if self.is_first_driver:
+            keep_trying(lambda: self.request("PUT", STATE_TABLE, STATE_SCHEMA))
         part = loaders.index(self.args.me) if self.args.me in loaders else len(loaders)
         self.tallybench("load", self.args.load_through, "--in-step", "--part", f"{part}/{len(loaders)}")
         if self.is_first_driver:
@@ -288,7 +286,7 @@ def main() -> None:
     machine = Machine(args, options)
     if args.sampler:
         machine.sample()
-    elif args.step in ("start", "load", "stop") or machine.role == "drivers":
+    elif args.step in ("start", "form", "load", "stop") or machine.role == "drivers":
         getattr(machine, args.step)()
 
 
