@@ -47,15 +47,38 @@ The grown load is all parsing in the command. Hashing the keys costs it about 0.
 - A path seemed to name one file for the length of a load. The seeded test rotated it in between, in 4 seeds of 24, and the new file was read up to the old one's size. The check now reads the file that was measured, and later passes must meet its checksums.
 - The claims could not all go. Whether an old log entry stored its rows rests on them, so `partition/old_claims` stays. They also tell the repeat of a body from 0.4.0 to 0.6.0, which keeps its old numbers.
 
+## A second reading
+
+Another model read `source_plan` and `checked_file` for lost and doubled rows, and found one kind of fault with three ways in. The record knew a file by its rows alone. So a file that was unchanged or grown, but *read* otherwise,
+looked like a new one under the old name, and a job with a standing `--if-changed=rotated` stored all of it again. The reading changed when `--last-line=skip` left out a line that an earlier load had taken, when a line that was
+taken unfinished was finished, and when a new column let in a row that `follow --rejects` had set aside. New zone rules would do the same. Noting each such cause in the record would miss the next one.
+So the record now has the size and CRC of the file, and one that still begins with those bytes is never rotated. A CRC can be extended, so a follower reads only the new bytes. A sample of the first and last 4 KiB would be cheaper, but would
+refuse a file with a key whose middle was corrected.
+
+**Old tables with a key** took any file at first, since the key seemed to decide. But a key is only what the options make of the text, and 0.6.0's probes for old readings had gone. Such a table now needs the same adoption as one without.
+The user's word alone was not enough: a grown file may need `--timezone` for its new rows, the refusal says so, and adopting with that option records a reading that never was. So `adopt` checks each key against the table, through the pages of `export`.
+
+## Half a last line
+
+A file `k,v⏎1,12` whose writer has closed it may be finished, or the start of `1,1252`. Editors and `"\n".join` save the first kind all the time, and a writer that has crashed leaves the same bytes, times and locks for ever.
+
+| Tried in thought | Fails because |
+|---|---|
+| Refuse a last line without a line end in a file that has changed lately, as tables without a key do | It refuses most files that a user has just saved, and passes the crashed writer's after ten minutes |
+| The same only if the last column is in the key | The same, for tables of links |
+| Wait until the file has been quiet | Any wait is shorter than some writer's pause |
+| Delete the half row when the line is finished | `1,12` may be a right row of another file, or the user may have edited `12` into `1252` |
+
+So the half is stored, and what can be decided is decided later. When the line is finished, a half value is a conflict, or is replaced. A half *key* used to stay unnoticed beside the whole one. The record now notes that the file ended within a row, and the next load names that row.
+
 ## What is left
 
 | Case | Why |
 |---|---|
 | A file with a new name and a new first row is new, even if it repeats stored rows or is a copy that is read under other options | Another till's export can have the same bytes |
 | A load that was cut short and is finished over a day later stores again those rows beyond its position that were erased meanwhile | The partitions' notes have ended |
-| In a table with a key, a file has no record until this release loads it. If that first load reads its keys otherwise than an earlier release did, it stores them again | The table is the same as if the old rows had come from another file |
 | A body without a key that a release before 0.4.0 stored, or whose first row has gone, is stored again if it is sent after the upgrade | It has no claim |
 | If the partition with the records goes on from an older disk, the files that it forgot are new | Their records were acknowledged writes, and went with the others |
-| A CSV file whose writer has closed it in the middle of its last value is taken whole in a table with a key, and in any table after ten minutes | A finished file has the same bytes, and waiting does not tell them apart. The next load is refused as a conflict or an edit, unless the value is in the key |
+| A CSV file whose writer has closed it in the middle of its last value is taken whole in a table with a key, and in any table after ten minutes | A finished file has the same bytes, and waiting does not tell them apart. See [below](#half-a-last-line) |
 | A row with the header's names in another order needs `--headers=keep` | Two exports that were joined have the same bytes |
 | Each load reads two columns of all of its table's records | It was not timed beyond 1,010 records |

@@ -1,5 +1,6 @@
 #include "cli/json_client.h"
 #include "cli/load/source_plan.h"
+#include "cli/load/stored_keys.h"
 #include "cli/printing.h"
 
 namespace th {
@@ -12,6 +13,7 @@ struct SourceOptions {
   load::Reading reading;
   std::uint64_t rows = 0;  // Zero for all.
   bool none = false;
+  bool some_gone = false;
   bool json = false;
 };
 
@@ -61,13 +63,32 @@ Result<> forget(const SourceOptions& options) {
 }
 
 Result<SourceRecord> adopted(const load::NamedFile& named, std::uint64_t rows) {
-  SourceRecord record{named.name, load::new_ticket()};
+  SourceRecord record{named.name, named.file.numbered() ? load::new_ticket() : SourceTicket()};
   named.file.describe(record);
   const std::optional<RowRun> start = TH_TRY(named.file.start(rows > 0 ? rows : record.rows, record.columns));
   if (!start) return fail(Code::bad_request, "usage", "{} has only {} rows", named.file.path(), record.rows);
+  if (start->rows < record.rows) record.bytes = {};
   record.hash = start->hash;
   record.rows = record.position = record.adopted_rows = start->rows;
   return record;
+}
+
+// The keys that a file's rows get now must be the stored ones, or its next load would store those rows again.
+Result<> check_keys(Client& client, const load::RemoteTable& table, std::span<const load::FileStart> starts) {
+  const std::vector<load::UnstoredRows> unstored = TH_TRY(find_unstored(client, table, starts));
+  for (std::size_t at = 0; at < starts.size(); ++at) {
+    const auto [count, first] = unstored[at];
+    if (count == 0) continue;
+    const bool may_have_grown = first > 1 && first + count - 1 == starts[at].rows;
+    return starts[at].file->explain(
+        {Code::conflict, "ambiguous_source",
+         fmt::format("{} of its {} rows, from row {} on, have keys that the table lacks. If the earlier release read "
+                     "them otherwise, give the options that read them so. {}If they have been deleted or have expired, "
+                     "give --some-gone. Nothing was adopted",
+                     count, starts[at].rows, first,
+                     may_have_grown ? fmt::format("If the file has grown, give --rows={}. ", first - 1) : "")});
+  }
+  return {};
 }
 
 Result<> adopt(const SourceOptions& options) {
@@ -77,24 +98,24 @@ Result<> adopt(const SourceOptions& options) {
     return fail(Code::bad_request, "usage", "--rows and --source are for one file, so adopt each by itself");
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
-  if (!numbering_columns(table.schema())) {
-    fmt::print("Table {} has a key, so there is nothing to adopt.\n", options.table);
-    return {};
-  }
+  const std::vector<load::NamedFile> files =
+      TH_TRY(check_files(client, table, options.reading, options.names, load::UnknownFiles::allow));
+  std::vector<load::FileStart> keyed;
   std::vector<SourceChange> changes;
   std::string report;
-  for (const load::NamedFile& named :
-       TH_TRY(check_files(client, table, options.reading, options.names, load::UnknownFiles::allow))) {
+  for (const load::NamedFile& named : files) {
     // Until a load has gone on from it, an adoption can be put right by another.
     const bool in_use = named.earlier && named.earlier->rows > named.earlier->adopted_rows;
-    if (in_use || !named.file.numbered()) {
-      report += fmt::format("{}: {}\n", named.name, in_use ? "has a record already" : "has no rows without a key");
+    if (in_use || named.file.rows() == 0) {
+      report += fmt::format("{}: {}\n", named.name, in_use ? "has a record already" : "has no rows");
       continue;
     }
     const SourceRecord record = TH_TRY(adopted(named, options.rows));
     changes.push_back({named.earlier, record});
+    if (!record.numbers_rows() && !options.some_gone) keyed.push_back({&named.file, record.rows});
     report += fmt::format("{}: its first {} rows count as loaded\n", named.name, record.rows);
   }
+  TH_TRY(check_keys(client, table, keyed));
   changes.push_back({.wanted = SourceRecord{std::string(kAdoptionMark)}});
   TH_TRY(table.change_sources(client, changes));
   fmt::print("{}Table {} takes any other file for a new one.\n", report, options.table);
@@ -121,6 +142,7 @@ void add_source_command(CLI::App& app) {
   taking.add_flag("--none", options->none, "None of the table's files will be loaded again");
   taking.add_option("--rows", options->rows, "How many rows were loaded, if the file has grown since")
       ->check(CLI::PositiveNumber);
+  taking.add_flag("--some-gone", options->some_gone, "Rows whose keys the table lacks were deleted or have expired");
   taking.add_option("--format", options->reading.format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
   options->reading.file.add_flags(taking);

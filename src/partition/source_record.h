@@ -47,6 +47,16 @@ struct FeedState {
 };
 using FeedStates = std::map<std::string, FeedState>;  // By name.
 
+// The bytes from which a file's rows were read. A file that still begins with them has not been replaced, even if they
+// now give other rows.
+struct FileBytes {
+  std::uint64_t size_bytes = 0;  // Zero if they are not known.
+  std::uint32_t crc = 0;
+  bool ends_in_a_row = false;  // Its last row had no line end, and so may have been half of one.
+
+  bool operator==(const FileBytes&) const = default;
+};
+
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
 struct SourceRecord {
   std::string name;
@@ -65,6 +75,7 @@ struct SourceRecord {
   std::optional<std::string> copy_of;
   std::uint64_t inode = 0;        // Of a followed file whose rows have keys. It is known by that after a rotation.
   std::optional<FeedState> feed;  // If set, it has only a name and a ticket beside this.
+  FileBytes bytes;
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }

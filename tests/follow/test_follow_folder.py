@@ -81,6 +81,21 @@ def test_a_file_that_could_be_two_things_stops_it(cluster: Cluster, tmp_path: Pa
     assert stored(cluster, table) == [(1, 1, 1)]
 
 
+def test_a_rejected_row_that_a_new_column_lets_in_doubles_no_other(cluster: Cluster, tmp_path: Path) -> None:
+    table, folder = create(cluster, NUMBERED), tmp_path / "in"
+    folder.mkdir()
+    rows = [as_object((1, 1, 1)), {**as_object((2, 1, 1)), "note": "new"}, as_object((3, 1, 1))]
+    (folder / "a.ndjson").write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+    flags = ("--rejects", tmp_path / "rejects", "--if-changed=rotated")
+    with following(cluster, table, folder, *flags) as follower:
+        await_a_look(cluster, table, follower)
+    note = {"name": "note", "type": "string", "nullable": True}
+    cluster.create_table(table, {**NUMBERED, "columns": [*NUMBERED["columns"], note]})
+    with following(cluster, table, folder, *flags) as follower:
+        assert "rows that were rejected" in follower.failure()
+    assert [row[0] for row in stored(cluster, table)] == [1, 3]
+
+
 def test_bad_rows_are_set_aside_with_their_lines(cluster: Cluster, tmp_path: Path) -> None:
     table, folder, rejects = create(cluster, NUMBERED), tmp_path / "in", tmp_path / "rejects"
     folder.mkdir()

@@ -25,6 +25,8 @@ from tills import (
     write,
 )
 
+PADDED = '"k", "item"\n2, tea\n2, bun\n'
+
 
 @pytest.fixture(params=["data", "backup"])
 def upgraded(request: pytest.FixtureRequest, start_cluster: StartCluster, tmp_path: Path) -> Cluster:
@@ -50,7 +52,6 @@ def test_no_file_is_loaded_until_the_old_ones_are_adopted(upgraded: Cluster, tmp
     first, second = write(tmp_path / "a.csv", TILL_A + "1,bun\n"), write(tmp_path / "b.csv", TILL_B)
     upgraded.create_table("tills", schema("note"))
     assert "source adopt tills" in refusal(upgraded, "tills", first)
-    assert load(upgraded, "keyed", first) == (1, 3)
     assert upgraded.cli("source", "adopt", "tills", first, "--rows=5", check=False).returncode == 2
     assert "first 4 rows" in upgraded.cli("source", "adopt", "tills", first, second).stdout
     assert "first 3 rows" in upgraded.cli("source", "adopt", "tills", first, "--rows=3").stdout
@@ -69,6 +70,33 @@ def test_the_user_may_say_that_no_old_file_comes_again(upgraded: Cluster, tmp_pa
     assert sources(upgraded, "tills") == {"a.csv": (3, 3)} and len(stored(upgraded, "tills")) == 8
     upgraded.create_table("later", schema())
     assert load(upgraded, "later", tmp_path / "a.csv") == (3, 0)
+
+
+def test_a_table_with_a_key_adopts_a_file_only_as_it_was_read(upgraded: Cluster, tmp_path: Path) -> None:
+    def refused_adoption(*arguments: object) -> str:
+        done = upgraded.cli("source", "adopt", "keyed", *arguments, check=False)
+        assert done.returncode == 1 and "source adopt keyed" in refusal(upgraded, "keyed", file)
+        return done.stderr
+
+    # Today's reading trims these keys.
+    post(upgraded, "keyed", PADDED, "?spaces=untrimmed").ok()
+    file, as_then = write(tmp_path / "a.csv", PADDED + "2, jam\n"), "--spaces=untrimmed"
+    assert "source adopt keyed" in refusal(upgraded, "keyed", file, "--on-conflict=update")
+    assert "3 of its 3 rows, from row 1 on" in refused_adoption(file)
+    assert "give --rows=2" in refused_adoption(file, as_then)
+    upgraded.cli("source", "adopt", "keyed", file, as_then, "--rows=2")
+    assert f"under other options ({as_then})" in refusal(upgraded, "keyed", file)
+    assert load(upgraded, "keyed", file, as_then) == (1, 2)
+    assert items(upgraded, "keyed", 2) == [" bun", " jam", " tea"]
+
+
+def test_a_table_with_a_key_adopts_a_file_whose_rows_have_gone_on_request(upgraded: Cluster, tmp_path: Path) -> None:
+    file = write(tmp_path / "a.csv", TILL_A)
+    assert "first 3 rows" in upgraded.cli("source", "adopt", "keyed", file).stdout
+    erase(upgraded, "keyed", 1)
+    assert "--some-gone" in upgraded.cli("source", "adopt", "keyed", file, check=False).stderr
+    upgraded.cli("source", "adopt", "keyed", file, "--some-gone")
+    assert load(upgraded, "keyed", write(file, TILL_A + "1,bun\n")) == (3, 1)
 
 
 def test_an_old_body_is_not_stored_again_whether_or_not_it_has_grown(upgraded: Cluster) -> None:

@@ -60,7 +60,8 @@ Result<CheckedFile> CheckedFile::check(const Schema& schema, const Reading& read
 
 Result<CheckedFile> CheckedFile::check_rest() const {
   const auto snapshot = std::make_shared<Snapshot>(TH_TRY(Snapshot::take(path())));
-  if (!end_.mark || !TH_TRY(snapshot->skip_to(*end_.mark))) return changed();
+  if (!end_.mark || snapshot->size_bytes() < bytes_.size_bytes || !TH_TRY(snapshot->skip_to(*end_.mark)))
+    return changed();
   CheckedFile rest = *this;
   rest.snapshot_ = snapshot;
   rest.pieces_.clear();
@@ -104,6 +105,7 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
     return bad_piece;
   };
   const auto take = [&](Piece piece) {
+    bytes_.ends_in_a_row = format_ == Format::csv && !piece.body.ends_with('\n') && !piece.body.ends_with('\r');
     surveys.push_back(std::async(std::launch::async, [this, piece = std::move(piece)]() mutable {
       return survey_piece(std::move(piece), kMaxColumns, UINT64_MAX);
     }));
@@ -114,6 +116,8 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
   TH_TRY(take_until(0));
   TH_TRY(was_cut);
   TH_TRY(reading_.file.allow_from_folders(whole_.from_folders));
+  bytes_.crc = TH_TRY(snapshot_->extend_crc(bytes_.crc, bytes_.size_bytes, snapshot_->size_bytes()));
+  bytes_.size_bytes = snapshot_->size_bytes();
   return whole_.verdict();
 }
 
@@ -223,6 +227,29 @@ Result<bool> CheckedFile::needs_options_of(const SourceRecord& source) const {
   return as_before.begins_with(source);
 }
 
+Result<bool> CheckedFile::has_bytes_of(const SourceRecord& source) const {
+  if (source.bytes.size_bytes == 0 || source.bytes.size_bytes > bytes_.size_bytes) return false;
+  const Result<bool> has_them = [&]() -> Result<bool> {
+    const std::uint32_t crc = TH_TRY(snapshot_->extend_crc(0, 0, source.bytes.size_bytes));
+    // Another file may have taken the name.
+    if (TH_TRY(snapshot_->extend_crc(crc, source.bytes.size_bytes, bytes_.size_bytes)) != bytes_.crc) return changed();
+    return crc == source.bytes.crc;
+  }();
+  return has_them ? has_them : explain(has_them.error());
+}
+
+Result<> CheckedFile::visit(std::uint64_t rows, RowSink sink) const {
+  RowSink first_ones = [&](const ReadRow& row) {
+    if (rows == 0) return;
+    --rows;
+    sink(row);
+  };
+  return send(0, [&](const Part& part) -> Result<> {
+    if (rows > 0) std::ignore = TH_TRY(survey_rows(*schema_, format_, options_, part.body, first_ones));
+    return {};
+  });
+}
+
 std::uint64_t CheckedFile::first_row(std::size_t columns) const {
   return first_row_.at(std::min(columns, schema_->columns.size()));
 }
@@ -242,6 +269,7 @@ void CheckedFile::describe(SourceRecord& source) const {
   source.rows = run_.rows;
   source.hash = run_.hash;
   source.half_numbered = whole_.half_numbered;
+  source.bytes = bytes_;
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {

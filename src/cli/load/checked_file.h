@@ -56,6 +56,10 @@ class CheckedFile {
   Result<bool> begins_with(const SourceRecord& source) const;
   // Whether it does so only if it is read with the source's options.
   Result<bool> needs_options_of(const SourceRecord& source) const;
+  // Whether it begins with the very bytes from which the source's rows were read.
+  Result<bool> has_bytes_of(const SourceRecord& source) const;
+  // Gives each of its first rows again. Not after check_rest().
+  Result<> visit(std::uint64_t rows, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
   void describe(SourceRecord& source) const;
 
@@ -121,6 +125,7 @@ class CheckedFile {
   std::vector<std::uint64_t> first_row_;  // By the number of columns, from none to all.
   RowRun likely_start_;
   RowRun run_;
+  FileBytes bytes_;
   std::vector<BadRow> bad_rows_;
   End end_;
   // What lies before the snapshot, after check_rest().

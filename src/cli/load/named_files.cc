@@ -34,7 +34,7 @@ std::string make_up_name() {
 
 std::unexpected<Error> needs_adoption(const RemoteTable& table) {
   return fail(Code::conflict, "unknown_files",
-              "table {0} is from a release that kept no record of its files, so a file that it holds would be stored "
+              "table {0} is from a release that kept no record of its files, so a file that it holds could be stored "
               "twice. Say once which files it holds, with `tallyhost source adopt {0} FILE...`, or run `tallyhost "
               "source adopt {0} --none` if none of them will be loaded again. Nothing was stored",
               table.name());
@@ -64,7 +64,7 @@ Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& ta
         check ? TH_TRY(check(paths[at], earlier))
               : TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
     if (!file) continue;
-    if (refuses && file->numbered()) return needs_adoption(table);
+    if (refuses && file->rows() > 0) return needs_adoption(table);
     files.push_back({*std::move(file), names[at], made_up[at], earlier});
   }
   return files;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
+#include <zlib.h>
 
 #include <csignal>
 #include <ctime>
@@ -93,9 +94,28 @@ Result<std::uint64_t> Snapshot::sum_before(std::int64_t byte) const {
   return checksum(bytes);
 }
 
-Result<Input> Snapshot::open(const Schema* table, ParquetOptions parquet) const {
+Result<Descriptor> Snapshot::descriptor() const {
   Descriptor file = kept_ ? Descriptor(fcntl(kept_.get(), F_DUPFD_CLOEXEC, 0)) : TH_TRY(open_path(path_));
   if (!file) return system_failure("open", "it", errno);
+  return file;
+}
+
+Result<std::uint32_t> Snapshot::extend_crc(std::uint32_t crc, std::uint64_t begin, std::uint64_t end) const {
+  const Descriptor file = TH_TRY(descriptor());
+  std::vector<Bytef> buffer(std::min<std::uint64_t>(end - begin, 256_KiB));
+  while (begin < end) {
+    const ssize_t size = TEMP_FAILURE_RETRY(
+        pread(file.get(), buffer.data(), std::min(buffer.size(), end - begin), static_cast<off_t>(begin)));
+    if (size < 0) return system_failure("read", "it", errno);
+    if (size == 0) break;
+    crc = static_cast<std::uint32_t>(crc32_z(crc, buffer.data(), static_cast<std::size_t>(size)));
+    begin += static_cast<std::uint64_t>(size);
+  }
+  return crc;
+}
+
+Result<Input> Snapshot::open(const Schema* table, ParquetOptions parquet) const {
+  Descriptor file = TH_TRY(descriptor());
   if (start_) return open_rest(std::move(file), start_->opening, start_->byte, size_bytes_);
   return open_start(std::move(file), size_bytes_, path_, table, parquet);
 }

@@ -21,6 +21,10 @@ class Snapshot {
   // From now on it is only what follows the mark. False if the file is no longer the same just before that.
   Result<bool> skip_to(const Mark& mark);
 
+  // The CRC-32 of its bytes before `end`, as far as it still has them, given that of those before `begin`.
+  Result<std::uint32_t> extend_crc(std::uint32_t crc, std::uint64_t begin, std::uint64_t end) const;
+  std::uint64_t size_bytes() const { return static_cast<std::uint64_t>(size_bytes_); }
+
   Result<Input> open(const Schema* table, ParquetOptions parquet) const;
   // Closes the file if its path can be opened again, since a load may have more files than descriptors. From then on,
   // open() may give another file that has taken the name, which the caller must notice.
@@ -38,6 +42,7 @@ class Snapshot {
   bool may_go_on() const { return may_go_on_; }
 
  private:
+  Result<Descriptor> descriptor() const;
   Result<std::uint64_t> sum_before(std::int64_t byte) const;
 
   std::string path_;

@@ -38,7 +38,8 @@ SourceRecord as_copy(SourceRecord source, std::string name) {
           .rows = source.rows,
           .hash = source.hash,
           .position = source.rows,
-          .copy_of = std::move(source.name)};
+          .copy_of = std::move(source.name),
+          .bytes = source.bytes};
 }
 
 template <class Choice>
@@ -108,6 +109,13 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
                   "twice. Delete them first, with `tallyhost table delete --rows` and the file and options of that "
                   "time. If they are gone or may stay, run `tallyhost source forget` for {}",
                   before.rows, spell_options(before.options), shell_word(before.name));
+  }
+  if (before.bytes.ends_in_a_row && record.rows >= before.rows && !TH_TRY(named.file.begins_with(before)) &&
+      TH_TRY(named.file.has_bytes_of(before))) {
+    return refuse(named,
+                  "its row {} was loaded before its writer had finished the line, and is stored under half of its key. "
+                  "Delete that row, and run `tallyhost source forget` for {}",
+                  before.rows, shell_word(before.name));
   }
   if (choices_.follows) {
     TH_TRY(resume_keyed(named, before, record));
@@ -183,6 +191,15 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
         "its first {} rows were loaded under other options ({}), and now read otherwise. Give those options, or "
         "give --if-changed=edited to replace the stored rows",
         known.rows, spell_options(known.options));
+  }
+  if (TH_TRY(file.has_bytes_of(known))) {
+    return refuse(named,
+                  "it begins with the bytes that were loaded, but they no longer give the same {} rows, {}. Give "
+                  "--if-changed=edited to replace the stored rows",
+                  known.rows,
+                  !known.bytes.ends_in_a_row ? "as when the table now takes rows that were rejected"
+                  : file.rows() < known.rows ? "as the last line was taken whole, and --last-line=skip leaves it out"
+                                             : "as the last line was taken before its writer had finished it");
   }
   if (choices_.if_changed == IfChanged::refuse) {
     return refuse(

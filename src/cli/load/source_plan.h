@@ -30,7 +30,8 @@ struct Choices {
 // A copy's name gets a record too, so that each file is compared with what that very name last held. A source that a
 // copy has outgrown leaves its name, where such a record stays.
 //
-// That is for rows without a key. A file whose rows have one is refused only if new options would change their keys.
+// A file that begins with the loaded bytes is never rotated. All that is for rows without a key. A file whose rows have
+// one is refused only if its loaded rows would get other keys, by new options or as the last one was unfinished.
 class SourcePlan {
  public:
   // Takes what find_related() gave.

@@ -47,7 +47,7 @@ RowHasher::RowHasher(const Schema& schema, std::size_t columns) {
   spelled_.resize(of_values_.size() * (1 + sizeof(std::uint64_t)));
 }
 
-void RowHasher::add(const ReadRow& row) {
+std::uint64_t RowHasher::hash_of(const ReadRow& row) {
   std::size_t size = 0;
   for (const std::uint8_t at : row.numbered ? of_values_ : of_keys_) {
     if (std::holds_alternative<std::monostate>(row.as_read[at])) continue;
@@ -56,7 +56,11 @@ void RowHasher::add(const ReadRow& row) {
     std::memcpy(&spelled_[size + 1], &word, sizeof word);
     size += 1 + sizeof word;
   }
-  run_ = {run_.rows + 1, multiply_add(run_.hash, kBase, checksum({spelled_.data(), size}) % kPrime)};
+  return checksum({spelled_.data(), size});
+}
+
+void RowHasher::add(const ReadRow& row) {
+  run_ = {run_.rows + 1, multiply_add(run_.hash, kBase, hash_of(row) % kPrime)};
 }
 
 }  // namespace th

@@ -21,6 +21,7 @@ class RowHasher {
   // Only the first `columns` count, so that a column which the table has gained changes no earlier hash.
   RowHasher(const Schema& schema, std::size_t columns);
 
+  std::uint64_t hash_of(const ReadRow& row);
   void add(const ReadRow& row);
   const RowRun& run() const { return run_; }
 
