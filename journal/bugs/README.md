@@ -413,6 +413,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
+- [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)

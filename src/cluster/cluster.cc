@@ -104,6 +104,7 @@ void Cluster::on_stocktaking(std::function<Stock()> take) { parts_->steward.on_s
 void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
   parts_->steward.on_coming_partitions(std::move(prepare));
 }
+void Cluster::on_warmth(Fn<bool(PartitionId)> is_warm) { parts_->steward.on_warmth(std::move(is_warm)); }
 void Cluster::step_aside(Task done) {
   parts_->restarts.note_stop();
   parts_->steward.step_aside(std::move(done));

@@ -70,6 +70,8 @@ class Cluster {
   void on_stocktaking(std::function<Stock()> take);
   // `prepare` is told again and again of the partitions that this node is about to lead, and returns whether to wait.
   void on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare);
+  // `is_warm` says whether this node could lead the partition now at the usual cost.
+  void on_warmth(Fn<bool(PartitionId)> is_warm);
   // `fill_in` adds what higher modules know to this node's report.
   void on_inspection(Fn<void(NodeReport&)> fill_in);
   // Hands over every leadership before a stop, and calls `done` within a few seconds.

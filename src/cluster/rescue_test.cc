@@ -199,6 +199,43 @@ TEST(Rescue, ACopyOfItsSurvivorWaitsForTheNewDisks) {
   EXPECT_EQ(bed.copies_of("together"), 3 * kPartitions);
 }
 
+// The copy is made while the groups are on their way to nodes 4 and 5, which fail before they have any. Their disks are
+// sound, and know no more than the copy does.
+TEST(Rescue, ACopyOfAnOnlyVoterIsNotVouchedForByNodesThatNeverGotItsGroups) {
+  for (const bool is_survivor : {false, true}) {
+    TestBed bed;
+    bed.seeds = {1};
+    ASSERT_TRUE(bed.start(is_survivor ? 3 : 1, kPartitions));
+    if (is_survivor) {
+      for (const std::uint32_t id : {2U, 3U}) bed.host(id).power_loss();
+      ASSERT_TRUE(declare(bed, 1, 2, 3));
+      ASSERT_TRUE(declare(bed, 1, 3, 2));
+    }
+    bed.world.net().intercept([](const fake::Packet& packet) {
+      return packet.kind() == replica::Batch::kKind.number ? fake::Verdict::drop : fake::Verdict::deliver;
+    });
+    bed.boot(4, 5);
+    ASSERT_TRUE(bed.eventually([&] { return contains(bed.catalog(1).holders(kCatalogGroup), NodeId(5)); }));
+    bed.world.run_for(2s);
+    for (const std::uint32_t id : {1U, 4U, 5U}) bed.host(id).crash();
+    const fake::Disk::Image copy = bed.host(1).disk().copy();
+    bed.world.net().intercept(nullptr);
+    for (const std::uint32_t id : {1U, 6U, 7U}) bed.boot(id);
+    bed.world.run_for(bed.world.limits().replace_absent_after);
+    ASSERT_TRUE(bed.settle());
+    ASSERT_TRUE(bed.write_everywhere(1, "later"));
+
+    for (const std::uint32_t id : {1U, 6U, 7U}) bed.host(id).power_loss();
+    bed.host(1).disk().restore(copy);
+    for (const std::uint32_t id : {1U, 4U, 5U}) bed.boot(id);
+    ASSERT_FALSE(bed.eventually([&] { return bed.led_by(1) != 0; }, 30s)) << is_survivor;
+    EXPECT_TRUE(bed.replicas(1).status(kCatalogGroup)->awaits_word);
+    bed.boot(6, 7);
+    ASSERT_TRUE(bed.settle());
+    EXPECT_EQ(bed.copies_of("later"), 3 * kPartitions);
+  }
+}
+
 // Only the partitions that both disks held are rescued, and the disk hears of that late.
 TEST(Rescue, IsNotTakenBackByALostDiskThatBoots) {
   for (const Duration pause : {0s, 10s}) {

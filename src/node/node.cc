@@ -105,6 +105,7 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
+  parts_->cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &parts_->shard_host.keeper()));
   parts_->cluster.on_coming_partitions(std::bind_front(&slices::Keeper::prepare_to_lead, &parts_->shard_host.keeper()));
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report();

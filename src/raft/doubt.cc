@@ -90,7 +90,13 @@ std::vector<Member> Doubt::to_ask(const Roster& roster) const {
 }
 
 bool Doubt::round_is_complete(const Roster& roster) const {
-  return awaited(roster).empty() && (working_leader() || (roster.heard && !named_members().empty()));
+  return awaited(roster).empty() &&
+         (working_leader() || (roster.heard && !named_members().empty() && !awaits_word(roster)));
+}
+
+bool Doubt::awaits_word(const Roster& roster) const {
+  const std::vector<Member>& voters = newest_settled().members.voters;
+  return roster.are_too_few && !voters.empty() && roster.are_too_few(voters);
 }
 
 bool Doubt::all_answered_before(const Roster& roster) const {

@@ -38,6 +38,9 @@ class Doubt {
   // Whom to ask now. Those who have answered are asked again while a working leader could shorten the wait.
   std::vector<Member> to_ask(const Roster& roster) const;
   bool round_is_complete(const Roster& roster) const;
+  // Whether the answers cannot end the doubt. Learners and holders do not count: voters go on without them, so one that
+  // has slept since knows no more than an old disk.
+  bool awaits_word(const Roster& roster) const;
   // If not, a complete round must be followed by another.
   bool all_answered_before(const Roster& roster) const;
   void begin_round(std::uint64_t nonce);

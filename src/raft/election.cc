@@ -105,11 +105,18 @@ void Raft::seek_pre_votes() {
   }
 }
 
-// Two equal replicas that start together would split the vote, so the one listed first stands. Only on its first try:
-// it may be unable to win.
+std::vector<Member> Raft::line_of_succession() const {
+  std::vector<Member> line = members().voters;
+  std::ranges::stable_sort(line, {}, [this](Member voter) { return std::ranges::find(roster_.holders, voter); });
+  return line;
+}
+
+// Two equal replicas that start together would split the vote, so the first in line stands. Only on its first try: it
+// may be unable to win.
 bool Raft::yields_to(Member rival, Position last) const {
   if (role_ != Role::pre_candidate || tries_ > 1 || last > log_.last()) return true;
-  return std::ranges::find(members().voters, rival) < std::ranges::find(members().voters, self_);
+  const std::vector<Member> line = line_of_succession();
+  return std::ranges::find(line, rival) < std::ranges::find(line, self_);
 }
 
 // A spare follower is often behind. When it is the first to stand, the next need not wait for its own turn.

@@ -90,6 +90,8 @@ class Raft {
   void campaign();
   void resign();
   Pause take_pause() { return std::exchange(pause_, Pause::none); }
+  // The voters in the order in which they should lead: the catalog's, and then that of the log.
+  std::vector<Member> line_of_succession() const;
   // Hands over once `to` has every entry and all are committed. The owner proposes nothing meanwhile.
   void begin_transfer(Member to);
   void cancel_transfer() { successor_ = {}; }
@@ -103,6 +105,7 @@ class Raft {
   void ask_if_removed(const std::vector<Member>& others);
   const Roster& roster() const { return roster_; }
   std::vector<Member> awaited() const;
+  bool awaits_word() const { return doubt_ && doubt_->awaits_word(roster_); }
   // The disks that one command has yet to name together, if the group can go on only without them.
   std::set<Member> undeclared() const;
   // The lost voters that this leader has gone on without. The owner must never listen to them again.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -102,6 +103,8 @@ struct Roster {
   std::vector<Member> given_up;  // Those of them without which the group may go on, though no quorum is left.
   std::vector<std::vector<Member>> declarations;  // What single commands of the operator have declared lost.
   std::vector<Member> replaced;                   // The earlier disks of the holders' nodes, oldest first.
+  // Whether these voters are so few that all may be on old disks, and nothing has vouched for this one. May be null.
+  std::function<bool(const std::vector<Member>&)> are_too_few;
 
   bool is_stranger(Member member) const { return !holders.empty() && std::ranges::count(holders, member) == 0; }
   bool is_lost(Member member) const { return std::ranges::count(lost, member) != 0; }

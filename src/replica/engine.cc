@@ -68,13 +68,16 @@ Replica& Replicas::Parts::create(GroupId group) {
 }
 
 raft::Roster Replicas::Parts::roster_of(GroupId group) {
-  return {.heard = directory.heard && !awaits_word(group),
+  return {.heard = directory.heard,
           .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
           .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
           .lost = lost,
           .given_up = forfeits.of(group),
           .declarations = forfeits.declarations_for(group),
-          .replaced = directory.replaced && !lost.empty() ? directory.replaced(group) : std::vector<Member>()};
+          .replaced = directory.replaced && !lost.empty() ? directory.replaced(group) : std::vector<Member>(),
+          .are_too_few = [this, group](const std::vector<Member>& voters) {
+            return directory.are_too_few && directory.are_too_few(group, voters);
+          }};
 }
 
 void Replicas::Parts::hand_out_rosters() {
@@ -277,8 +280,8 @@ void Replicas::Parts::announce_condition() {
   const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
   const Room left = room();
   const bool fit = willing && !stuck && left == Room::ample;
-  peers.set_condition(!fit, left);
-  steward.set_condition(fit, stuck);
+  peers.set_condition(!fit, cold, left);
+  steward.set_condition(fit, cold, stuck);
 }
 
 void Replicas::Parts::tick() {

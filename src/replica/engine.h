@@ -22,7 +22,6 @@ struct Replicas::Parts {
   replica::Room room(std::uint64_t more_result_bytes = 0) const {
     return store.waiting_for_room() ? replica::Room::no_catch_up : gauge.room(more_result_bytes);
   }
-  bool awaits_word(GroupId group) { return directory.awaits_word && directory.awaits_word(group); }
   void announce_condition();
   void hand_out_rosters();
   void note_alive(Member member);
@@ -42,6 +41,7 @@ struct Replicas::Parts {
   replica::Steward steward;
 
   bool willing = true;
+  bool cold = false;
   std::vector<Member> lost;
   replica::Forfeits forfeits;
   Directory directory;

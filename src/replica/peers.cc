@@ -64,7 +64,8 @@ void Peers::ask_for_echo(Peer& peer) {
   mark_due(peer);
 }
 
-void Peers::set_condition(bool unwilling, Room room) {
+void Peers::set_condition(bool unwilling, bool cold, Room room) {
+  cold_ = cold;
   unwilling_ = unwilling;
   room_ = room;
 }
@@ -95,6 +96,7 @@ void Peers::receive(Peer& from, Batch& batch) {
     take_claims(from, *std::move(batch.claims));
   }
   from.unwilling = batch.unwilling;
+  from.cold = batch.cold;
   if (std::exchange(from.room, batch.room) != batch.room) touch_led_groups(from);
 
   if (from.suspected && (fresh || restarted)) revive(from);
@@ -268,6 +270,7 @@ void Peers::send(Peer& peer) {
               .round = round_,
               .wants_echo = std::exchange(peer.wants_echo, false),
               .unwilling = unwilling_,
+              .cold = cold_,
               .room = room_,
               .claims_version = peer.my_version,
               .echo = {peer.run, peer.round, peer.their_version, peer.dissent},

@@ -15,6 +15,7 @@ struct Peer {
   Instant echoed_at;                // When its echo last named a newer round.
   std::uint64_t revival_round = 0;  // An echo of this round ends the suspicion; older messages may be stragglers.
   bool unwilling = false;
+  bool cold = false;
   Room room = Room::ample;
   Instant late_until;  // It was slow to acknowledge entries, so others get them first.
 
@@ -71,7 +72,7 @@ class Peers {
   void pack(Bytes& items, Item item) const;
   void drop_unsent();
   void ask_for_echo(Peer& peer);
-  void set_condition(bool unwilling, Room room);
+  void set_condition(bool unwilling, bool cold, Room room);
 
   // Takes all of a Batch but its items.
   void receive(Peer& from, Batch& batch);
@@ -107,6 +108,7 @@ class Peers {
   std::uint64_t version_ = 1;
   std::uint64_t claims_shape_ = 0;
   bool unwilling_ = false;
+  bool cold_ = false;
   Room room_ = Room::ample;
   std::map<Member, Peer> peers_;  // Never shrinks, so a Peer may be pointed to.
   std::vector<Peer*> due_;

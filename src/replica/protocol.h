@@ -45,6 +45,7 @@ struct Batch {
   std::uint64_t round = 0;  // Counts up within the run.
   bool wants_echo = false;
   bool unwilling = false;  // To lead.
+  bool cold = false;       // See Replicas::set_cold().
   Room room = Room::ample;
   std::uint64_t claims_version = 0;
   std::optional<std::vector<Claim>> claims;  // Sorted. Sent only until the version is echoed.

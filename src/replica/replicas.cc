@@ -130,7 +130,7 @@ std::optional<GroupStatus> Replicas::status(GroupId group) const {
   for (const Member disk : raft.undeclared()) status.undeclared.push_back(disk.node);
   status.set_aside = raft.state().set_aside;
   status.awaits_seeds = raft.state().in_doubt && !parts_->directory.heard;
-  status.awaits_word = raft.state().in_doubt && !status.set_aside && parts_->awaits_word(group);
+  status.awaits_word = raft.state().in_doubt && raft.awaits_word();
   status.committed = raft.commit();
   status.needs_copy = raft.snapshot_needed() || replica->health != Health::ready;
   status.has_backlog = parts_->machines.has_backlog(*replica);
@@ -163,6 +163,16 @@ void Replicas::set_willing_to_lead(bool willing) {
   if (std::exchange(parts_->willing, willing) == willing) return;
   parts_->announce_condition();
   parts_->steward.tick();
+}
+
+void Replicas::set_cold(bool cold) {
+  if (std::exchange(parts_->cold, cold) != cold) parts_->announce_condition();
+}
+
+NodeId Replicas::successor(GroupId group) const {
+  if (!leads(group)) return {};
+  const std::vector<Member> successors = parts_->steward.successors(*parts_->groups.find(group));
+  return successors.empty() ? NodeId() : successors.front().node;
 }
 
 void Replicas::ask_if_removed(GroupId group, const std::vector<Member>& others) {

@@ -50,7 +50,7 @@ struct Directory {
   std::vector<Member> everyone;              // The nodes that are neither removed nor dead.
   std::map<NodeId, std::string> zones;
   Fn<std::vector<Member>(GroupId)> replaced;  // The earlier disks of the holders' nodes, oldest first. May be null.
-  Fn<bool(GroupId)> awaits_word;              // For such a group it counts as not heard. May be null.
+  Fn<bool(GroupId, const std::vector<Member>& voters)> are_too_few;  // As in raft::Roster.
 };
 
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
@@ -134,6 +134,11 @@ class Replicas {
   // While false (a node that is cold, slow or leaving), hands its groups to other voters where it can, refuses
   // transfers, and campaigns only when no one else has won. Starts as true.
   void set_willing_to_lead(bool willing);
+  // While true, this node's caches are not ready for more groups. It keeps those that it leads, but stands after the
+  // other voters, and is the last that a leader hands over to.
+  void set_cold(bool cold);
+  // On a leader: the voter that it would hand over to now, if any.
+  NodeId successor(GroupId group) const;
   // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
   void set_lost(std::vector<Member> lost);
   // A group that has no quorum without the `recorded` members goes on with the voters that are left, if one of the

@@ -31,7 +31,8 @@ Steward::Steward(Env& env, Groups& groups, Peers& peers)
       elections_(env.metrics.counter("elections_total", "Elections that this node won for want of a leader.")),
       hand_overs_(env.metrics.counter("hand_overs_total", "Leaderships that a living leader handed to this node.")) {}
 
-void Steward::set_condition(bool willing, bool stuck) {
+void Steward::set_condition(bool willing, bool cold, bool stuck) {
+  cold_ = cold;
   willing_ = willing;
   stuck_ = stuck;
 }
@@ -40,7 +41,8 @@ Duration Steward::turn_to_stand(const Replica& replica) const {
   const raft::Raft& raft = replica.raft;
   if (raft.state().in_doubt || raft.members().voters.size() == 1) return 0us;
   Duration delay = willing_ && replica.health != Health::damaged ? 0us : env_.limits.suspect_after;
-  for (const Member voter : raft.members().voters) {
+  if (cold_) delay += std::ssize(raft.members().voters) * env_.limits.election_stagger;
+  for (const Member voter : raft.line_of_succession()) {
     if (voter == raft.self()) break;
     if (voter != raft.last_leader()) delay += env_.limits.election_stagger;
   }
@@ -172,10 +174,21 @@ bool Steward::is_whole(Replica& replica, std::size_t seats) {
           std::ranges::all_of(raft.members().voters, [&](Member voter) { return holds(voter) || is_full(voter); }));
 }
 
+bool Steward::can_take_over(Replica& replica, Member to, bool even_if_unwilling) {
+  return replica.raft.members().has_voter(to) && keeps_up(replica, to) &&
+         (!peers_.peer(to).unwilling || even_if_unwilling || replica.health == Health::damaged);
+}
+
+std::vector<Member> Steward::successors(Replica& replica) {
+  std::vector<Member> line = replica.raft.line_of_succession();
+  std::erase_if(line, [&](Member voter) { return !can_take_over(replica, voter, /*even_if_unwilling=*/false); });
+  std::ranges::stable_partition(line, [this](Member voter) { return !peers_.peer(voter).cold; });
+  return line;
+}
+
 bool Steward::transfer(Replica& replica, Member to, bool even_if_unwilling) {
   raft::Raft& raft = replica.raft;
-  if (raft.transferring() || !raft.members().has_voter(to) || !keeps_up(replica, to)) return false;
-  if (peers_.peer(to).unwilling && !even_if_unwilling && replica.health != Health::damaged) return false;
+  if (raft.transferring() || !can_take_over(replica, to, even_if_unwilling)) return false;
   TH_PROBE("replica.hand_over");
   raft.begin_transfer(to);
   replica.transfer_deadline = env_.loop.now() + env_.limits.suspect_after;
@@ -231,7 +244,7 @@ void Steward::look_after(Replica& replica) {
     return groups_.touch(replica);
   }
   if (raft.transferring() && now >= replica.transfer_deadline) raft.cancel_transfer();
-  if (!willing_ || replica.health == Health::damaged) hand_over(replica, raft.members().voters);
+  if (!willing_ || replica.health == Health::damaged) hand_over(replica, successors(replica));
   step_towards_wanted(replica);
 }
 

@@ -22,7 +22,9 @@ class Steward {
   bool transfer(Replica& replica, Member to, bool even_if_unwilling = false);
 
   // A node whose log is `stuck`, or very slow, cannot commit a hand-over in time, so it resigns.
-  void set_condition(bool willing, bool stuck);
+  void set_condition(bool willing, bool cold, bool stuck);
+  // The voters that could take over from this leader now, the best first.
+  std::vector<Member> successors(Replica& replica);
   // Whether the leader hears from this follower, and could soon count on it.
   bool keeps_up(Replica& replica, Member member);
   bool is_silent(Member member);
@@ -43,6 +45,7 @@ class Steward {
   void schedule(Replica& replica, Instant at);
   void hold_due_elections();
   bool has_quorum(const Replica& replica, bool counting_self);
+  bool can_take_over(Replica& replica, Member to, bool even_if_unwilling);
   bool hand_over(Replica& replica, const std::vector<Member>& candidates, bool even_if_unwilling = false);
   void look_after(Replica& replica);
   void step_towards_wanted(Replica& replica);
@@ -51,6 +54,7 @@ class Steward {
   Groups& groups_;
   Peers& peers_;
   bool willing_ = true;
+  bool cold_ = false;
   bool stuck_ = false;
   std::map<NodeId, std::string> zones_;
   std::map<GroupId, Instant> campaigns_;

@@ -180,7 +180,7 @@ void Inquirer::publish() {
   directory.replaced = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->former_holders(group) : std::vector<Member>();
   };
-  directory.awaits_word = [this](GroupId group) { return voucher_.holds_back(group); };
+  directory.are_too_few = std::bind_front(&Voucher::holds_back, &voucher_);
   directory.seats = [catalog = context_.catalog.shared()](GroupId group) {
     return group.value < catalog->placement.size() ? catalog->placement[group.value].size() : catalog->replicas;
   };

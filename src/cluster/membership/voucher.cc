@@ -10,11 +10,12 @@ constexpr Duration kWatchGap = 100ms;  // Short beside the sweep that confirms a
 
 }  // namespace
 
-bool has_too_few_disks(const Catalog& catalog, GroupId group) {
+bool has_too_few_disks(const Catalog& catalog, GroupId group, const std::vector<Member>& voters) {
   if (group.value >= catalog.placement.size()) return true;
-  const auto disks = std::ranges::count_if(catalog.holders(group), [&](NodeId node) {
-    return !contains(catalog.lost, Member{node, catalog.nodes.at(node).incarnation});
-  });
+  const auto is_kept = [&](Member disk) { return !contains(catalog.lost, disk); };
+  const auto holds = [&](NodeId node) { return is_kept({node, catalog.nodes.at(node).incarnation}); };
+  const auto disks =
+      std::min(std::ranges::count_if(catalog.holders(group), holds), std::ranges::count_if(voters, is_kept));
   return disks <= (group == kCatalogGroup ? std::max(catalog.replicas, kLeastCatalogReplicas) : catalog.replicas) / 2;
 }
 

@@ -4,11 +4,11 @@
 
 namespace th::cluster {
 
-// Whether the catalog leaves the group so few disks that all of them may be old copies.
+// Whether the group has so few disks, by the catalog or among its `voters`, that all of them may be old copies.
 //
 // Node A is alone, and its folder is copied. B and C join, and later A is put back to the copy while they are down. A
 // then sees just what it would if the cluster had never grown. So does the last disk after a rescue.
-bool has_too_few_disks(const Catalog& catalog, GroupId group);
+bool has_too_few_disks(const Catalog& catalog, GroupId group, const std::vector<Member>& voters);
 
 // Keeps the replicas of such groups in doubt until something other than their disks shows that this node's catalog is
 // no old one: a leader of the catalog, or the operator. Loop thread only.
@@ -19,7 +19,9 @@ class Voucher {
 
   // The operator's word that the data folder is this node's latest.
   void vouch();
-  bool holds_back(GroupId group) const { return !vouched_ && has_too_few_disks(*context_.catalog, group); }
+  bool holds_back(GroupId group, const std::vector<Member>& voters) const {
+    return !vouched_ && has_too_few_disks(*context_.catalog, group, voters);
+  }
 
  private:
   void watch();

@@ -163,6 +163,7 @@ void Steward::tick() {
   follow_rebuild();
   update_lost();
   update_willing();
+  update_cold();
   heat_keeper_.rewarm();
   reclaimer_.tick(willing_);
   if (bulletin() != nullptr) mover_.tick();
@@ -197,6 +198,20 @@ void Steward::update_willing() {
   if (std::exchange(willing_, willing) == willing) return;
   if (slow()) log::warn("this node lags behind the others, and hands over its leaderships");
   context_.replicas.set_willing_to_lead(willing);
+}
+
+void Steward::update_cold() {
+  std::erase_if(been_warm_, [this](GroupId group) { return !context_.replicas.machine(group); });
+  cold_ = false;
+  for (const GroupId group : context_.replicas.groups()) {
+    if (!is_warm_ || kind_of(group) != GroupKind::partition || been_warm_.contains(group)) continue;
+    if (context_.replicas.status(group)->caught_up && is_warm_(partition_of(group))) {
+      been_warm_.insert(group);
+    } else {
+      cold_ = true;
+    }
+  }
+  context_.replicas.set_cold(cold_);
 }
 
 void Steward::update_lost() {

@@ -32,6 +32,10 @@ class Steward {
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
+  void on_warmth(Fn<bool(PartitionId)> is_warm) { is_warm_ = std::move(is_warm); }
+  // Whether some replica here has not been warm since it came, or since the node started. One that a new kind of call
+  // leaves cold does not count, as its leader is no warmer.
+  bool cold() const { return cold_; }
   void step_aside(Task done);
 
  private:
@@ -40,6 +44,7 @@ class Steward {
   void probe_log();
   void follow_rebuild();
   void update_willing();
+  void update_cold();
   void update_lost();
   void compare_clocks(const Bulletin& bulletin, std::int64_t wall_us);
   void check_strays();
@@ -63,6 +68,9 @@ class Steward {
   // A node that starts on an empty disk leads nothing while it is copying the groups that it had before.
   enum class Disk : std::uint8_t { empty, rebuilding, whole };
   Disk disk_ = context_.replicas.groups().empty() ? Disk::empty : Disk::whole;
+  Fn<bool(PartitionId)> is_warm_;
+  std::set<GroupId> been_warm_;
+  bool cold_ = false;
   bool warm_ = true;
   bool leaving_ = false;
   bool willing_ = true;

@@ -87,6 +87,7 @@ struct NodeReport {
   bool looping = false;                            // See Restarts.
   std::optional<ArchiveReport> archive;
   std::vector<FeedReport> feeds;
+  bool cold = false;  // It has a replica that it could not lead at the usual cost yet.
 };
 
 struct ClusterReport {

@@ -85,6 +85,7 @@ Inspection Reporter::inspect() {
                         .incarnation = context_.replicas.self().incarnation};
   if (fill_in_) fill_in_(inspection.node);
   inspection.node.reserve_bytes = context_.env.limits.disk_reserve_bytes;
+  inspection.node.cold = steward_.cold();
   inspection.node.looping = restarts_.looping();
   inspection.node.wall_us = context_.env.loop.wall_us();
   inspection.node.in_touch = lease_.held() && !contact_.cut_off();
