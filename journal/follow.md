@@ -20,6 +20,32 @@ A call reads partitions at slightly different moments, so it can miss a moving r
 
 PostgreSQL leaves an unchanged long text out of an update. Refusing every table with a text column unless it has `REPLICA IDENTITY FULL` would refuse most, and asking the database gives a later value. So the partition fills it in from the stored row. For a move, the follower reads the old row first.
 
+After a crash, the next batch must not end between a row's last change under its old key and its move. With one lane the record had the open batch's end, but a topic with several partitions had nothing.
+It now has the last move of each lane, and the next follower reads only those lanes until it is there. A position for every lane would not fit the record beside 512 others, and a list of moved keys in each partition would not fit its note.
+Four rounds, with the arrivals last, fail for a row that moves twice in a batch.
+
+## A delete without a version
+
+Take a topic whose partition A has the insert of a row at version 5, and whose partition B has a delete of it without a version. Either the row was inserted and deleted, or an earlier one was deleted and it was inserted again.
+Both histories give the same bytes, and one ends with the row and one without. So no reader can be right, and the rule has to say when that cannot happen and stop otherwise.
+
+| Option | Verdict |
+|---|---|
+| The envelope's source position as the version | It cannot be compared with the stored row's version, so every row would need a hidden column, and every database a rule. Tombstones have no position |
+| Remember each row's partition in the table | Exact for any partitioner, but a second write and about 10 bytes for every row, and the partition finds out only when later changes are stored |
+| Remember the rows read since the table was last current | Exact too, but unbounded in a first reading, and gone after a crash |
+| Refuse such deletes if the topic has several partitions | Refuses every ordinary compacted topic |
+| **Check that one rule places all messages by their keys** | Built. It keeps a few bytes for the whole topic. It also refuses a delete if the stray message was of another row |
+
+Two messages also have an order if one was read before the other was written, which the sightings of the topic's ends prove. So a topic that has grown takes such deletes again a moment later.
+In a table without `version_by` no change has a version, and the user has thereby said that each row stays in one partition. To check that would refuse every producer that chooses partitions itself.
+
+## Compaction
+
+A dropped delete leaves a gap in the offsets, but so does a superseded row or a transaction's marker, and the bytes are the same. What tells them apart is time: all that is unread was written after the table was last current,
+and a delete outlives its writing by `delete.retention.ms`. So a gap is harmless while the lag is below that, and otherwise the follower stops. To stop on the lag alone would also stop one that has lost nothing.
+The mock neither compacts nor describes settings. The test writes a batch of three that has only its last record.
+
 ## The first copy
 
 Its snapshot dies with its connection. Emptying the table before a second attempt would erase the rows of other writers, so the slot stays, and its log tells which rows have gone in between.

@@ -34,9 +34,9 @@ struct FeedState {
   std::uint64_t saves = 0;              // Of this state. A late copy of an earlier one changes nothing.
   std::uint64_t era = 0;                // It rises when the positions start again.
   std::vector<FeedPosition> positions;  // By lane. Every partition has acknowledged the changes up to there.
-  // With one lane, the last change that may be stored. The next follower's first batch reaches at least so far, or it
-  // could put a row where it was before a move that another partition has applied.
-  FeedPosition sent;
+  // By lane, the last move that may be stored, or the last change of a sole lane. The next follower's first batch
+  // reaches at least so far, or it could put a row where it was before a move that another partition has applied.
+  std::map<std::uint32_t, FeedPosition> sent;
   std::int64_t current_us = 0;  // The table has all that its source had at this time.
   std::uint64_t changes = 0;    // So far, like the next.
   std::uint64_t rejected = 0;

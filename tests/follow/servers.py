@@ -6,6 +6,8 @@ import json
 import os
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
@@ -63,6 +65,15 @@ class Postgres:
         return [json.loads(line.replace(":-0,", ":-0.0,"), parse_float=str) for line in lines if line]
 
 
+def crc32c(data: bytes) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (crc & 1) * 0x82F63B78
+    return crc ^ 0xFFFFFFFF
+
+
 class Kafka:
     """Three mock brokers in this process, which keep 5 MB of each partition."""
 
@@ -98,6 +109,27 @@ class Kafka:
         sized = [argument for part in parts for argument in (part, ctypes.c_size_t(len(part or b"")))]
         copy_and_block = 6
         assert self._library.rd_kafka_produce(self._topics[topic], partition, copy_and_block, *sized, None) == 0
+
+    def home_of(self, key: Any, partitions: int) -> int:
+        """Where the client for Java puts a message with this key."""
+        text = json.dumps(key).encode()
+        partitioner = self._library.rd_kafka_msg_partitioner_murmur2
+        return int(partitioner(None, text, ctypes.c_size_t(len(text)), partitions, None, None))
+
+    def send_after_gap(self, topic: str, value: Any) -> None:
+        """Adds to partition 0 what compaction leaves of a batch of three: its last message. The mock never compacts."""
+        self.flush()
+        text = json.dumps(value).encode()
+        record = bytes([0, 0, 2 * 2, 1, 2 * len(text), *text, 0])  # Its numbers are doubled, and 1 means none.
+        checked = struct.pack(">hiqqqhiiB", 0, 2, 0, 0, -1, -1, -1, 3, 2 * len(record)) + record
+        batch = struct.pack(">qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
+        request = struct.pack(">hhihhhiih", 0, 3, 1, 0, -1, -1, 10_000, 1, len(topic)) + topic.encode()
+        request += struct.pack(">iii", 1, 0, len(batch)) + batch
+        for broker in self._brokers.split(","):  # Only the leader takes it.
+            host, port = broker.split(":")
+            with socket.create_connection((host, int(port))) as connection:
+                connection.sendall(struct.pack(">i", len(request)) + request)
+                assert connection.recv(4)
 
     def flush(self) -> None:
         assert self._library.rd_kafka_flush(self._producer, int(PATIENCE_S * 1000)) == 0

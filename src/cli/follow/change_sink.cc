@@ -10,6 +10,9 @@ constexpr Duration kBatchGap = 20ms;
 // One record adds up to two rows of 1 MiB beyond these.
 constexpr std::size_t kBatchBytes = kMostChangeBytes / 4;
 constexpr std::size_t kBatchChanges = kMostChanges / 2;
+// FeedState::sent shares its room with the positions. A batch of a source with more than half of kMostLanes therefore
+// ends when so many lanes have had a move.
+constexpr std::size_t kMostMovingLanes = 32;
 
 }  // namespace
 
@@ -25,12 +28,22 @@ void ChangeSink::reach(std::uint32_t lane, FeedPosition position) {
   state_.positions.at(lane) = std::max(state_.positions.at(lane), position);
 }
 
+bool ChangeSink::is_resuming() const {
+  return std::ranges::any_of(state_.sent, [this](const auto& sent) { return !has_passed(sent.first, sent.second); });
+}
+
+bool ChangeSink::is_resuming(std::uint32_t lane) const {
+  const auto sent = state_.sent.find(lane);
+  return sent != state_.sent.end() && !has_passed(lane, sent->second);
+}
+
 Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
   if (has_passed(change.lane, change.position)) return {};
   const bool clears = change.kind == RowChange::Kind::clear;
   reach(change.lane, change.position);
   other_bytes_ += change.kept.size() * abi::kMaxStringBytes;
   state_.changes += change.kind == RowChange::Kind::leave ? 0 : 1;
+  if (change.kind == RowChange::Kind::leave || state_.positions.size() == 1) sent_[change.lane] = change.position;
   changes_.push_back(std::move(change));
   clears ? rows_.append(std::vector<Value>(schema_.columns.size())) : rows_.append(row);
   // Every partition is empty before any gets a later row.
@@ -38,11 +51,13 @@ Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
 }
 
 Result<> ChangeSink::truncate(std::uint32_t lane, FeedPosition position) {
+  if (state_.positions.size() > 1) {
+    return reject(lane, position,
+                  {Code::bad_request, "bad_row", "a truncation has no order with the messages of the other partitions"},
+                  "TRUNCATE");
+  }
   TH_TRY(flush());
-  const Result<> allowed =
-      state_.positions.size() == 1
-          ? follower_.check_sole_source()
-          : fail(Code::bad_request, "bad_row", "a truncation has no order with the messages of the other partitions");
+  const Result<> allowed = follower_.check_sole_source();
   if (allowed) return add({RowChange::Kind::clear, lane, position});
   return allowed.error().code == Code::bad_request ? reject(lane, position, allowed.error(), "TRUNCATE") : allowed;
 }
@@ -57,14 +72,18 @@ Result<> ChangeSink::reject(std::uint32_t lane, FeedPosition position, Error cau
 }
 
 bool ChangeSink::is_full() const {
-  return rows_.size_bytes() + other_bytes_ >= kBatchBytes || changes_.size() >= kBatchChanges;
+  const std::size_t size_bytes = rows_.size_bytes() + other_bytes_;
+  // The lanes of the batch that was left open may come in another order, in which it is full before its end.
+  if (is_resuming()) return size_bytes >= 2 * kBatchBytes || changes_.size() + 2 > kMostChanges;
+  return size_bytes >= kBatchBytes || changes_.size() >= kBatchChanges ||
+         (state_.positions.size() > kMostLanes / 2 && sent_.size() >= kMostMovingLanes);
 }
 
 Result<> ChangeSink::send_if_due(bool idle) {
   if (is_full()) return start_sending();
   const auto waited = Clock::now() - last_sent_;
   const bool is_due = waited >= (idle && !changes_.empty() ? kBatchGap : kReportInterval);
-  return is_due && state_.positions.front() >= state_.sent ? flush() : Result<>();
+  return is_due && !is_resuming() ? flush() : Result<>();
 }
 
 Result<> ChangeSink::flush() {
@@ -74,7 +93,7 @@ Result<> ChangeSink::flush() {
 
 Result<> ChangeSink::finish(const Result<>& outcome) {
   TH_TRY(await_sending());
-  if (state_.positions.front() < state_.sent) return outcome;
+  if (is_resuming()) return outcome;
   TH_TRY(flush());
   TH_TRY(flush());
   return outcome;
@@ -91,7 +110,10 @@ Result<> ChangeSink::start_sending() {
     return {};
   }
   saving_ = follower_.state().positions.front();
-  if (state_.positions.size() == 1) state_.sent = std::max(state_.sent, changes_.back().position);
+  std::erase_if(state_.sent,
+                [this](const auto& sent) { return sent.second <= follower_.state().positions.at(sent.first); });
+  for (const auto& [lane, position] : std::exchange(sent_, {}))
+    state_.sent[lane] = std::max(state_.sent[lane], position);
   ChangeBatch batch{std::exchange(changes_, {}), std::exchange(rows_, RowBatchBuilder(schema_)).finish(), by_version_};
   sending_ = std::async(std::launch::async, &Follower::send, &follower_, std::move(batch), state_);
   return {};

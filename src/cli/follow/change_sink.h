@@ -23,6 +23,9 @@ class ChangeSink {
   FeedState& state() { return state_; }
   void reach(std::uint32_t lane, FeedPosition position);
   bool has_passed(std::uint32_t lane, FeedPosition position) const { return position <= state_.positions.at(lane); }
+  // Whether FeedState::sent has yet to be reached, in any lane or in this one.
+  bool is_resuming() const;
+  bool is_resuming(std::uint32_t lane) const;
 
   // The positions of a lane ascend. A clear needs no row.
   Result<> add(RowChange change, std::span<const Value> row = {});
@@ -50,7 +53,8 @@ class ChangeSink {
   FeedState state_;
   std::vector<RowChange> changes_;
   RowBatchBuilder rows_;
-  std::size_t other_bytes_ = 0;  // Of rejects, and of the values that patches keep.
+  std::map<std::uint32_t, FeedPosition> sent_;  // What `changes_` add to FeedState::sent.
+  std::size_t other_bytes_ = 0;                 // Of rejects, and of the values that patches keep.
   std::vector<BadRecord> rejects_;
   Clock::time_point last_sent_;
   FeedPosition saved_;

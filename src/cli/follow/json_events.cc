@@ -1,6 +1,7 @@
 #include "cli/follow/json_events.h"
 
 #include "base/contains.h"
+#include "base/hash.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/json_records.h"
 #include "ingest/write/partition_key.h"
@@ -16,6 +17,13 @@ constexpr std::string_view kUnchanged = "__debezium_unavailable_value";
 
 std::unexpected<Error> lacks_identity(std::string_view column) {
   return bad_value("the event does not say which {} the row had; give its table REPLICA IDENTITY FULL", column);
+}
+
+// Of the content of the JSON string with which the text starts, with its escapes.
+std::size_t written_size(std::string_view text) {
+  std::size_t end = 1;
+  while (end < text.size() && text[end] != '"') end += text[end] == '\\' ? 2 : 1;
+  return end - 1;
 }
 
 }  // namespace
@@ -73,6 +81,21 @@ Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std
   const bool is_envelope = operation != nullptr && (has("before") || has("after") || has("source"));
   TH_TRY(is_envelope ? read_envelope(operation->text, key) : read_row(value_));
   return changes_;
+}
+
+std::uint32_t JsonEvents::spelling_of(std::string_view key) {
+  if (key.empty()) return 0;
+  if (!key.contains('{')) return schema_.primary_key.size() == 1 ? 1 : 0;  // The bare value.
+  if (!key_.parse_unwrapped(key)) return 0;
+  std::uint64_t hash = checksum(key.substr(0, static_cast<std::size_t>(key_.text.data() - key.data())));
+  std::size_t other_bytes = key.size();
+  for (const JsonField& field : key_.fields) {
+    const std::optional<std::size_t> at = names_.find(field.name);
+    if (!at || !contains(schema_.primary_key, schema_.columns[*at].id)) return 0;
+    hash = 31 * hash + checksum(field.name);
+    other_bytes -= field.kind == Json::string ? written_size(key_.text.substr(field.offset)) : field.text.size();
+  }
+  return static_cast<std::uint32_t>(hash + other_bytes) << 1U | 1U;
 }
 
 // Debezium sends one after each delete, and compaction leaves only that.

@@ -21,6 +21,9 @@ class JsonEvents {
   // Up to two changes, which last until the next call. In a table without a key, the caller numbers the row.
   Result<std::span<Change>> read(std::string_view key, std::optional<std::string_view> value);
   bool has_seen_envelopes() const { return envelopes_; }
+  // A hash of all but the values of a message's key. It is 0 unless that has only columns of the primary key, so two
+  // keys of one row that have the same spelling are the same bytes.
+  std::uint32_t spelling_of(std::string_view key);
 
  private:
   // The fields of an object, with the buffers that they point into.

@@ -12,6 +12,9 @@
 #include "cli/follow/change_sink.h"
 #include "cli/follow/json_events.h"
 #include "cli/follow/kafka_consumer.h"
+#include "cli/follow/kafka_gaps.h"
+#include "cli/follow/kafka_order.h"
+#include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
 #include "sandbox/time_zones.h"
 
@@ -28,6 +31,7 @@ struct Note {
   std::string cluster;
   bool envelopes = false;
   std::map<std::uint32_t, std::uint32_t> deleted;  // By lane, mark_of() the last message's key if that was a delete.
+  RowOrder::State order;
 };
 constexpr std::size_t kMostSavedMarks = 32;  // They share 4,096 bytes with the positions.
 
@@ -60,8 +64,10 @@ struct Sighting {
   std::vector<std::uint64_t> ends;
 };
 
+std::int64_t now_us() { return absl::ToUnixMicros(absl::Now()); }
+
 Result<Sighting> sight(KafkaConsumer& watcher) {
-  const std::int64_t time_us = absl::ToUnixMicros(absl::Now());
+  const std::int64_t time_us = now_us();
   return Sighting{time_us, TH_TRY(watcher.offsets(Edge::end))};
 }
 
@@ -105,28 +111,41 @@ Result<> find_start(Follower& follower, KafkaConsumer& watcher, bool skips_lost)
 
 class Session {
  public:
-  Session(Follower& follower, KafkaConsumer& consumer, KafkaConsumer& watcher, const ReadOptions& options)
+  Session(Follower& follower, KafkaConsumer& consumer, KafkaConsumer& watcher, Gaps& gaps, const ReadOptions& options)
       : consumer_(consumer),
         watcher_(watcher),
+        gaps_(gaps),
         id_(follower.id()),
         numbering_(numbering_columns(follower.table().schema())),
         note_(decode<Note>(follower.state().note).value_or(Note())),
         events_(follower.table().schema(), options, note_.envelopes),
+        order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), now_us()),
         sink_(follower, /*by_version=*/true, spell_position) {}
 
+  // If a crash has left a batch open, it reads and stores only that, and the next session goes on.
   Result<> run() { return sink_.finish(read()); }
 
  private:
   Result<> read() {
     for (const FeedPosition position : sink_.state().positions) TH_TRY(consumer_.start_next(position.major));
-    for (bool idle = false; !is_stopping();) {
+    const bool resumes = sink_.is_resuming();
+    for (bool idle = false; !is_stopping() && sink_.is_resuming() == resumes;) {
       const auto message = TH_TRY(consumer_.receive(idle ? kIdleWait : 0us));
       idle = !message;
-      if (message && !message->is_end) TH_TRY(take(*message));
-      if (message) sink_.reach(message->partition, {message->offset + (message->is_end ? 0 : 1), 0});
+      if (message && sink_.is_resuming(message->partition) == resumes) TH_TRY(pass(*message));
       TH_TRY(watch());
       TH_TRY(sink_.send_if_due(idle));
     }
+    return {};
+  }
+
+  Result<> pass(const KafkaConsumer::Message& message) {
+    const std::uint32_t lane = message.partition;
+    const std::uint64_t next = sink_.state().positions.at(lane).major;
+    if (message.offset > next && !numbering_)
+      TH_TRY(gaps_.check({lane, next, message.offset}, sink_.state().current_us, now_us()));
+    if (!message.is_end) TH_TRY(take(message));
+    sink_.reach(lane, {message.offset + (message.is_end ? 0 : 1), 0});
     return {};
   }
 
@@ -139,7 +158,9 @@ class Session {
     const std::uint32_t deleted = note_deleted(lane, 0);
     if (!message.value && deleted == mark_of(message.key)) return {};
     Result<std::span<JsonEvents::Change>> changes = events_.read(message.key, message.value);
-    if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) sink_.state().note = encode(note_);
+    if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) save_note();
+    if (const Result<> ordered = changes ? check_order(message, *changes) : Result<>(); !ordered)
+      changes = std::unexpected(ordered.error());
     if (!changes) {
       std::string& cause = changes.error().detail;
       if (cause.starts_with("line 1, ") || cause.starts_with("line 1: ")) cause.erase(0, cause.find(' ', 5) + 1);
@@ -158,15 +179,30 @@ class Session {
     return {};
   }
 
+  Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
+    const Schema& schema = sink_.schema();
+    if (!schema.version_by || numbering_ || changes.empty() || changes.front().kind == RowChange::Kind::clear)
+      return {};
+    const bool lacks_version = changes.front().row.at(position_of(schema, schema.version_by)) == Value();
+    const std::uint32_t spelling = sink_.state().positions.size() > 1 ? events_.spelling_of(message.key) : 0;
+    TH_TRY(order_.admit({message.partition, message.key, spelling, lacks_version}, now_us()));
+    if (note_.order != order_.state()) save_note();
+    return {};
+  }
+
   // Gives the lane's earlier mark. 0 is none.
   std::uint32_t note_deleted(std::uint32_t lane, std::uint32_t mark) {
     const std::uint32_t earlier = std::exchange(note_.deleted[lane], mark);
     if (mark == 0) note_.deleted.erase(lane);
-    if (earlier == mark) return earlier;
+    if (earlier != mark) save_note();
+    return earlier;
+  }
+
+  void save_note() {
+    note_.order = order_.state();
     const auto first = note_.deleted.begin();
     const auto last = std::ranges::next(first, kMostSavedMarks, note_.deleted.end());
-    sink_.state().note = encode(Note{note_.cluster, note_.envelopes, {first, last}});
-    return earlier;
+    sink_.state().note = encode(Note{note_.cluster, note_.envelopes, {first, last}, note_.order});
   }
 
   Result<> watch() {
@@ -185,17 +221,22 @@ class Session {
     if (!sighting_.valid()) sighting_ = std::async(std::launch::async, sight, std::ref(watcher_));
     const auto is_reached = [](std::uint64_t end, FeedPosition position) { return end <= position.major; };
     for (; !sightings_.empty() && std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
-         sightings_.pop_front())
+         sightings_.pop_front()) {
       sink_.state().current_us = sightings_.front().time_us;
+      order_.note_current(sightings_.front().time_us);
+      save_note();
+    }
     return {};
   }
 
   KafkaConsumer& consumer_;
   KafkaConsumer& watcher_;
+  Gaps& gaps_;
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
   JsonEvents events_;
+  RowOrder order_;
   ChangeSink sink_;
   Clock::time_point next_look_;
   std::string trouble_;
@@ -215,6 +256,7 @@ Result<> follow_kafka(const Options& options) {
   if (options.end) return follower.forget();
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
+  Gaps gaps = TH_TRY(Gaps::open(settings, topic, options.skip_lost ? now_us() : 0));
   const auto watcher = TH_TRY(KafkaConsumer::open(settings, topic));
   std::ignore = TH_TRY(sight(*watcher));  // A wrong address or password is an error only now, and later an outage.
   TH_TRY(follower.take_over());
@@ -222,8 +264,11 @@ Result<> follow_kafka(const Options& options) {
     TH_TRY(find_start(follower, *watcher, skips_lost));
     skips_lost = false;
     fmt::print(stderr, "Following {}.\n", follower.name());
-    const auto consumer = TH_TRY(KafkaConsumer::open(settings, topic));
-    Result<> outcome = Session(follower, *consumer, *watcher, reading).run();
+    Result<> outcome;
+    while (outcome && !is_stopping()) {
+      const auto consumer = TH_TRY(KafkaConsumer::open(settings, topic));
+      outcome = Session(follower, *consumer, *watcher, gaps, reading).run();
+    }
     if (!outcome && outcome.error().code == Code::expired)
       outcome.error().code = Code::unavailable;  // find_start() says more.
     return outcome;

@@ -1,5 +1,7 @@
 #include "cli/follow/kafka_consumer.h"
 
+#include <absl/strings/numbers.h>
+
 #include <array>
 #include <span>
 
@@ -13,6 +15,13 @@ constexpr int kAskTimeoutMs = 10'000;
 std::string_view bytes_at(const void* start, std::size_t size) { return {static_cast<const char*>(start), size}; }
 
 }  // namespace
+
+Result<Duration> parse_retention(const std::string& milliseconds) {
+  std::uint64_t count = 0;
+  if (!absl::SimpleAtoi(milliseconds, &count))
+    return fail(Code::bad_request, "kafka", "{} is '{}', and no whole number", kRetentionOfDeletes, milliseconds);
+  return std::min<std::uint64_t>(count, Duration::max() / 1ms) * 1ms;
+}
 
 Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings settings, const std::string& topic) {
   // A full queue pauses a partition for a second, so only its bytes bound it.
@@ -90,6 +99,29 @@ Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
   return found;
 }
 
+Result<std::optional<Duration>> KafkaConsumer::retention_of_deletes() {
+  const Owned<rd_kafka_ConfigResource_t, rd_kafka_ConfigResource_destroy> resource(
+      rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, rd_kafka_topic_name(topic_.get())));
+  const Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> answers(rd_kafka_queue_new(client_.get()));
+  std::array asked{resource.get()};
+  rd_kafka_DescribeConfigs(client_.get(), asked.data(), asked.size(), nullptr, answers.get());
+  const Owned<rd_kafka_event_t, rd_kafka_event_destroy> answer(rd_kafka_queue_poll(answers.get(), kAskTimeoutMs));
+  if (!answer) return failure(RD_KAFKA_RESP_ERR__TIMED_OUT);
+  if (const auto code = rd_kafka_event_error(answer.get())) return failure(code);
+  std::size_t count = 0;
+  const auto* const described =
+      rd_kafka_DescribeConfigs_result_resources(rd_kafka_event_DescribeConfigs_result(answer.get()), &count);
+  if (count != 1) return failure(RD_KAFKA_RESP_ERR__BAD_MSG);
+  if (const auto code = rd_kafka_ConfigResource_error(*described)) return failure(code);
+  const auto* const entries = rd_kafka_ConfigResource_configs(*described, &count);
+  KafkaSettings settings;
+  for (const rd_kafka_ConfigEntry_t* const entry : std::span(entries, count)) {
+    if (const char* const value = rd_kafka_ConfigEntry_value(entry)) settings[rd_kafka_ConfigEntry_name(entry)] = value;
+  }
+  if (!settings["cleanup.policy"].contains("compact")) return std::nullopt;
+  return parse_retention(settings[kRetentionOfDeletes]);
+}
+
 Result<> KafkaConsumer::start_next(std::uint64_t offset) {
   if (rd_kafka_consume_start_queue(topic_.get(), started_, static_cast<std::int64_t>(offset), queue_.get()) != 0)
     return failure(rd_kafka_last_error());
@@ -116,9 +148,10 @@ Result<std::optional<KafkaConsumer::Message>> KafkaConsumer::receive(Duration ti
 
 std::unexpected<Error> KafkaConsumer::failure(rd_kafka_resp_err_t code) {
   rd_kafka_poll(client_.get(), 0);
-  const bool is_final = contains(std::array{RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED,
-                                            RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED, RD_KAFKA_RESP_ERR__BAD_COMPRESSION},
-                                 code);
+  const bool is_final =
+      contains(std::array{RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED, RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE,
+                          RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED, RD_KAFKA_RESP_ERR__BAD_COMPRESSION},
+               code);
   return fail(is_final ? Code::failed : Code::unavailable, "kafka", "Kafka's topic {}: {}{}{}",
               rd_kafka_topic_name(topic_.get()), rd_kafka_err2str(code), trouble_.empty() ? "" : "; ",
               trouble_.substr(0, trouble_.find(" (after ")));

@@ -13,6 +13,9 @@ namespace th::follow {
 
 using KafkaSettings = std::map<std::string, std::string>;
 
+inline constexpr const char* kRetentionOfDeletes = "delete.retention.ms";
+Result<Duration> parse_retention(const std::string& milliseconds);
+
 // Reads the partitions of one topic from given offsets. It joins no group and commits nothing, since the table's record
 // has the offsets. An error is Code::unavailable if it may pass. One thread at a time.
 class KafkaConsumer {
@@ -26,6 +29,8 @@ class KafkaConsumer {
   Result<std::string> cluster_id();
   enum class Edge : std::uint8_t { first, end };
   Result<std::vector<std::uint64_t>> offsets(Edge edge);  // By partition.
+  // For how long compaction spares a delete. Nothing if the topic is not compacted.
+  Result<std::optional<Duration>> retention_of_deletes();
 
   // Partitions are started in their order.
   Result<> start_next(std::uint64_t offset);

@@ -145,7 +145,8 @@ class Postgres {
     const Lsn moment = parse_lsn(made.at(0).at(1));
     FeedState state = follower_.state();
     ++state.era;
-    state.positions = {state.sent = {}};
+    state.positions = {FeedPosition()};
+    state.sent.clear();
     state.copying = true;
     state.note = encode(note);
     TH_TRY(follower_.save(std::move(state)));
