@@ -100,13 +100,7 @@ class Registry {
   std::map<Digest, Loaded> programs_;
 };
 
-}  // namespace
-
-bool deserves_more(const Error& error) {
-  return (error.code == Code::budget && error.reason == "cpu") || error.reason == kNoMemory;
-}
-
-struct Program::Parts {
+struct Parts {
   struct StagePools {
     InstancePool partition;
     InstancePool reduce;
@@ -219,8 +213,84 @@ struct Program::Parts {
   std::deque<StagePools> stages;
 };
 
-Program::Program(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
-Program::~Program() = default;
+class Guest final : public Program {
+ public:
+  explicit Guest(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+  const abi::Manifest& manifest() const override { return parts_->manifest; }
+
+  bool needs_rebuild() const override { return parts_->needs_rebuild; }
+
+  Result<abi::Decision> handle(std::uint32_t route, const abi::Request& request,
+                               const Allowance& allowance) const override {
+    if (route >= manifest().routes.size()) {
+      return fail(Code::internal, "no_such_route", "the service has no route {}", route);
+    }
+    const Bytes output = TH_TRY(parts_->invoke(parts_->handlers, TH_HANDLE, route, encode(request), allowance));
+    return read_decision(output, manifest());
+  }
+
+  Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input,
+                               const Allowance& allowance) const override {
+    InstancePool& pool = TH_TRY(parts_->pools_of(stage))->reduce;
+    TH_TRY(parts_->check_ranking(input.partial));
+    const Bytes output = TH_TRY(parts_->invoke(pool, TH_REDUCE, stage, encode(input), allowance));
+    return read_decision(output, manifest());
+  }
+
+  Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
+                               const Allowance& allowance) const override {
+    Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+    if (manifest().stages[stage].shape != abi::Shape::partition) return wrong_shape(stage);
+    Bytes partial = TH_TRY(parts_->invoke(pools.partition, TH_PARTITION, stage, args, allowance, &rows));
+    TH_TRY(parts_->check_ranking(partial));
+    return partial;
+  }
+
+  Result<> run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
+                      const Allowance& allowance) const override {
+    Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+    if (manifest().stages[stage].shape == abi::Shape::partition) return wrong_shape(stage);
+    return parts_->with_instance(pools.partition, args, Parts::Task::turns, allowance, [&](Invocation& invocation) {
+      return TurnRun(invocation, manifest().stages[stage], pools.loops, source, sink).run(stage, args);
+    });
+  }
+
+  Result<Digest> row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const override {
+    Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
+    const abi::Stage& described = manifest().stages[stage];
+    if (described.shape != abi::Shape::row) return wrong_shape(stage);
+    std::unique_lock lock(pools.digests_mutex);
+    if (const auto known = pools.digests.find(args); known != pools.digests.end()) return known->second;
+    lock.unlock();
+    const Bytes reach = TH_TRY(
+        parts_->with_instance(pools.partition, args, Parts::Task::no_rows, allowance,
+                              [&](Invocation& invocation) { return parts_->describe_rows(invocation, stage, args); }));
+    const Digest digest =
+        sha256(encode(manifest().abi_version) + encode(described.inputs) + encode(described.tallies) + reach);
+    lock.lock();
+    if (pools.digests.size() == kMostKeptDigests) pools.digests.clear();
+    if (args.size() <= kMostKeptArgumentBytes) pools.digests.emplace(args, digest);
+    return digest;
+  }
+
+  void trim() const override {
+    parts_->handlers.trim();
+    for (Parts::StagePools& pools : parts_->stages) {
+      pools.partition.trim();
+      pools.reduce.trim();
+    }
+  }
+
+ private:
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace
+
+bool deserves_more(const Error& error) {
+  return (error.code == Code::budget && error.reason == "cpu") || error.reason == kNoMemory;
+}
 
 Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Tenure tenure) {
   static auto* const registry = new Registry;  // Never destroyed: threads may load during exit.
@@ -232,82 +302,17 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Te
   TH_TRY(parts->start());
   std::uint64_t size_bytes = native.size();
   for (const Image::Piece& piece : parts->image.pieces) size_bytes += piece.bytes.size();
-  std::shared_ptr<const Program> program(new Program(std::move(parts)));
+  MemoryAccount::Lease& resident = parts->resident;
+  std::shared_ptr<const Program> program = std::make_shared<Guest>(std::move(parts));
   TH_TRY(registry->add(hash, program, size_bytes, tenure));
-  TH_TRY(program->parts_->resident.adopt(size_bytes));
+  TH_TRY(resident.adopt(size_bytes));
   return program;
-}
-
-const abi::Manifest& Program::manifest() const { return parts_->manifest; }
-
-bool Program::needs_rebuild() const { return parts_->needs_rebuild; }
-
-Result<abi::Decision> Program::handle(std::uint32_t route, const abi::Request& request,
-                                      const Allowance& allowance) const {
-  if (route >= manifest().routes.size()) {
-    return fail(Code::internal, "no_such_route", "the service has no route {}", route);
-  }
-  const Bytes output = TH_TRY(parts_->invoke(parts_->handlers, TH_HANDLE, route, encode(request), allowance));
-  return read_decision(output, manifest());
-}
-
-Result<abi::Decision> Program::reduce(std::uint32_t stage, const abi::Reduction& input,
-                                      const Allowance& allowance) const {
-  InstancePool& pool = TH_TRY(parts_->pools_of(stage))->reduce;
-  TH_TRY(parts_->check_ranking(input.partial));
-  const Bytes output = TH_TRY(parts_->invoke(pool, TH_REDUCE, stage, encode(input), allowance));
-  return read_decision(output, manifest());
-}
-
-Result<Bytes> Program::run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
-                                      const Allowance& allowance) const {
-  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
-  if (manifest().stages[stage].shape != abi::Shape::partition) return wrong_shape(stage);
-  Bytes partial = TH_TRY(parts_->invoke(pools.partition, TH_PARTITION, stage, args, allowance, &rows));
-  TH_TRY(parts_->check_ranking(partial));
-  return partial;
-}
-
-Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
-                             const Allowance& allowance) const {
-  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
-  if (manifest().stages[stage].shape == abi::Shape::partition) return wrong_shape(stage);
-  return parts_->with_instance(pools.partition, args, Parts::Task::turns, allowance, [&](Invocation& invocation) {
-    return TurnRun(invocation, manifest().stages[stage], pools.loops, source, sink).run(stage, args);
-  });
 }
 
 Result<> Program::run_shaped(std::uint32_t stage, std::string_view args, RowSource& rows, EmitSink& sink,
                              const Allowance& allowance) const {
   ChunkSource source(rows);
   return run_shaped(stage, args, source, sink, allowance);
-}
-
-Result<Digest> Program::row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const {
-  Parts::StagePools& pools = *TH_TRY(parts_->pools_of(stage));
-  const abi::Stage& described = manifest().stages[stage];
-  if (described.shape != abi::Shape::row) return wrong_shape(stage);
-  std::unique_lock lock(pools.digests_mutex);
-  if (const auto known = pools.digests.find(args); known != pools.digests.end()) return known->second;
-  lock.unlock();
-  const Bytes reach =
-      TH_TRY(parts_->with_instance(pools.partition, args, Parts::Task::no_rows, allowance, [&](Invocation& invocation) {
-        return parts_->describe_rows(invocation, stage, args);
-      }));
-  const Digest digest =
-      sha256(encode(manifest().abi_version) + encode(described.inputs) + encode(described.tallies) + reach);
-  lock.lock();
-  if (pools.digests.size() == kMostKeptDigests) pools.digests.clear();
-  if (args.size() <= kMostKeptArgumentBytes) pools.digests.emplace(args, digest);
-  return digest;
-}
-
-void Program::trim() const {
-  parts_->handlers.trim();
-  for (Parts::StagePools& pools : parts_->stages) {
-    pools.partition.trim();
-    pools.reduce.trim();
-  }
 }
 
 }  // namespace th

@@ -49,7 +49,8 @@ bool deserves_more(const Error& error);
 // node may have had more memory.
 enum class Tenure : std::uint8_t { offered, deployed };
 
-// A compiled artifact, loaded into this process. Safe from any thread; each call blocks and gets a fresh instance.
+// The functions of a call: a compiled artifact that is loaded into this process, or the plan of a query.
+// Safe from any thread; each call blocks and gets a fresh instance.
 // A cap gives Code::budget. A trap gives Code::failed with reason "function_trapped" and names the function.
 class Program {
  public:
@@ -58,22 +59,24 @@ class Program {
   // that are loaded may take a quarter of the process's memory, or half for one that is deployed. One more gives
   // Code::budget.
   static Result<std::shared_ptr<const Program>> load(std::string_view native, Tenure tenure = Tenure::offered);
-  ~Program();
+  virtual ~Program() = default;
 
-  const abi::Manifest& manifest() const;
+  virtual const abi::Manifest& manifest() const = 0;
   // Whether the C++ SDK built it before a wrong answer was mended there.
-  bool needs_rebuild() const;
+  virtual bool needs_rebuild() const = 0;
 
   // A returned plan has a stage of the manifest and one filter list for each of its inputs. A returned response has
   // a status and content type that are safe to send.
-  Result<abi::Decision> handle(std::uint32_t route, const abi::Request& request, const Allowance& allowance) const;
-  Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input, const Allowance& allowance) const;
-  Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
-                               const Allowance& allowance) const;
+  virtual Result<abi::Decision> handle(std::uint32_t route, const abi::Request& request,
+                                       const Allowance& allowance) const = 0;
+  virtual Result<abi::Decision> reduce(std::uint32_t stage, const abi::Reduction& input,
+                                       const Allowance& allowance) const = 0;
+  virtual Result<Bytes> run_partitions(std::uint32_t stage, std::string_view args, RowSource& rows,
+                                       const Allowance& allowance) const = 0;
   // Runs a `row` or `key` stage over all that `source` has. `sink` gets everything that a chunk's rows emit before the
   // source is asked for anything more. The time of both counts as the function's, and neither may run a guest.
-  Result<> run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
-                      const Allowance& allowance) const;
+  virtual Result<> run_shaped(std::uint32_t stage, std::string_view args, ColumnSource& source, EmitSink& sink,
+                              const Allowance& allowance) const = 0;
   // The same, with chunks that `rows` writes into buffers of the sandbox's own.
   Result<> run_shaped(std::uint32_t stage, std::string_view args, RowSource& rows, EmitSink& sink,
                       const Allowance& allowance) const;
@@ -81,15 +84,10 @@ class Program {
   // For a `row` stage. Where two digests are equal, also of different programs, the functions emit the same for every
   // row and fail on the same rows. It covers the stage's inputs and tallies, and of the code, the memory and the
   // arguments only what the function can reach, or all of them where the compiler could not tell.
-  Result<Digest> row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const;
+  virtual Result<Digest> row_digest(std::uint32_t stage, std::string_view args, const Allowance& allowance) const = 0;
 
   // Frees the pooled instances that have been idle since the last trim.
-  void trim() const;
-
- private:
-  struct Parts;
-  explicit Program(std::unique_ptr<Parts> parts);
-  std::unique_ptr<Parts> parts_;
+  virtual void trim() const = 0;
 };
 
 }  // namespace th
