@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/metrics.h"
 #include "partition/test_rig.h"
 #include "rows/index/locator.h"
@@ -279,6 +281,32 @@ TEST(FindingKeys, AscendingKeysNeedNoLocator) {
     trial.compact(rows::Effort::tidy);
   }
   EXPECT_EQ(trial.gauge("locator_bytes"), 0);
+}
+
+// A locator that is read after its damage is dropped, so its size shows whether it was.
+TEST(FindingKeys, AKeyBeyondTheRangeOfALocatorIsNotSoughtInIt) {
+  constexpr std::int64_t kParts = 20;
+  constexpr std::int64_t kRows = kParts * 1000;
+  Trial trial(1, Ids::ascending, 1000, 1);
+  for (std::int64_t part = 0; part < kParts; ++part) {
+    std::vector<std::int64_t> numbers;
+    for (std::int64_t number = part; number < kRows; number += kParts) numbers.push_back(number);
+    trial.write(numbers, OnConflict::reject);
+    trial.compact(rows::Effort::thrifty);
+  }
+  trial.write({2 * kRows}, OnConflict::reject);
+  ASSERT_TRUE(trial.replica->checkpoint());
+  const double size_bytes = trial.gauge("locator_bytes");
+  ASSERT_GT(size_bytes, 0);
+
+  for (int times = 0; times < 100; ++times) trial.damage_locators();
+  std::vector<std::int64_t> numbers(kRows / 2);
+  std::iota(numbers.begin(), numbers.end(), kRows);
+  trial.write(numbers, OnConflict::reject);
+  EXPECT_EQ(trial.gauge("locator_bytes"), size_bytes);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  trial.write(numbers, OnConflict::skip);
+  EXPECT_LT(trial.gauge("locator_bytes"), size_bytes);
 }
 
 TEST(FindingKeys, N6AKeyedWriteCostsNoMoreAfterManyAndTheirBytesAreShown) {

@@ -68,12 +68,15 @@ void Locators::refresh(const Layout& layout) {
   for (Entry& entry : entries_) {
     entry.segments.clear();
     entry.live_stretches = 0;
+    entry.key_ranks.assign(layout.shape->primary_key.size(), Range{});
     for (const Locator::Part& part : entry.locator->parts()) {
       const auto number = numbers.find(part.block.lock().get());
       entry.segments.push_back(number == numbers.end() ? kGone : number->second);
       if (number == numbers.end()) continue;
       located[number->second] = true;
       entry.live_stretches += part.stretches;
+      const std::vector<Range>& ranks = layout.segments[number->second].block->summary().key_ranks;
+      for (std::size_t key = 0; key < ranks.size(); ++key) entry.key_ranks[key] = entry.key_ranks[key] | ranks[key];
     }
   }
   remove_if([](const Entry& entry) { return entry.live_stretches == 0; });
@@ -93,24 +96,38 @@ void Locators::refresh(const Layout& layout) {
   }
 }
 
-std::vector<Locators::Lead> Locators::locate(const Layout& layout, std::span<const std::uint64_t> hashes) {
+std::vector<Locators::Lead> Locators::locate(const Layout& layout, std::span<const std::uint64_t> hashes,
+                                             std::span<const std::int64_t> ranks) {
   refresh(layout);
   std::vector<Lead> leads;
   std::vector<Locator::Hit> hits;
+  std::vector<std::uint32_t> keys;
+  std::vector<std::uint64_t> their_hashes;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     hits.clear();
-    if (const Result<> found = entry->locator->find(hashes, hits); !found) {
+    keys.clear();
+    their_hashes.clear();
+    const std::size_t columns = entry->key_ranks.size();
+    for (std::uint32_t key = 0; key < hashes.size(); ++key) {
+      if (!std::ranges::equal(entry->key_ranks, ranks.subspan(key * columns, columns),
+                              [](Range range, std::int64_t rank) { return range.contains(rank); }))
+        continue;
+      keys.push_back(key);
+      their_hashes.push_back(hashes[key]);
+    }
+    if (const Result<> found = entry->locator->find(their_hashes, hits); !found) {
       TH_PROBE("rows_locator_unreadable");
       log::warn("a locator in {} will be made again: {}", home_->folder, found.error().detail);
       entry->locator->remove_file();
       entries_.erase(entry);
       stale_ = true;
-      return locate(layout, hashes);
+      return locate(layout, hashes, ranks);
     }
     for (const auto& [key, part, first_row] : hits) {
       const std::uint32_t segment = entry->segments[part];
       if (segment != kGone)
-        leads.push_back({segment, Run{first_row, layout.segments[segment].rows}.first(Locator::kStretchRows), key});
+        leads.push_back(
+            {segment, Run{first_row, layout.segments[segment].rows}.first(Locator::kStretchRows), keys[key]});
     }
   }
   used_ = true;

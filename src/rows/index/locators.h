@@ -45,8 +45,10 @@ class Locators {
   // The table has other blocks now.
   void blocks_changed() { stale_ = true; }
 
-  // Every place that these keys can have outside the loose blocks. Call it before the next two.
-  std::vector<Lead> locate(const Layout& layout, std::span<const std::uint64_t> hashes);
+  // Every place that these keys can have outside the loose blocks. Call it before the next two. `ranks` has rank_of()
+  // the columns of each key in turn. A locator is not read for a key outside the ranges of its blocks.
+  std::vector<Lead> locate(const Layout& layout, std::span<const std::uint64_t> hashes,
+                           std::span<const std::int64_t> ranks);
   std::span<const Loose> loose() const { return loose_; }
   // BlockSummary::key_ranks of each of those in turn, so that a write passes over a block without touching it.
   std::span<const Range> loose_ranks() const { return loose_ranks_; }
@@ -66,6 +68,7 @@ class Locators {
     std::shared_ptr<Locator> locator;
     std::vector<std::uint32_t> segments;  // By part, or kGone.
     std::uint32_t live_stretches = 0;
+    std::vector<Range> key_ranks;  // Of those segments together.
   };
 
   template <class Test>

@@ -107,8 +107,12 @@ class Finder {
 
   Result<> search_located() {
     absl::InlinedVector<std::uint64_t, 1> hashes;
-    for (const std::uint32_t row : sought_) hashes.push_back(matches_[row].hash);
-    std::vector<Locators::Lead> leads = locators_.locate(*version_.layout, hashes);
+    absl::InlinedVector<std::int64_t, 4> ranks;
+    for (const std::uint32_t row : sought_) {
+      hashes.push_back(matches_[row].hash);
+      std::ranges::copy(std::span(ranks_).subspan(row * key_columns_, key_columns_), std::back_inserter(ranks));
+    }
+    std::vector<Locators::Lead> leads = locators_.locate(*version_.layout, hashes, ranks);
     std::ranges::sort(leads, {}, &Locators::Lead::segment);
     for (auto lead = leads.begin(); lead != leads.end();) {
       const std::uint32_t at = lead->segment;
