@@ -9,14 +9,19 @@ namespace {
 constexpr int kGentleRestsForATurn = 3;
 // Newcomers go first, so that all fall into step, but a stream of them must not hold up the oldest for ever.
 constexpr std::uint64_t kOldestLeadsOneIn = 8;
-// A tree has fewer than two slices for each block. A chore that has made more than this is losing them to eviction.
+// A tree has fewer than two slices for each block, and a block may be made again for its leaves. A chore that has made
+// more than this is losing them to eviction.
 constexpr std::size_t kMostSlicesForABlock = 3;
+
+// A family that joins a block's pass costs a tenth of what its own pass would cost later.
+bool rides_along(const Errand& errand) { return errand.family->wants_leaves() && errand.wanted.partial().empty(); }
 
 }  // namespace
 
-Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler)
+Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Fn<void(PartitionId)> made)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
+      made_(std::move(made)),
       worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
                                             "Workers' time in making slices apart from any order")) {}
 
@@ -29,25 +34,37 @@ void Builder::build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, T
     if (!crews_.contains(name)) idle.push_back(name);
     Crew& crew = crews_[name];
     crew.member = std::move(member);
-    const bool fills_gaps =
-        errand.family->repeats() && errand.family->has_small_leaves() && errand.wanted.partial().empty();
+    const bool fills_gaps = rides_along(errand);
     auto chore = std::ranges::find_if(crew.chores, [&](const Chore& each) {
       return each.errand->family == errand.family && (fills_gaps || each.errand->window.overlaps(errand.window)) &&
              each.errand->wanted.partial() == errand.wanted.partial();
     });
     if (chore == crew.chores.end()) chore = crew.chores.emplace(chore);
     chore->waiters.emplace_back(errand.window.min, waiter);
-    if (chore->errand && chore->errand->window.contains(errand.window)) continue;
-    if (pace == Pace::urgent) errand.family->note_chore(chore->errand ? 0 : 1, errand.window);
-    if (chore->errand) errand.window = errand.window | chore->errand->window;
-    chore->errand = std::make_shared<const Errand>(std::move(errand));
+    const bool is_new = !chore->errand;
+    const Range window = errand.window;
+    if (is_new) chore->errand = std::make_shared<const Errand>(std::move(errand));
+    if (is_new && pace == Pace::urgent) chore->errand->family->note_chore(1, window);
+    widen(*chore, window, pace);
+    if (fills_gaps) crew.common = crew.common | window;
   }
   if (pace == Pace::urgent) shelf_->urgent_crews += static_cast<std::uint32_t>(idle.size());
   for (const Name& name : idle) start_turn(name);
 }
 
+void Builder::widen(Chore& chore, Range window, Pace pace) {
+  if (chore.errand->window.contains(window)) return;
+  Errand wider = *chore.errand;
+  wider.window = wider.window | window;
+  if (pace == Pace::urgent) wider.family->note_chore(0, window);
+  chore.errand = std::make_shared<const Errand>(std::move(wider));
+}
+
 void Builder::start_turn(const Name& name) {
   Crew& crew = crews_.at(name);
+  for (Chore& chore : crew.chores) {
+    if (!chore.errand->adds_leaves && rides_along(*chore.errand)) widen(chore, crew.common, std::get<Pace>(name));
+  }
   std::vector<std::shared_ptr<const Errand>> errands(crew.chores.size());
   std::vector<Progress> progress(crew.chores.size());
   std::ranges::transform(crew.chores, errands.begin(), &Chore::errand);
@@ -69,6 +86,7 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
   Crew& crew = crews_.at(name);
   for (std::size_t at = 0; at < errands.size(); ++at) {
     Chore& chore = crew.chores[at];
+    if (progress[at].made_slices > chore.progress.made_slices) made_(std::get<PartitionId>(name));
     chore.progress = progress[at];
     if (chore.errand->window.min < errands[at]->window.min && progress[at].state == Progress::State::done) {
       chore.progress.state = Progress::State::going;

@@ -21,7 +21,8 @@ class Builder {
     Moment::Member member;
   };
 
-  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler);
+  // `made` hears of each turn that has made some slice.
+  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Fn<void(PartitionId)> made);
 
   // Calls `done` later, once the slices are made or cannot be. After `wanted_until` it may drop it instead, and then
   // goes on only for a family that repeats.
@@ -44,9 +45,11 @@ class Builder {
     Moment::Member member;  // The latest that was wished for.
     std::vector<Chore> chores;
     std::uint64_t turns = 0;
+    Range common;  // All that repeated questions have waited for. Each such family is made for all of it.
   };
   using Name = std::tuple<PrincipalId, TableId, PartitionId, Pace>;
 
+  static void widen(Chore& chore, Range window, Pace pace);
   void start_turn(const Name& name);
   void end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
                 std::span<const Progress> progress, Duration worked);
@@ -54,6 +57,7 @@ class Builder {
 
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;
+  Fn<void(PartitionId)> made_;
   std::map<Name, Crew> crews_;  // Each has a turn under way, or rests after one.
   prometheus::Counter& worked_s_;
 };

@@ -56,7 +56,8 @@ Result<Families::Question> Families::question_of(const Program& program, const J
                            : std::nullopt;
     range ? void(question.window = question.window & *range) : input.filters.push_back(filter);
   }
-  Function function{.tallies = program.manifest().stages[job.stage].tallies};
+  Function function{.account = static_cast<Family::Account>(rows::mix_key(0, principal_of(job.flow).value)),
+                    .tallies = program.manifest().stages[job.stage].tallies};
   function.listed = Form::listed_for(function.tallies, job.ranks, least_listed_);
   function.name =
       encode(TH_TRY(program.row_digest(job.stage, job.args, {job.budget, time_left}))) + encode(function.listed);
@@ -74,7 +75,12 @@ std::shared_ptr<Family> Families::family_of(Function& function, ScanSpec input, 
     return found->second.family;
   }
   if (!function.form) function.form = std::make_shared<const Form>(function.tallies, function.listed);
-  Family::Identity identity{last_id_ += 2, sha256(name), function.form, input, columns_of(input, shape)};
+  Family::Identity identity{Family::id_of(++last_serial_, function.account),
+                            sha256(name),
+                            sha256(function.name + encode(input.columns)),
+                            function.form,
+                            input,
+                            columns_of(input, shape)};
   if (const auto axis = axis_among(input.filters)) {
     BoundFilter filter = std::move(input.filters[*axis]);
     input.filters.erase(input.filters.begin() + std::ptrdiff_t(*axis));
@@ -121,8 +127,11 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
   if (job.args.size() > kMostBytes / kMostSeats) return;
   const std::lock_guard lock(mutex_);
   if (seats_.size() >= kMostSeats && !seats_.contains(family->id())) {
-    seats_.erase(std::ranges::min_element(
-        seats_, {}, [](const auto& each) { return std::pair(each.second.long_orders, each.second.asked); }));
+    absl::flat_hash_map<Family::Account, int> counts;
+    for (const auto& [id, seat] : seats_) ++counts[Family::account_in(id)];
+    seats_.erase(std::ranges::min_element(seats_, {}, [&](const auto& each) {
+      return std::tuple(-counts[Family::account_in(each.first)], each.second.long_orders, each.second.asked);
+    }));
   }
   Seat& seat = seats_[family->id()];
   if (!seat.family) seat = {family, {.first = first}, asked};
@@ -140,11 +149,18 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
 
 std::vector<Families::Standing> Families::standing(Instant now) const {
   const std::lock_guard lock(mutex_);
-  std::vector<Standing> all;
+  std::map<Family::Account, std::size_t> counts;
+  std::vector<std::pair<std::size_t, const Seat*>> turns;
   // The oldest stay, so that a stream of new families does not make and remove files without end.
   for (const auto& [id, seat] : seats_) {
-    if (seat.long_orders < Family::kOrdersToRepeat || all.size() == kMostStanding) continue;
-    all.emplace_back(seat.family, seat.recipe).recipe.idle_us = (now - seat.asked).count();
+    if (seat.long_orders == Family::kOrdersToRepeat) turns.emplace_back(counts[Family::account_in(id)]++, &seat);
+  }
+  std::ranges::sort(turns, {}, [](const auto& each) { return std::pair(each.first, each.second->family->id()); });
+  std::vector<Standing> all;
+  for (const auto& [turn, seat] : turns) {
+    seat->family->set_crowded_out(all.size() == kMostStanding);
+    if (all.size() < kMostStanding)
+      all.emplace_back(seat->family, seat->recipe).recipe.idle_us = (now - seat->asked).count();
   }
   return all;
 }

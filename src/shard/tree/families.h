@@ -35,6 +35,7 @@ class Families {
   void note_long_order(const Question& question, const Job& job, Instant now);
   // Makes the recipe's family a standing one.
   void adopt(const std::shared_ptr<Family>& family, const Recipe& recipe, Instant now);
+  // The accounts take turns, each with its oldest first. Those who share out room go by this order.
   std::vector<Standing> standing(Instant now) const;
   // Rises whenever a family becomes a standing one.
   std::uint64_t edition() const { return edition_; }
@@ -62,6 +63,7 @@ class Families {
   // What families that differ only in their filters share.
   struct Function {
     Bytes name;
+    Family::Account account = 0;  // Of the one who asks.
     std::span<const abi::TallyLayout> tallies;
     std::vector<std::uint32_t> listed;
     std::shared_ptr<const Form> form;  // Null until a new family needs it.
@@ -78,7 +80,7 @@ class Families {
   absl::flat_hash_map<Bytes, Known> known_;  // By what their digests are of.
   std::map<std::uint64_t, Seat> seats_;      // By id: those of the known ones that have had long orders.
   std::uint64_t size_bytes_ = 0;
-  std::uint64_t last_id_ = 0;
+  std::uint64_t last_serial_ = 0;
 };
 
 }  // namespace th::slices

@@ -1,5 +1,7 @@
 #include "shard/tree/family.h"
 
+#include "base/codec.h"
+
 namespace th::slices {
 namespace {
 
@@ -20,7 +22,7 @@ std::shared_ptr<Family> Family::whole() {
   auto form = std::make_shared<Form>(*is_.form);
   std::ranges::fill(form->listed, 0);
   form->abridges_any = form->abridges_local = false;
-  Identity twin{is_.id + 1, {}, std::move(form), is_.input, is_.columns, is_.axis};
+  Identity twin{is_.id + 1, {}, sha256(encode(is_.function)), std::move(form), is_.input, is_.columns, is_.axis};
   if (twin.axis) twin.axis->wider = twin.axis->wider->whole();
   return whole_ = std::make_shared<Family>(std::move(twin));
 }

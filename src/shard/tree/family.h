@@ -23,9 +23,16 @@ class Family {
     std::shared_ptr<Family> wider;  // Without that filter.
   };
 
+  // Who pays for its memory and its disk: a hash of the principal that asked for it first.
+  using Account = std::uint16_t;
+  // Ids are even, and ascend with `serial`. The next is that of a family's whole().
+  static std::uint64_t id_of(std::uint64_t serial, Account account) { return (serial << 16 | account) << 1; }
+  static Account account_in(std::uint64_t id) { return static_cast<Account>(id >> 1); }
+
   struct Identity {
-    std::uint64_t id = 0;  // Even. The next is that of its whole().
-    Digest digest{};       // Of all that decides its slices.
+    std::uint64_t id = 0;
+    Digest digest{};    // Of all that decides its slices.
+    Digest function{};  // Of all that but its filters.
     std::shared_ptr<const Form> form;
     ScanSpec input;                      // Without a window.
     std::vector<std::uint32_t> columns;  // The positions of those that it reads or filters by, ascending.
@@ -36,6 +43,7 @@ class Family {
 
   std::uint64_t id() const { return is_.id; }
   const Digest& digest() const { return is_.digest; }
+  const Digest& function() const { return is_.function; }
   const Form& form() const { return *is_.form; }
   const ScanSpec& input() const { return is_.input; }
   std::span<const std::uint32_t> columns() const { return is_.columns; }
@@ -63,8 +71,10 @@ class Family {
   void note_chore(int change, rows::Range window);
 
   // Whether leaves are worth making with their blocks.
-  bool has_small_leaves() const { return has_small_leaves_; }
+  bool wants_leaves() const { return repeats() && has_small_leaves_ && !is_crowded_out_; }
   void note_large_leaf() { has_small_leaves_ = false; }
+  // It would be standing if there were not so many.
+  void set_crowded_out(bool is) { is_crowded_out_ = is; }
 
   // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
   void keep_whole(rows::Range window);
@@ -94,6 +104,7 @@ class Family {
   std::atomic<Instant> rests_until_;
   std::atomic<int> overruns_ = 0;
   std::atomic<bool> has_small_leaves_ = true;
+  std::atomic<bool> is_crowded_out_ = false;
 
   std::mutex loading_;  // Guards the next.
   std::map<PartitionId, Instant> loaded_;

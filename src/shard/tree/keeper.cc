@@ -164,7 +164,7 @@ void Keeper::start_round() {
 void Keeper::continue_round(std::vector<PartitionId> partitions) {
   cold_gauge_.Set(
       static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
-  may_have_files_ = may_have_files_ || !recipes().empty();
+  may_have_files_ = may_have_files_ || !recipes().empty() || shelf_.files.size_bytes() > 0;
   if (partitions.empty() || !may_have_files_) return end_round();
   const PartitionId partition = partitions.back();
   partitions.pop_back();

@@ -83,6 +83,14 @@ std::uint32_t Outline::leaf_rows(const Part& block) const {
              : 0;
 }
 
+absl::InlinedVector<rows::Run, 8> Outline::leaves(const Part& block) const {
+  absl::InlinedVector<rows::Run, 8> runs;
+  const std::uint32_t size = leaf_rows(block);
+  for (std::uint32_t begin = 0; size != 0 && begin < block.rows; begin += size)
+    runs.push_back(rows::Run{begin, static_cast<std::uint32_t>(block.rows)}.first(size));
+  return runs;
+}
+
 Outline::Cover Outline::cover(Range window) const {
   Cover found;
   for (const std::uint32_t root : roots_) cover(parts_[root], window, found);

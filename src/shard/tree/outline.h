@@ -53,6 +53,8 @@ class Outline {
   Cover cover(Range window) const;
   // Of each leaf of the block but its last. Zero if it is no larger than one.
   std::uint32_t leaf_rows(const Part& block) const;
+  // At most 64. None if it is no larger than one.
+  absl::InlinedVector<rows::Run, 8> leaves(const Part& block) const;
 
  private:
   void add_block(const rows::Segment& segment, const Outline* earlier);

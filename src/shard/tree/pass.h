@@ -11,6 +11,7 @@ struct Errand {
   Job job;
   Range window;
   Wanted wanted;
+  bool adds_leaves = false;  // It makes the blocks again that have none.
 };
 
 struct Progress {
@@ -21,10 +22,9 @@ struct Progress {
   std::size_t made_slices = 0;
 };
 
-// One turn of the Builder in one partition, on a worker. It makes a block's slices for all the errands that lack them:
-// the rows are decoded once, and each goes through a function once for all the thresholds on one column. A short turn
-// goes on to the next block. That is the newest that any errand lacks, so that they fall into step, unless the first is
-// to `lead`.
+// One turn of the Builder in one partition, on a worker. It makes a block's slices for all the errands that lack them,
+// and a short turn goes on to the next block. That is the newest that any errand lacks, so that they fall into step,
+// unless the first is to `lead`.
 void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
                std::span<Progress> progress, bool lead);
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "env/env.h"
-#include "shard/tree/family.h"
+#include "shard/tree/slice_format.h"
 #include "shard/tree/slice_store.h"
 
 namespace prometheus {
@@ -10,25 +12,31 @@ class Counter;
 
 namespace th::slices {
 
-// The files that hold the slices of blocks and groups, one for each family in each replica's folder
-// (docs/formats/slices.md). Any may be lost, torn or old. Its calls block, and are safe from any thread.
+// The files of the standing families, two for each in each replica's folder (docs/formats/slices.md). The *crown* has
+// the slices of blocks and groups, and is read whole. The other has the leaves, which are three quarters of all bytes.
+// They are appended as they are made, and read a block at a time when a window is cut there, so memory need not hold
+// them. Any file may be lost, torn or old. Its calls block, and are safe from any thread.
 class SliceFiles {
  public:
   struct Tree {
     std::shared_ptr<Family> family;
     std::shared_ptr<const Outline> outline;
+    std::uint64_t table_bytes = 0;
   };
 
   SliceFiles(Env& env, SliceStore& store);
 
-  // Gives the store what the family's file has of this outline, and the store lacks.
+  // Gives the store what the family's crown has of this outline, and the store lacks.
   void load(const Family& family, PartitionId partition, const Outline& outline);
+  // The same for the leaves of a block, if that of this number is among them. Returns whether it was.
+  bool load_leaves(const Family& family, PartitionId partition, const Outline::Part& block, std::uint32_t leaf);
 
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }
-  // Writes the files of these trees that have fallen behind, and removes the partition's others. It does nothing if
-  // the era in which the trees were taken has passed.
-  void save(PartitionId partition, std::span<const Tree> trees, std::uint64_t era);
+  enum class Saving : std::uint8_t { new_leaves, all };
+  // Writes the files of these trees that have fallen behind, until they take as much room as their table. Saving all
+  // also removes the partition's others. It does nothing if the era in which the trees were taken has passed.
+  void save(PartitionId partition, std::span<const Tree> trees, Saving saving, std::uint64_t era);
   // The node holds only these partitions, which ascend. The others' folders have gone.
   void keep_track_of(std::span<const PartitionId> partitions);
   // Durably.
@@ -37,23 +45,40 @@ class SliceFiles {
   std::uint64_t size_bytes() const { return size_bytes_; }
 
  private:
+  // What one tree has on the disk.
   struct Written {
-    std::uint64_t size_bytes = 0;
-    Instant at;
-    std::vector<std::pair<std::uint64_t, std::uint64_t>> parts;  // Their names and stamps, ascending.
-  };
-  using Folder = std::map<std::string, Written>;
+    Instant at;  // When it last held nothing of rows that have gone.
+    std::uint64_t crown_bytes = 0;
+    std::uint64_t leaves_bytes = 0;
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> parts;  // The names and stamps in the crown, ascending.
+    std::map<std::uint64_t, Record> records;                     // By name.
+    std::uint64_t unlisted_rows = 0;                             // Of the records that the crown does not know.
 
-  void save(PartitionId partition, const Tree& tree, Folder& folder);
-  void count_bytes();
+    void note_crown(const Crown& crown, std::uint64_t size_bytes);
+    bool has_only(const Outline& outline) const;
+  };
+  using Name = std::pair<PartitionId, Digest>;
+
+  std::shared_ptr<const Written> find(const Name& name) const;
+  std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
+  std::vector<StoredSlice> read_leaves(const Name& name, const Record& record, const Form& form);
+  Result<Written> save(const Name& name, const Tree& tree, Saving saving);
+  std::vector<StoredSlice> leaves_of(const Name& name, const Tree& tree, const Outline::Part& block);
+  Result<> write_leaves(const Name& name, const Tree& tree, Written& written);
+  Result<> write_crown(const Name& name, const Tree& tree, Written& written);
+  Shared current(const Name& name, const Tree& tree, const Outline::Part& part);
+  void remove_others(PartitionId partition, const std::set<Name>& wanted);
+  void note(const Name& name, std::shared_ptr<const Written> written);
 
   Env& env_;
   SliceStore& store_;
   prometheus::Counter& reads_;
   std::atomic<std::uint64_t> era_ = 0;
   std::atomic<std::uint64_t> size_bytes_ = 0;
-  std::mutex mutex_;  // Held while files change, and guards the rest.
-  std::map<PartitionId, Folder> folders_;
+  std::mutex changing_;          // Held while files change, and guards the next.
+  std::set<PartitionId> swept_;  // Their folders have no files but those in `written_`.
+  mutable std::mutex mutex_;     // Guards the rest.
+  std::map<Name, std::shared_ptr<const Written>> written_;
 };
 
 }  // namespace th::slices

@@ -6,7 +6,7 @@
 namespace th::slices {
 namespace {
 
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 
 struct Envelope {
   std::uint32_t format = kFormat;
@@ -17,6 +17,7 @@ struct Envelope {
 
 // A top may list keys that have no row in it. Those that have none in any of the slices may have been deleted.
 Result<> drop_keys_without_rows(std::span<StoredSlice> slices, const Form& form) {
+  if (std::ranges::none_of(slices, &Slice::abridged, &StoredSlice::slice)) return {};
   std::vector<abi::TallyView> views;
   std::vector<KeySet> unseen;
   for (const abi::TallyLayout& layout : form.tallies) unseen.emplace_back(layout.key_kind);
@@ -64,28 +65,41 @@ Result<> drop_keys_without_rows(std::span<StoredSlice> slices, const Form& form)
   return {};
 }
 
+bool are_sound(std::span<const StoredSlice> slices, const Form& form) {
+  std::vector<abi::TallyView> views;
+  return std::ranges::all_of(slices, [&](const auto& one) { return read_slice(one.slice, form, views).has_value(); });
+}
+
 }  // namespace
 
-Result<Bytes> file_of(std::vector<StoredSlice>& slices, const Digest& family, const Form& form) {
-  TH_TRY(drop_keys_without_rows(slices, form));
-  const Bytes content = encode(slices);
+Result<Bytes> file_of(Crown& crown, const Digest& family, const Form& form) {
+  TH_TRY(drop_keys_without_rows(crown.slices, form));
+  const Bytes content = encode(crown);
   return encode(Envelope{kFormat, family, checksum(content), content});
 }
 
-std::vector<StoredSlice> slices_in(std::string_view file, const Digest& family, const Form& form) {
+Result<Bytes> record_of(std::vector<StoredSlice>& leaves, const Form& form) {
+  TH_TRY(drop_keys_without_rows(leaves, form));
+  return encode(leaves);
+}
+
+Crown crown_in(std::string_view file, const Digest& family, const Form& form) {
   const Envelope envelope = decode<Envelope>(file).value_or(Envelope());
   if (envelope.format == kFormat && envelope.family == family && checksum(envelope.content) == envelope.sum)
-    return slices_in(envelope.content, form);
+    return crown_in(envelope.content, form);
   if (!file.empty()) TH_PROBE("slices.file_refused");
   return {};
 }
 
-std::vector<StoredSlice> slices_in(std::string_view content, const Form& form) {
-  auto slices = decode<std::vector<StoredSlice>>(content).value_or(std::vector<StoredSlice>());
-  std::vector<abi::TallyView> views;
-  const auto is_sound = [&](const StoredSlice& one) { return read_slice(one.slice, form, views).has_value(); };
-  if (!std::ranges::all_of(slices, is_sound)) slices.clear();
-  return slices;
+Crown crown_in(std::string_view content, const Form& form) {
+  Crown crown = decode<Crown>(content).value_or(Crown());
+  return are_sound(crown.slices, form) ? std::move(crown) : Crown();
+}
+
+std::vector<StoredSlice> leaves_in(std::string_view record, const Form& form) {
+  auto leaves = decode<std::vector<StoredSlice>>(record).value_or(std::vector<StoredSlice>());
+  if (!are_sound(leaves, form)) leaves.clear();
+  return leaves;
 }
 
 }  // namespace th::slices

@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of a slice file (docs/formats/slices.md).
+// The bytes of the files of slices (docs/formats/slices.md).
 
 #include "base/hash.h"
 #include "rows/column/packed.h"
@@ -11,16 +11,34 @@ namespace th::slices {
 struct StoredSlice {
   std::uint64_t name = 0;
   std::uint64_t stamp = 0;
-  std::optional<std::vector<std::uint32_t>> dead;
+  std::optional<std::vector<std::uint32_t>> dead;  // Of a block, and of the first of its leaves.
   Slice slice;
   rows::Run leaf;  // Empty for a whole part.
 };
 
-// It first takes out of the slices every key that has no row in any of them, as that may have been deleted.
-Result<Bytes> file_of(std::vector<StoredSlice>& slices, const Digest& family, const Form& form);
-// Safe on any bytes. None if the file is damaged, or of another format or family.
-std::vector<StoredSlice> slices_in(std::string_view file, const Digest& family, const Form& form);
-// The same for what a file has behind its checksum and its family.
-std::vector<StoredSlice> slices_in(std::string_view content, const Form& form);
+// Where the leaves of one block lie in the file of leaves.
+struct Record {
+  std::uint64_t name = 0;
+  std::uint64_t stamp = 0;
+  std::uint64_t leaves = 0;  // A bit for each that it has.
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t sum = 0;
+};
+
+struct Crown {
+  std::vector<StoredSlice> slices;  // Of blocks and groups.
+  std::vector<Record> records;
+};
+
+// Both first take out of the slices every key that has no row in any of them, as that may have been deleted.
+Result<Bytes> file_of(Crown& crown, const Digest& family, const Form& form);
+Result<Bytes> record_of(std::vector<StoredSlice>& leaves, const Form& form);
+
+// The rest are safe on any bytes. Empty if the file is damaged, or of another format or family.
+Crown crown_in(std::string_view file, const Digest& family, const Form& form);
+// These two take bytes whose checksum was right.
+Crown crown_in(std::string_view content, const Form& form);
+std::vector<StoredSlice> leaves_in(std::string_view record, const Form& form);
 
 }  // namespace th::slices

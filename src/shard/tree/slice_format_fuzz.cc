@@ -39,13 +39,14 @@ Bytes sound_content(const Form& form) {
   Total total(form, kBudget);
   TH_CHECK(total.add({tally_keys, values, {{&texts, 1}, 16}}));
   total.count_rows(keys.size());
-  return encode(std::vector<StoredSlice>{{1, 2, {{3}}, total.abridged()}, {1, 2, {}, total.unabridged(), {0, 16}}});
+  return encode(Crown{{{1, 2, {{3}}, total.abridged()}, {1, 2, {}, total.unabridged(), {0, 16}}}, {{1, 2, 3}}});
 }
 
 void use(std::string_view content, const Form& form) {
-  std::vector<StoredSlice> slices = slices_in(content, form);
+  Crown crown = crown_in(content, form);
+  std::ranges::move(leaves_in(content, form), std::back_inserter(crown.slices));
   Total total(form, kBudget);
-  for (const StoredSlice& one : slices) {
+  for (const StoredSlice& one : crown.slices) {
     if (!total.add(one.slice)) return;
     std::ignore = Wanted(leaders_of(one.slice, form)).are_in(one.slice);
   }
@@ -54,15 +55,15 @@ void use(std::string_view content, const Form& form) {
   const Slice sum = total.abridged();
   std::ignore = judge(sum, form, kRanks, Proof::among_hosts);
   std::ignore = as_partial(sum, form, kRanks, kBudget);
-  if (const Result<Bytes> file = file_of(slices, {}, form))
-    TH_CHECK(slices_in(*file, {}, form).size() == slices.size());
+  if (const Result<Bytes> file = file_of(crown, {}, form))
+    TH_CHECK(crown_in(*file, {}, form).slices.size() == crown.slices.size());
 }
 
 void fuzz(std::string_view bytes) {
   if (bytes.empty()) return;
   const Form form = form_of(static_cast<std::uint8_t>(bytes[0]));
   bytes.remove_prefix(1);
-  TH_CHECK(slices_in(bytes, {1}, form).empty());
+  TH_CHECK(crown_in(bytes, {1}, form).slices.empty());
   use(bytes, form);
   Bytes content = sound_content(form);
   for (std::size_t at = 0; at + 2 < bytes.size(); at += 3) {

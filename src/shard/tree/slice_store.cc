@@ -9,6 +9,8 @@ namespace {
 
 // The entry, what it keeps, its place in the map, and the allocator's headers.
 constexpr std::uint64_t kEntryBytes = 320;
+// What is on trial may always take this share: a second of the builder's leaves, which are on the disk by then.
+constexpr std::uint64_t kOnTrialOneIn = 8;
 
 }  // namespace
 
@@ -21,70 +23,99 @@ SliceStore::SliceStore(std::uint64_t budget_bytes)
 void SliceStore::confine(std::uint64_t budget_bytes) {
   for (;;) {
     const std::lock_guard lock(mutex_);
-    if (entries_.empty() || size_bytes_ + other_bytes_ <= budget_bytes) return void(budget_bytes_ = budget_bytes);
-    step();
+    if (places_.empty() || size_bytes_ + other_bytes_ <= budget_bytes) return void(budget_bytes_ = budget_bytes);
+    make_room(budget_bytes);
   }
+}
+
+SliceStore::Clock& SliceStore::clock_of(const Key& key, Use use) {
+  return clocks_.try_emplace({Family::account_in(key.family), use}, use).first->second;
+}
+
+void SliceStore::note_use(Place entry) {
+  entry->lives = entry->full_lives;
+  if (entry->clock->use == Use::lasting) return;
+  Clock& proven = clock_of(entry->key, Use::lasting);
+  Clock& trial = *std::exchange(entry->clock, &proven);
+  proven.entries.splice(proven.entries.end(), trial.entries, entry);
+  proven.size_bytes += entry->size_bytes;
+  trial.size_bytes -= entry->size_bytes;
 }
 
 Shared SliceStore::find(const Key& key, Use use) {
   const std::lock_guard lock(mutex_);
   const auto place = places_.find(key);
   if (place == places_.end()) return nullptr;
-  Entry& entry = entries_[place->second];
-  if (use == Use::lasting) entry.lives = entry.full_lives;
-  return entry.kept;
+  if (use == Use::lasting) note_use(place->second);
+  return place->second->kept;
 }
 
 Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   Bytes& tallies = kept.slice.tallies;
-  if (tallies.capacity() > tallies.size() + tallies.size() / 4 + kUsualPartialBytes) tallies.shrink_to_fit();
+  if (tallies.capacity() > tallies.size() + tallies.size() / 16 + kUsualPartialBytes) tallies.shrink_to_fit();
   const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() +
                                    (kept.dead && key.kind == Kind::part ? std::span(*kept.dead).size_bytes() : 0) +
                                    (kept.sheet ? kept.sheet->size_bytes() : 0);
   auto shared = std::make_shared<const Kept>(std::move(kept));
   Shared old;  // It is freed outside the lock.
   const std::lock_guard lock(mutex_);
-  const auto [place, is_new] = places_.try_emplace(key, entries_.size());
-  Entry& entry = is_new ? entries_.emplace_back(key) : entries_[place->second];
+  const auto [place, is_new] = places_.try_emplace(key);
+  if (is_new) {
+    Clock& clock = clock_of(key, use);
+    place->second = clock.entries.insert(clock.entries.end(), {key, nullptr, &clock});
+  }
+  Entry& entry = *place->second;
   old = std::exchange(entry.kept, shared);
+  entry.clock->size_bytes += size_bytes - entry.size_bytes;
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
   entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
-  if (use == Use::lasting) entry.lives = entry.full_lives;
-  while (!entries_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) step();
+  if (use == Use::lasting) note_use(place->second);
+  while (!places_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) make_room(budget_bytes_);
   return shared;
 }
 
-void SliceStore::step() {
-  if (hand_ >= entries_.size()) hand_ = 0;
-  if (entries_[hand_].lives-- == 0) {
-    TH_PROBE("slices.evicted");
-    drop(hand_);
-  }
-  ++hand_;
+void SliceStore::make_room(std::uint64_t budget_bytes) {
+  std::uint64_t on_trial_bytes = 0;
+  for (const auto& [name, clock] : clocks_) on_trial_bytes += clock.use == Use::in_passing ? clock.size_bytes : 0;
+  const Use due = on_trial_bytes > budget_bytes / kOnTrialOneIn ? Use::in_passing : Use::lasting;
+  Clock& clock = std::ranges::max_element(clocks_, {}, [due](const auto& each) {
+                   return std::tuple(each.second.size_bytes != 0, each.second.use == due, each.second.size_bytes);
+                 })->second;
+  if (clock.use == Use::in_passing) clock.entries.front().lives = 0;
+  step(clock);
 }
 
-void SliceStore::drop(std::size_t at) {
-  size_bytes_ -= entries_[at].size_bytes;
-  places_.erase(entries_[at].key);
-  if (at + 1 < entries_.size()) {
-    entries_[at] = std::move(entries_.back());
-    places_[entries_[at].key] = at;
-  }
-  entries_.pop_back();
+void SliceStore::step(Clock& clock) {
+  const auto hand = clock.entries.begin();
+  if (hand->lives-- != 0) return clock.entries.splice(clock.entries.end(), clock.entries, hand);
+  TH_PROBE("slices.evicted");
+  drop(hand);
+}
+
+void SliceStore::drop(Place entry) {
+  size_bytes_ -= entry->size_bytes;
+  entry->clock->size_bytes -= entry->size_bytes;
+  places_.erase(entry->key);
+  entry->clock->entries.erase(entry);
 }
 
 void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {
   const std::lock_guard lock(mutex_);
-  for (std::size_t at = entries_.size(); at-- > 0;) {
-    if (unwanted(entries_[at].key)) drop(at);
+  for (auto& [name, clock] : clocks_) {
+    for (auto next = clock.entries.begin(); next != clock.entries.end();) {
+      if (const auto entry = next++; unwanted(entry->key)) drop(entry);
+    }
   }
 }
 
 void SliceStore::age(double turns, std::uint64_t other_bytes) {
   const std::lock_guard lock(mutex_);
   other_bytes_ = other_bytes;
-  steps_due_ += turns * static_cast<double>(entries_.size());
-  for (; steps_due_ >= 1 && !entries_.empty(); --steps_due_) step();
+  for (auto& [name, clock] : clocks_) {
+    clock.steps_due += turns * static_cast<double>(clock.entries.size());
+    for (; clock.steps_due >= 1 && !clock.entries.empty(); --clock.steps_due) step(clock);
+  }
+  std::erase_if(clocks_, [](const auto& each) { return each.second.entries.empty(); });
 }
 
 std::uint64_t SliceStore::size_bytes() const {

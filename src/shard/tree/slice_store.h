@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
+#include <list>
+#include <map>
 #include <mutex>
 
 #include "base/memory_account.h"
+#include "shard/tree/family.h"
 #include "shard/tree/outline.h"
 #include "shard/tree/sheet.h"
 #include "shard/tree/slice.h"
@@ -22,14 +24,18 @@ struct Kept {
   DeadList dead;  // Of a block or a leaf.
   Range window;
   std::unique_ptr<const Sheet> sheet;
+  bool has_leaves = false;  // Of a block: they were made with it.
 };
 using Shared = std::shared_ptr<const Kept>;
 
 // All the slices and sheets of a node, within one budget. Safe from any thread.
 //
-// Eviction is a generalised clock. A use gives an entry a life for each row of work that it saves for each of its
-// bytes, and the hand takes one life at each pass. Uses by a family that has not repeated give none, so a stream of
-// new questions pushes out only its own slices.
+// Each entry is charged to its family's account, and is *on trial* until a family that repeats has used it. When the
+// store is full, the account with the most bytes on trial loses its oldest, unless all those take less than an eighth
+// of the budget. So a stream of new questions pushes out nothing that is in use.
+//
+// Otherwise the account with the most proven bytes loses one, by a generalised clock. A use gives an entry a life for
+// each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:
   enum class Kind : std::uint8_t { part, leaf, window, sheet, run_of_sheet };
@@ -69,24 +75,35 @@ class SliceStore {
   std::uint64_t size_bytes() const;
 
  private:
+  struct Clock;
   struct Entry {
     Key key;
     Shared kept;
+    Clock* clock = nullptr;
     std::uint64_t size_bytes = 0;
     std::uint8_t full_lives = 1;
     std::uint8_t lives = 1;
   };
+  using Place = std::list<Entry>::iterator;
 
+  struct Clock {
+    Use use = Use::in_passing;
+    std::list<Entry> entries;  // The hand is at the front.
+    std::uint64_t size_bytes = 0;
+    double steps_due = 0;
+  };
+
+  Clock& clock_of(const Key& key, Use use);
+  void note_use(Place entry);
   void confine(std::uint64_t budget_bytes);
-  void step();
-  void drop(std::size_t at);
+  void make_room(std::uint64_t budget_bytes);
+  void step(Clock& clock);
+  void drop(Place entry);
 
   mutable std::mutex mutex_;
   std::uint64_t budget_bytes_;  // Less than was set, while the node is short of memory.
-  std::deque<Entry> entries_;
-  absl::flat_hash_map<Key, std::size_t> places_;
-  std::size_t hand_ = 0;
-  double steps_due_ = 0;
+  std::map<std::pair<Family::Account, Use>, Clock> clocks_;
+  absl::flat_hash_map<Key, Place> places_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t other_bytes_ = 0;
   MemoryAccount::Cache account_;

@@ -13,6 +13,8 @@ constexpr Duration kTendEvery = 1s;
 constexpr Duration kIdleLife = 2h;
 // About those of a block's slice, which should last as long as its family.
 constexpr double kLivesOfABlock = 16;
+// New leaves may be evicted in a second, if a core does nothing but make them.
+constexpr Duration kSaveLeavesAfter = 300ms;
 // An order can wait for its slices, twice for contenders, and for whole tallies.
 constexpr int kMostWaits = 4;
 // Where a scan is dear, it also waits for the blocks that are merged or scrubbed meanwhile.
@@ -38,7 +40,7 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
       versions_(std::move(versions)),
       run_plainly_(std::move(run_plainly)),
       shelf_(std::make_shared<Shelf>(env)),
-      builder_(shelf_, scheduler),
+      builder_(shelf_, scheduler, std::bind_front(&Slicer::save_leaves_soon, this)),
       tender_(env.loop),
       orders_(env.metrics.counter("slice_orders_total", "Orders that were answered from slices")),
       waits_(env.metrics.counter("slice_waits_total", "Orders that had to wait for slices to be made")),
@@ -151,7 +153,8 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
           if (question) adopted.emplace_back(family = question->family, recipe);
         }
         if (member.table != nullptr && family && !family->rests(now))
-          wishes.push_back({{family, program, job, {recipe.first, INT64_MAX}}, std::move(member)});
+          wishes.push_back(
+              {{family, program, job, {recipe.first, INT64_MAX}, {}, /*adds_leaves=*/true}, std::move(member)});
       }
     }
     shelf->env.loop.post([this, wishes = std::move(wishes), adopted = std::move(adopted), now, purges, pace,
@@ -164,16 +167,26 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
   scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, std::move(adopt));
 }
 
-void Slicer::save(PartitionId partition, Task done) {
-  auto write = [shelf = shelf_, partition, version = versions_(partition), era = shelf_->files.era()] {
+void Slicer::save(PartitionId partition, Task done, SliceFiles::Saving saving) {
+  auto write = [shelf = shelf_, partition, version = versions_(partition), saving, era = shelf_->files.era()] {
     std::vector<SliceFiles::Tree> trees;
     for (auto& [family, recipe] : shelf->families.standing(shelf->env.loop.now())) {
-      if (const rows::TableVersion* table = member_of(partition, version, family->input().table).table)
-        trees.push_back({std::move(family), shelf->outlines.of(partition, table->layout, shelf->sizes)});
+      const rows::TableVersion* table = member_of(partition, version, family->input().table).table;
+      if (table == nullptr) continue;
+      trees.push_back(
+          {std::move(family), shelf->outlines.of(partition, table->layout, shelf->sizes), table->layout->size_bytes});
     }
-    shelf->files.save(partition, trees, era);
+    shelf->files.save(partition, trees, saving, era);
   };
   offload(env_, Pool::storage, std::move(write), std::move(done));
+}
+
+// The keeper's next round saves any that are made meanwhile, if no others follow.
+void Slicer::save_leaves_soon(PartitionId partition) {
+  if (!unsaved_.insert(partition).second) return;
+  env_.loop.start_timer(kSaveLeavesAfter, [this, partition] {
+    save(partition, [this, partition] { unsaved_.erase(partition); }, SliceFiles::Saving::new_leaves);
+  });
 }
 
 void Slicer::end_standing() {

@@ -82,7 +82,7 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
        {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
         "slices.bounds_too_loose", "slices.contenders_looked_up", "slices.evicted", "slices.order_waited",
         "slices.changes_forgotten", "slices.history_replaced", "slices.window_moved", "slices.edge_subtracted",
-        "slices.spilt"}) {
+        "slices.spilt", "slices.recorded"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }
@@ -376,7 +376,8 @@ TEST(Slices, FilesOfAnyAgeOrDamageGiveWhatAScanGives) {
     }
   }
   EXPECT_GT(probe_counter("slices.file_read"), read_before + 50);
-  EXPECT_GT(probe_counter("slices.file_refused"), 10);
+  for (const char* probe : {"slices.file_refused", "slices.leaves_read", "slices.leaves_refused"})
+    EXPECT_GT(probe_counter(probe), 10) << probe;
 }
 
 TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
@@ -434,7 +435,7 @@ TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
   slice_by(host, 4);
   host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
   for (int i = 0; i < kSpan; ++i) host.insert(0);
-  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler());
+  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler(), [](PartitionId) {});
   Families families{Sizes(host.world().limits())};
   const auto version = host.versions()[0];
   const Moment::Member member{PartitionId(0), version, version->find(kTable)};

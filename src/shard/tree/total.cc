@@ -17,8 +17,6 @@ namespace {
 constexpr std::uint64_t kUnleasedBytes = 4_MiB;
 // Each may make a cell of a sparse measure. These take a megabyte.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
-// A tally whose floor would be higher lists all its keys, so that a thousand floors still add up in 64 bits.
-constexpr std::int64_t kHighestFloor = std::int64_t{1} << 52;
 // A larger value is tallied, so that spilling raises a floor by little, and its key can contend.
 constexpr std::int64_t kFloorOverASpiltGain = 8;
 // Merits that differ by less than one part in 500 may count as equal.
@@ -318,15 +316,13 @@ std::int64_t Total::choose_keys(std::size_t at, std::uint32_t count, TallyRows& 
   return floor;
 }
 
-Slice Total::cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys,
-                 Length length) {
-  const auto listed_of = [&](std::size_t at) { return form_.listed[at] / (length == Length::half ? 2 : 1); };
+Slice Total::cut(std::span<const std::string_view> also, Cut how, std::size_t abridged_keys) {
   // With some slack, so that a slice is not cut again for every few new keys.
   const auto is_too_long = [&](std::size_t at) {
-    const std::size_t listed = listed_of(at);
+    const std::size_t listed = how.listed(form_, at);
     const Tally& tally = tallies_[at];
     return listed != 0 && tally.floor < kHighestFloor && !tally.flat.cells(0).has_carries() &&
-           tally.flat.size() > std::max(listed + listed / 4, tally.floor == 0 ? whole_keys : abridged_keys);
+           tally.flat.size() > std::max(listed + listed / 4, tally.floor == 0 ? how.whole_keys : abridged_keys);
   };
   Slice slice{.rows = rows_};
   slice.tallies.reserve(kUsualPartialBytes);
@@ -343,7 +339,7 @@ Slice Total::cut(std::span<const std::string_view> also, std::size_t whole_keys,
         if (partial.empty() || !read_tallies(partial, views) || views[at].size() / 2 > form_.listed[at]) continue;
         std::ranges::copy(tally.flat.locate(views[at]), std::back_inserter(keys));
       }
-      floor = choose_keys(at, listed_of(at), keys);
+      floor = choose_keys(at, how.listed(form_, at), keys);
     }
     if (floor >= kHighestFloor) {
       floor = tally.floor;

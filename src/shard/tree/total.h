@@ -43,14 +43,9 @@ class Total final : public EmitSink {
   // The partial without the keys that are known to lie in other partitions.
   Bytes keys_in(std::uint32_t partition, std::string_view partial) const;
 
-  // It also lists the keys of the partials `also`, unless they are very many. A top that is whole, and has at most
-  // `whole_keys`, stays so.
-  enum class Length : std::uint8_t { full, half };
-  Slice abridged(std::span<const std::string_view> also = {}, std::size_t whole_keys = 0,
-                 Length length = Length::full) {
-    return cut(also, whole_keys, 0, length);
-  }
-  Slice unabridged() { return cut({}, SIZE_MAX, SIZE_MAX, Length::full); }
+  // It also lists the keys of the partials `also`, unless they are very many.
+  Slice abridged(std::span<const std::string_view> also = {}, Cut how = {}) { return cut(also, how, 0); }
+  Slice unabridged() { return cut({}, {SIZE_MAX}, SIZE_MAX); }
 
  private:
   static constexpr std::uint32_t kUnknown = UINT32_MAX;
@@ -74,7 +69,7 @@ class Total final : public EmitSink {
 
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;
-  Slice cut(std::span<const std::string_view> also, std::size_t whole_keys, std::size_t abridged_keys, Length length);
+  Slice cut(std::span<const std::string_view> also, Cut how, std::size_t abridged_keys);
   std::int64_t choose_keys(std::size_t at, std::uint32_t count, TallyRows& keys) const;
 
   const Form& form_;

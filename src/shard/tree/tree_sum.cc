@@ -10,8 +10,6 @@ namespace {
 
 // Reading one row decodes a page of each column, which costs as much as tallying this share of a full block.
 constexpr double kShareOfADeadRow = 1.0 / 64;
-// A leaf that is made with its block is kept if it is this small, as those of large whole tallies are not.
-constexpr std::size_t kMostLeafBytes = 8_KiB;
 
 }  // namespace
 
@@ -41,6 +39,19 @@ bool TreeSum::can_patch(const Shared& kept, const Part& block) const {
 bool TreeSum::needs_all_rows(const Part& part) const {
   const Shared kept = shelf_.store.find(key_of(part), use_);
   return part.is_block() && !serves(kept, part) && !can_patch(kept, part);
+}
+
+bool TreeSum::lacks_leaves(const Part& part) const {
+  if (!family_.wants_leaves() || outline_->leaf_rows(part) == 0) return false;
+  const Shared kept = shelf_.store.find(key_of(part), SliceStore::Use::in_passing);
+  return kept && !kept->has_leaves;
+}
+
+const TreeSum::Part* TreeSum::next_without_leaves(Range window) const {
+  for (const Part& part : outline_->parts() | std::views::reverse) {
+    if (window.contains(part.orders) && lacks_leaves(part)) return &part;
+  }
+  return nullptr;
 }
 
 bool TreeSum::load() {
@@ -147,8 +158,7 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
     const rows::Run inside{std::max(leaf.begin, run.begin), std::min(leaf.end, run.end)};
     const SliceStore::Key key = key_of(block, leaf);
     const bool is_whole = inside.size() == leaf.size();
-    const Shared old =
-        is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? shelf_.store.find(key, use_) : nullptr;
+    const Shared old = is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? find_leaf(block, leaf) : nullptr;
     if (!old && !(is_whole && makes)) {
       add_rows(block, inside, terms);
       continue;
@@ -162,6 +172,12 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
     }
   }
   return {};
+}
+
+Shared TreeSum::find_leaf(const Part& block, rows::Run leaf) const {
+  if (Shared kept = shelf_.store.find(key_of(block, leaf), use_)) return kept;
+  const bool loaded = shelf_.files.load_leaves(family_, partition_, block, leaf.begin / outline_->leaf_rows(block));
+  return loaded ? shelf_.store.find(key_of(block, leaf), use_) : nullptr;
 }
 
 Reading TreeSum::reading_of(const Part& block, rows::Run run) const {
@@ -203,48 +219,17 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
     Total patched(family_.form(), work_.budget());
     if (TH_TRY(work_.add_up(terms, patched))) return keep(key, block, run.size(), patched);
   }
-  if (key.kind == SliceStore::Kind::part) return make_block(block, std::array{this}, std::array{&family_.input()});
+  if (key.kind == SliceStore::Kind::part) return make_block(block, std::array{this})[0].made;
   Total total(family_.form(), work_.budget());
   TH_TRY(work_.read(std::array{reading_of(block, run)}, total));
   return keep(key, block, run.size(), total);
 }
 
-Result<Shared> TreeSum::make_block(const Part& block, std::span<TreeSum* const> trees,
-                                   std::span<const ScanSpec* const> further) {
-  Work work = trees[0]->work_.anew();
-  const Form& form = trees[0]->family_.form();
-  const auto all_rows = static_cast<std::uint32_t>(block.rows);
-  const std::uint32_t leaf_rows = trees[0]->family_.has_small_leaves() ? trees[0]->outline_->leaf_rows(block) : 0;
-  std::deque<Total> sums;
-  while (leaf_rows != 0 && sums.size() < trees.size()) sums.emplace_back(form, work.budget());
-  Shared last;
-  Total total(form, work.budget());
-  for (rows::Run run; run.end < all_rows;) {
-    run = rows::Run{run.end, all_rows}.first(leaf_rows != 0 ? leaf_rows : all_rows);
-    total.clear();
-    Reading reading = trees[0]->reading_of(block, run);
-    for (std::size_t at = 0; at < trees.size(); ++at) {
-      TreeSum& tree = *trees[at];
-      reading.input = further[at];
-      if (reading.input != nullptr) TH_TRY(work.read({&reading, 1}, total));
-      if (leaf_rows == 0) {
-        last = tree.keep(tree.key_of(block), block, all_rows, total);
-        continue;
-      }
-      Slice leaf = work.cut(total, tree.family_, tree.partition_, run.size(), tree.wanted_,
-                            work.shelf().store.find(tree.key_of(block, run), tree.use_).get());
-      TH_TRY(sums[at].add(leaf));
-      if (leaf.tallies.size() > kMostLeafBytes) {
-        tree.family_.note_large_leaf();
-      } else {
-        work.shelf().store.put(tree.key_of(block, run), {std::move(leaf), block.stamp, block.dead}, run.size(),
-                               tree.use_);
-      }
-    }
-  }
-  for (std::size_t at = 0; at < sums.size(); ++at)
-    last = trees[at]->keep(trees[at]->key_of(block), block, all_rows, sums[at]);
-  return last;
+std::vector<Commission> TreeSum::make_block(const Part& block, std::span<TreeSum* const> trees) {
+  std::vector<Commission> commissions;
+  for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_});
+  slices::make_block(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, block, commissions);
+  return commissions;
 }
 
 // The slice may be of a later version than this one, and then lacks rows.
@@ -266,8 +251,10 @@ Terms TreeSum::changes_since(const Shared& old, const Part& block, rows::Run run
 
 Shared TreeSum::keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total) {
   TH_CHECK(total.rows() <= rows);
-  Slice slice = work_.cut(total, family_, partition_, rows, wanted_, shelf_.store.find(key, use_).get());
-  return shelf_.store.put(key, {std::move(slice), part.stamp, part.dead}, static_cast<double>(rows), use_);
+  const Shared old = shelf_.store.find(key, use_);
+  Kept kept{work_.cut(total, family_, partition_, rows, wanted_, old.get()), part.stamp, part.dead};
+  kept.has_leaves = old && old->has_leaves;
+  return shelf_.store.put(key, std::move(kept), static_cast<double>(rows), use_);
 }
 
 }  // namespace th::slices

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/tree/work.h"
+#include "shard/tree/block_maker.h"
 
 namespace th::slices {
 
@@ -27,13 +27,15 @@ class TreeSum {
   bool needs_all_rows(const Part& part) const;
   Result<Shared> slice_of(const Part& part);
 
-  // Makes the slices of a block and its leaves for some trees of one version, whose families each pass all the rows of
-  // the one before. `further` has the input for the rows that each adds, or null if there are none.
-  static Result<Shared> make_block(const Part& block, std::span<TreeSum* const> trees,
-                                   std::span<const ScanSpec* const> further);
+  // Of a block whose slice was made before its family wanted leaves. The second gives the newest such, or null.
+  bool lacks_leaves(const Part& part) const;
+  const Part* next_without_leaves(Range window) const;
+  // For some trees of one version, in their order.
+  static std::vector<Commission> make_block(const Part& block, std::span<TreeSum* const> trees);
 
  private:
   SliceStore::Key key_of(const Part& part, rows::Run leaf = {}) const;
+  Shared find_leaf(const Part& block, rows::Run leaf) const;
   Reading reading_of(const Part& block, rows::Run run) const;
   bool serves(const Shared& kept, const Part& part) const;
   bool can_patch(const Shared& kept, const Part& block) const;

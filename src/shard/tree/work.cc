@@ -70,16 +70,22 @@ Result<std::optional<Slice>> Work::amend(const Slice& whole, const Terms& terms,
   return touched.replaced_by(total.unabridged());
 }
 
+Result<> Work::run(ColumnSource& source, EmitSink& sink) const {
+  return program_.run_shaped(job_.stage, job_.args, source, sink, {job_.budget, deadline_ - shelf_.env.loop.now()});
+}
+
+Cut Work::cut_for(std::uint64_t rows) const {
+  return {std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys),
+          rows != 0 && rows <= shelf_.sizes.leaf};
+}
+
 Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
                 const Kept* old) const {
   const std::shared_ptr<const Bytes> leaders = family.leaders(partition);
   const std::string_view none;
   const std::array<std::string_view, 3> also{wanted.partial(), leaders ? *leaders : none,
                                              old != nullptr ? old->slice.tallies : none};
-  // Leaves are most of all slices.
-  const auto length = rows != 0 && rows <= shelf_.sizes.leaf ? Total::Length::half : Total::Length::full;
-  Slice slice =
-      total.abridged(also, std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys), length);
+  Slice slice = total.abridged(also, cut_for(rows));
   family.note_slice(partition, slice);
   return slice;
 }

@@ -39,9 +39,6 @@ class Work final : RowSource {
   Work(Shelf& shelf, const Program& program, const Job& job, Instant deadline, rows::PassingPages* passing)
       : shelf_(shelf), program_(program), job_(job), deadline_(deadline), passing_(passing) {}
 
-  // For inputs that do not outlive this one.
-  Work anew() const { return {shelf_, program_, job_, deadline_, passing_}; }
-
   Shelf& shelf() const { return shelf_; }
   const abi::Budget& budget() const { return job_.budget; }
   rows::PassingPages* passing() const { return passing_; }
@@ -57,6 +54,9 @@ class Work final : RowSource {
   // are copied. Nothing if the rows cannot be subtracted.
   Result<std::optional<Slice>> amend(const Slice& whole, const Terms& terms, const Form& form);
 
+  // For the making of slices, whose rows do not count as read.
+  Result<> run(ColumnSource& source, EmitSink& sink) const;
+  Cut cut_for(std::uint64_t rows) const;
   // The slice that is to be kept of a total over this many stored rows. `old` is null, or what it replaces.
   Slice cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
             const Kept* old) const;
