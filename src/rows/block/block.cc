@@ -33,13 +33,14 @@ Block::Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape>
 
 Result<Block::Source> Block::open() const {
   ++reads;
+  if (auto file = file_.get()) return Source(nullptr, std::move(file));
   std::string path;
   {
     const std::lock_guard lock(mutex_);
     if (image_ || kept_open_) return Source(image_, kept_open_);
     path = home_->folder + "/" + file_name_;
   }
-  auto file = home_->env.disk.open(path, FileSystem::Mode::read);
+  auto file = cache().open_files().open(home_->env, path, {shared_from_this(), &file_});
   if (file) return Source(nullptr, *std::move(file));
   // Other failures to open, such as too many open files, say nothing about the data.
   if (file.error().code != Code::not_found) {
@@ -82,7 +83,11 @@ Result<CodedTokens> Block::read_keys(std::uint32_t position, ColumnType type) co
 
 Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).read_filter(lines); }
 
-Result<> Block::verify() const { return BlockReader(*this).verify(); }
+// By its name, since a file that is open stays readable when that has gone.
+Result<> Block::verify() const {
+  file_.set(nullptr);
+  return BlockReader(*this).verify();
+}
 
 std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
   const std::lock_guard lock(mutex_);
@@ -169,6 +174,7 @@ void Block::moved_to_file(std::string name) const {
 }
 
 void Block::retire(bool keep_readable) const {
+  file_.set(nullptr);
   std::unique_lock lock(mutex_);
   retired_ = true;
   if (image_ || !keep_readable) return;

@@ -8,6 +8,7 @@
 
 #include "env/env.h"
 #include "rows/block/block_format.h"
+#include "rows/block/open_files.h"
 #include "rows/block/origin.h"
 #include "rows/block/part.h"
 
@@ -27,8 +28,8 @@ struct BlockHome {
 };
 
 // Immutable rows of one table, sorted by the order column. A block starts as an image in memory and moves to a file at
-// the next checkpoint. It holds no file open while it is in use, since a node has thousands of them. Damage that a read
-// finds is reported to the home and returned as Code::corrupt. Safe from any thread.
+// the next checkpoint. Damage that a read finds is reported to the home and returned as Code::corrupt. Safe from any
+// thread.
 class Block : public std::enable_shared_from_this<Block> {
  public:
   Block(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, BlockImage image,
@@ -126,7 +127,8 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::array<Cut, 2> cuts_;                              // The latest first.
   mutable std::shared_ptr<const Bytes> image_;
   mutable std::string file_name_;
-  mutable std::shared_ptr<File> kept_open_;
+  mutable OpenFile file_;
+  mutable std::shared_ptr<File> kept_open_;  // Once it is retired.
   mutable std::atomic<std::uint32_t> key_misses_ = 0;
   mutable std::atomic<std::uint32_t> filter_misses_ = 0;
   mutable bool retired_ = false;

@@ -9,11 +9,16 @@ namespace {
 // A quarter of the default cache holds what some tens of scans read side by side, when each reads a million rows a
 // turn.
 constexpr std::uint64_t kTrialOneIn = 4;
-// A map takes about 1 KiB, so a sixteenth of the default cache maps six columns of over a billion rows.
-constexpr std::uint64_t kMapsOneIn = 16;
+// A map takes 4 KiB, so an eighth of the default cache maps six columns of 600 million rows.
+constexpr std::uint64_t kMapsOneIn = 8;
 // Settled entries that nothing used while pages of this many times the cache went through make room for those pages,
 // down to half of the cache. That is ten seconds or more of decoding at the default size.
 constexpr std::uint64_t kCachefulsBetweenReviews = 16;
+
+// Decoded, a column takes at least this many times as much as its map. Once the columns that are read would not all
+// fit, their pages only keep the operating system from caching the files, in a third of the room.
+constexpr std::uint64_t kColumnOverItsMap = 64;
+constexpr std::uint64_t kOutgrownTrialOneIn = 8;
 
 // Evicts the CachedBlock if `evicts` picks it. Returns whether it is gone.
 template <class Evicts>
@@ -109,12 +114,16 @@ void BlockCache::charge(std::uint64_t size_bytes) {
 }
 
 void BlockCache::make_room() {
-  if (used_bytes_ <= capacity_bytes_) return;
+  const auto tries_in_vain = [this] {
+    return maps_.part_bytes > capacity_bytes_ / kColumnOverItsMap &&
+           on_trial_.part_bytes > capacity_bytes_ / kOutgrownTrialOneIn;
+  };
+  if (used_bytes_ <= capacity_bytes_ && !tries_in_vain()) return;
   std::unique_lock lock(mutex_);
   // Enough for every entry to lose its mark and then go. Pinned ones would keep it going for ever.
   std::size_t steps = 2 * (on_trial_.entries.size() + settled_.entries.size() + maps_.entries.size());
-  for (; steps > 0 && used_bytes_ > capacity_bytes_; --steps) {
-    Queue& queue = choose_queue(steps <= on_trial_.entries.size());
+  for (; steps > 0 && (used_bytes_ > capacity_bytes_ || tries_in_vain()); --steps) {
+    Queue& queue = used_bytes_ > capacity_bytes_ ? choose_queue(steps <= on_trial_.entries.size()) : on_trial_;
     if (queue.entries.empty()) return;
     Entry entry = queue.pop();
     if (&queue == &on_trial_) tried_bytes_ += entry.size_bytes;

@@ -9,6 +9,7 @@
 
 #include "base/memory_account.h"
 #include "base/metrics.h"
+#include "rows/block/open_files.h"
 #include "rows/block/part.h"
 
 namespace th::rows {
@@ -22,7 +23,7 @@ class Block;
 //   - New pages are on trial. They take all free room and give it up first, down to a quarter of the cache. Long scans
 //     leave no marks, since those that go through a table side by side read each page many times and then never again.
 //   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
-//   - Maps of pages are small and dear to make, so they keep up to a sixteenth of the cache whatever else happens.
+//   - Maps of strips are small and dear to make, so they keep up to an eighth of the cache whatever else happens.
 // Safe from any thread.
 class BlockCache {
  public:
@@ -42,6 +43,8 @@ class BlockCache {
 
   // Names something that is derived from blocks. The node never gives out one twice.
   std::uint64_t new_id() { return ++ids_; }
+
+  OpenFiles& open_files() { return open_files_; }
 
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   std::uint64_t used_bytes() const { return used_bytes_; }
@@ -84,6 +87,7 @@ class BlockCache {
   Queue maps_;
   std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
   std::size_t reviews_due_ = 0;
+  OpenFiles open_files_;
   MemoryAccount::Cache account_;
 };
 

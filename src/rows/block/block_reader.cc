@@ -12,33 +12,24 @@ namespace {
 constexpr std::uint32_t kMostPageFrames = 31;
 // A block that is not full has about this many pages.
 constexpr std::uint32_t kUsualPages = 16;
-// A strip of a ledger's column takes 1-4 KiB, which costs about as much to copy as the system call that reads it. A map
-// of strips takes 6 KiB for each column of a full block.
-constexpr std::uint32_t kMostStripRows = 4 * kFrameRows;
-// An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
-constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 
-// The pages whose first row is before this order.
-std::uint32_t pages_before(const PageMap& map, std::int64_t order) {
-  return static_cast<std::uint32_t>(std::ranges::lower_bound(map.firsts, order) - map.firsts.begin());
-}
+std::uint32_t sum_of(std::string_view extent) { return static_cast<std::uint32_t>(checksum(extent)); }
 
-// One page of those that were read together.
-Frames page_among(const Frames& all, std::span<const Extent> extents, std::uint32_t first, std::uint32_t page) {
-  if (extents.empty()) return {};
-  const Extent& extent = extents[page];
-  return {all.bytes.substr(extent.bytes.begin - extents[first].bytes.begin, extent.bytes.size()), extent.base};
+// From this row on, which starts a frame, among the `bytes` of the strips from the row `first`. They were checked, so
+// their frames are sound.
+Frames frames_from(std::span<const Extent> strips, std::string_view bytes, std::uint32_t first, std::uint32_t row) {
+  if (strips.empty()) return {};
+  const Extent& strip = strips[row / kStripRows];
+  abi::Reader reader(bytes.substr(strip.offset - strips[first / kStripRows].offset));
+  std::int64_t base = strip.base;
+  skip_frames(reader, row % kStripRows, base);
+  return {reader.rest(), base};
 }
 
 }  // namespace
 
 std::uint32_t page_rows_of(std::uint32_t block_rows) {
   return std::clamp(block_rows / kUsualPages / kFrameRows, 1U, kMostPageFrames) * kFrameRows;
-}
-
-BlockReader::BlockReader(const Block& block, Grain grain, PassingPages* passing)
-    : block_(block), grain_(grain), passing_(passing), page_rows_(page_rows_of(block.summary().rows)) {
-  if (grain == Grain::strips) page_rows_ = std::min(page_rows_, kMostStripRows);
 }
 
 template <class T>
@@ -55,52 +46,33 @@ Result<Run> BlockReader::rows_within(Range window) {
   const BlockSummary& summary = block_.summary();
   if (!window.overlaps(summary.order)) return Run();
   Run run{0, summary.rows};
-  use_ = Use::in_passing;
-  if (!block_.shape().order || window.contains(summary.order)) return run;
-  const bool ends_inside = window.max < summary.order.max;
-  if (const auto begin = ends_inside ? std::nullopt : block_.recall_cut(window.min)) return Run{*begin, summary.rows};
-  const auto map = TH_TRY(map_of(*block_.shape().order));
-  const std::uint32_t low = pages_before(*map, window.min);
-  const auto high = ends_inside ? pages_before(*map, window.max + 1) : static_cast<std::uint32_t>(map->firsts.size());
-  if (high < std::max(low, 1U) + kMostPagesOfAnEdge && passing_ == nullptr) use_ = Use::marking;
-  Page page;
-  if (window.min > summary.order.min) run.begin = TH_TRY(first_from(*map, window.min, page));
-  if (low != high) page = nullptr;
-  if (ends_inside) run.end = std::max(run.begin, TH_TRY(first_from(*map, window.max + 1, page)));
+  const auto position = block_.shape().order;
+  if (position && window.min > summary.order.min) run.begin = TH_TRY(first_from(*position, window.min));
+  if (position && window.max < summary.order.max) run.end = TH_TRY(first_from(*position, window.max + 1));
   return run;
 }
 
-void BlockReader::expect(Run rows) {
-  use_ = rows.size() <= kMostPagesOfAnEdge * page_rows_ && passing_ == nullptr ? Use::marking : Use::in_passing;
-}
-
-// The first row whose order is at least this. `page` is the one to look into, or null.
-Result<std::uint32_t> BlockReader::first_from(const PageMap& map, std::int64_t order, Page& page) {
-  const std::uint32_t after = pages_before(map, order);
+// The first row whose order is at least this, which is above the block's lowest and at most its highest.
+Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64_t order) {
+  if (const auto row = block_.recall_cut(order)) return *row;
+  const std::vector<std::int64_t>& firsts = TH_TRY(open_column(position))->map->firsts;
+  const std::uint32_t after = first_reaching(firsts, {0, static_cast<std::uint32_t>(firsts.size())}, order);
   if (after == 0) return 0;
-  if (!page) TH_TRY(load_pages(block_.shape().order.value_or(0), after - 1, {&page, 1}));
+  const PartId id{PartKind::strip, position, after - 1};
+  Page strip = passing_ == nullptr ? block_.find<OwnedColumn>(id) : nullptr;
+  if (!strip) {
+    OwnedColumn decoded = TH_TRY(read_strip(position, after - 1));
+    const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
+    strip = passing_ == nullptr ? block_.keep(id, std::move(decoded), size_bytes)
+                                : std::make_shared<const OwnedColumn>(std::move(decoded));
+  }
   const Run rows = rows_of({after - 1, after});
-  const Range bounds{map.firsts[after - 1], after < map.firsts.size() ? map.firsts[after] : block_.summary().order.max};
-  const Packed& orders = page->view().values;
+  const Range bounds{firsts[after - 1], after < firsts.size() ? firsts[after] : block_.summary().order.max};
+  const Packed& orders = strip->view().values;
   const std::uint32_t first = Search{{0, rows.size()}, bounds, order}.finish(orders);
   if (first > 0)
     block_.note_cut({orders[first - 1] + 1, first < rows.size() ? orders[first] : bounds.max}, rows.begin + first);
   return rows.begin + first;
-}
-
-Result<> BlockReader::load_pages(std::uint32_t position, std::uint32_t first, std::span<Page> pages) {
-  TH_CHECK(grain_ == Grain::pages);
-  const auto end = static_cast<std::uint32_t>(first + pages.size());
-  for (std::uint32_t page = first; page < end; ++page) pages[page - first] = find_page(position, page);
-  for (std::uint32_t page = first; page < end; ++page) {
-    Run missing{page, page};
-    while (missing.end < end && !pages[missing.end - first]) ++missing.end;
-    if (missing.size() > 0) TH_TRY(read_stored(position, missing, stored_));
-    for (; page < missing.end; ++page) {
-      pages[page - first] = keep_page(position, page, TH_TRY(decode(position, stored_, page)));
-    }
-  }
-  return {};
 }
 
 Page BlockReader::find_page(std::uint32_t position, std::uint32_t page) const {
@@ -108,41 +80,36 @@ Page BlockReader::find_page(std::uint32_t position, std::uint32_t page) const {
   return found ? found : block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
 }
 
-// Sets the map, and leaves only the dictionary of the pages.
-Result<> BlockReader::open_column(std::uint32_t position, StoredPages& into) {
-  Page dictionary;
-  if (const auto held = opened_.find(position); held != opened_.end()) {
-    std::tie(into.map, dictionary) = held->second;
-  } else {
-    into.map = TH_TRY(map_of(position));
-    dictionary = TH_TRY(dictionary_of(position, *into.map));
-    if (grain_ == Grain::strips) opened_[position] = {into.map, dictionary};
+Result<const BlockReader::Opened*> BlockReader::open_column(std::uint32_t position) {
+  if (position >= opened_.size()) opened_.resize(position + 1);
+  if (!opened_[position].map) {
+    auto map = TH_TRY(map_of(position));
+    Page dictionary = TH_TRY(dictionary_of(position, *map));
+    opened_[position] = {std::move(map), std::move(dictionary)};
   }
-  into.all = {.codes = into.map->codes, .dictionary = std::move(dictionary)};
+  return &opened_[position];
+}
+
+Result<> BlockReader::read_stored(std::uint32_t position, Run rows, StoredStrips& into) {
+  into.rows = {};
+  const StripMap& map = *TH_TRY(open_column(position))->map;
+  const Run strips{rows.begin / kStripRows, (rows.end + kStripRows - 1) / kStripRows};
+  into.values = TH_TRY(read_extents(position, map, map.values, strips, into.value_storage));
+  if (!map.nulls.empty()) into.nulls = TH_TRY(read_extents(position, map, map.nulls, strips, into.null_storage));
+  into.position = position;
+  into.rows = rows_of(strips);
   return {};
 }
 
-Result<> BlockReader::read_stored(std::uint32_t position, Run pages, StoredPages& into) {
-  into.pages = {};
-  TH_TRY(open_column(position, into));
-  const PageMap& map = *into.map;
-  const auto read_from = [&](std::span<const Extent> extents, Buffer& buffer) {
-    return read_extents(position, map, extents.subspan(pages.begin, pages.size()), buffer);
-  };
-  into.all.rows = rows_of(pages).size();
-  into.all.values = TH_TRY(read_from(map.values, into.values));
-  if (!map.nulls.empty()) into.all.nulls = TH_TRY(read_from(map.nulls, into.nulls));
-  into.pages = pages;
-  return {};
+EncodedPage BlockReader::encoded(const StoredStrips& stored, Run rows) const {
+  TH_CHECK(stored.has(rows) && rows.size() > 0 && rows.begin % kFrameRows == 0);
+  const auto& [map, dictionary] = opened_[stored.position];
+  return {rows.size(), frames_from(map->values, stored.values, stored.rows.begin, rows.begin),
+          frames_from(map->nulls, stored.nulls, stored.rows.begin, rows.begin), map->codes, dictionary};
 }
 
-Result<OwnedColumn> BlockReader::decode(std::uint32_t position, const StoredPages& stored, std::uint32_t page) const {
-  TH_CHECK(stored.has(page));
-  EncodedPage one = stored.all;
-  one.rows = rows_of({page, page + 1}).size();
-  one.values = page_among(stored.all.values, stored.map->values, stored.pages.begin, page);
-  one.nulls = page_among(stored.all.nulls, stored.map->nulls, stored.pages.begin, page);
-  return blamed(decode_page(one, block_.shape().type(position)));
+Result<OwnedColumn> BlockReader::decode(const StoredStrips& stored, Run rows) {
+  return blamed(decode_page(encoded(stored, rows), block_.shape().type(stored.position)));
 }
 
 Page BlockReader::keep_page(std::uint32_t position, std::uint32_t page, OwnedColumn decoded) {
@@ -152,25 +119,27 @@ Page BlockReader::keep_page(std::uint32_t position, std::uint32_t page, OwnedCol
 }
 
 Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<const std::uint32_t> rows) {
+  // Reading through this many costs less than another read.
+  constexpr std::uint32_t kMostSkippedRows = 3 * kStripRows;
   ColumnValues column;
   if (rows.empty()) return column;
   TH_CHECK(rows.back() < block_.summary().rows);
-  std::vector<std::uint32_t> near;
+  absl::InlinedVector<std::uint32_t, 8> near;
   for (auto row = rows.begin(); row != rows.end();) {
-    Run pages{*row / page_rows_, *row / page_rows_};
-    for (near.clear(); row != rows.end() && *row / page_rows_ <= pages.end; ++row) {
-      pages.end = *row / page_rows_ + 1;
-      near.push_back(*row - pages.begin * page_rows_);
+    Run run{*row / kFrameRows * kFrameRows, *row};
+    for (near.clear(); row != rows.end() && *row <= run.end + kMostSkippedRows; ++row) {
+      run.end = *row + 1;
+      near.push_back(*row - run.begin);
     }
-    TH_TRY(read_stored(position, pages, stored_));
-    column.append(TH_TRY(blamed(decode_rows(stored_.all, block_.shape().type(position), near))));
+    TH_TRY(read_stored(position, run, stored_));
+    column.append(TH_TRY(blamed(decode_rows(encoded(stored_, run), block_.shape().type(position), near))));
   }
   return column;
 }
 
-Result<OwnedColumn> BlockReader::read_page(std::uint32_t position, std::uint32_t page) {
-  TH_TRY(read_stored(position, {page, page + 1}, stored_));
-  return decode(position, stored_, page);
+Result<OwnedColumn> BlockReader::read_strip(std::uint32_t position, std::uint32_t strip) {
+  TH_TRY(read_stored(position, rows_of({strip, strip + 1}), stored_));
+  return decode(stored_, stored_.rows);
 }
 
 Result<ColumnValues> BlockReader::read_values(std::uint32_t position) {
@@ -203,52 +172,53 @@ Result<> BlockReader::verify() {
   return {};
 }
 
-Run BlockReader::rows_of(Run pages) const {
-  return {pages.begin * page_rows_, std::min(pages.end * page_rows_, block_.summary().rows)};
+Run BlockReader::rows_of(Run strips) const {
+  return {strips.begin * kStripRows, std::min(strips.end * kStripRows, block_.summary().rows)};
 }
 
-Result<std::shared_ptr<const PageMap>> BlockReader::map_of(std::uint32_t position) {
-  const PartId id{grain_ == Grain::pages ? PartKind::map : PartKind::strip_map, position};
-  if (auto map = block_.find<PageMap>(id)) return map;
+Result<std::shared_ptr<const StripMap>> BlockReader::map_of(std::uint32_t position) {
+  const PartId id{PartKind::map, position};
+  if (auto map = block_.find<StripMap>(id)) return map;
   const std::uint32_t rows = block_.summary().rows;
   const std::uint64_t offset = TH_TRY(section_of(position)).offset;
   const ColumnType type = block_.shape().type(position);
   const std::string_view bytes = TH_TRY(read_column(position));
-  PageMap map{TH_TRY(blamed(map_column(bytes, rows, type, page_rows_))), offset};
-  for (const std::span extents : {std::span(&map.dictionary, 1), std::span(map.nulls), std::span(map.values)}) {
-    for (Extent& extent : extents) extent.sum = checksum(extent.in(bytes));
+  StripMap map{TH_TRY(blamed(map_column(bytes, rows, type, kStripRows))), offset};
+  std::size_t size_bytes = sizeof map + kPartBytes;
+  for (const std::span extents : {std::span(map.dictionary), std::span(map.nulls), std::span(map.values)}) {
+    for (std::size_t at = 0; at + 1 < extents.size(); ++at) extents[at].sum = sum_of(bytes_of(extents, at, bytes));
+    size_bytes += extents.size_bytes();
   }
-  if (position == block_.shape().order && grain_ == Grain::pages) {
+  if (position == block_.shape().order) {
     std::vector<std::uint32_t> first_rows;
-    for (std::uint32_t row = 0; row < rows; row += page_rows_) first_rows.push_back(row);
+    for (std::uint32_t row = 0; row < rows; row += kStripRows) first_rows.push_back(row);
     map.firsts = TH_TRY(blamed(decode_column(bytes, rows, type, first_rows))).numbers;
+    size_bytes += std::span(map.firsts).size_bytes();
   }
-  const std::size_t size_bytes = sizeof map + (map.nulls.size() + map.values.size()) * sizeof(Extent) +
-                                 map.firsts.size() * sizeof map.firsts[0] + kPartBytes;
   return block_.keep(id, std::move(map), size_bytes);
 }
 
-Result<Page> BlockReader::dictionary_of(std::uint32_t position, const PageMap& map) {
+Result<Page> BlockReader::dictionary_of(std::uint32_t position, const StripMap& map) {
   if (map.codes == 0) return nullptr;
   const PartId id{PartKind::dictionary, position};
   if (auto dictionary = block_.find<OwnedColumn>(id, use_)) return dictionary;
   const Shape& shape = block_.shape();
-  const std::string_view bytes = TH_TRY(read_extents(position, map, {&map.dictionary, 1}, values_)).bytes;
+  const std::string_view bytes = TH_TRY(read_extents(position, map, map.dictionary, {0, 1}, values_));
   OwnedColumn decoded =
       TH_TRY(blamed(decode_dictionary(bytes, map.codes, shape.type(position), shape.dictionaries[position].get())));
   const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
   return block_.keep(id, std::move(decoded), size_bytes);
 }
 
-Result<Frames> BlockReader::read_extents(std::uint32_t position, const PageMap& map, std::span<const Extent> extents,
-                                         Buffer& buffer) {
-  const Run all{extents.front().bytes.begin, extents.back().bytes.end};
-  const std::string_view bytes = TH_TRY(read(map.offset + all.begin, all.size(), buffer));
-  for (const Extent& extent : extents) {
-    if (checksum(bytes.substr(extent.bytes.begin - all.begin, extent.bytes.size())) != extent.sum)
+Result<std::string_view> BlockReader::read_extents(std::uint32_t position, const StripMap& map,
+                                                   std::span<const Extent> extents, Run which, Buffer& buffer) {
+  const std::uint32_t first = extents[which.begin].offset;
+  const std::string_view bytes = TH_TRY(read(map.offset + first, extents[which.end].offset - first, buffer));
+  for (std::uint32_t at = which.begin; at < which.end; ++at) {
+    if (sum_of(bytes_of(extents, at, bytes, first)) != extents[at].sum)
       return damaged(fmt::format("column {}", position + 1));
   }
-  return Frames{bytes, extents.front().base};
+  return bytes;
 }
 
 Result<std::string_view> BlockReader::read_column(std::uint32_t position) {

@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <numeric>
+#include <set>
 
 #include "base/metrics.h"
 #include "env/files.h"
@@ -83,12 +84,21 @@ class PagedBlock : public testing::Test {
     return sample;
   }
 
-  static std::vector<Page> all_pages(const Block& block, std::uint32_t position) {
-    BlockReader reader(block);
-    EXPECT_TRUE(reader.rows_within(Range::all()));
-    std::vector<Page> pages((block.summary().rows - 1) / reader.page_rows() + 1);
-    EXPECT_TRUE(reader.load_pages(position, 0, pages));
-    return pages;
+  // Calls `visit` with each row of the run and a view of it.
+  static Result<> walk(const Block& block, std::uint32_t position, rows::Run rows, PassingPages* passing = nullptr,
+                       const std::function<void(std::uint32_t, const Value&)>& visit = {}) {
+    PageWalk pages;
+    TH_TRY(pages.open(block, rows, Range::all(), passing));
+    while (pages.has_more()) {
+      const rows::Run run = pages.next();
+      const ColumnView* view = TH_TRY(pages.column(position, rows.end % 2 == 0));
+      for (std::uint32_t row = run.begin; visit && row < run.end; ++row)
+        visit(pages.first_row() + row, view->value_at(row, block.shape().type(position)));
+    }
+    return {};
+  }
+  static void all_pages(const Block& block, std::uint32_t position) {
+    EXPECT_TRUE(walk(block, position, {0, block.summary().rows}));
   }
 
   static bool is_cached(const Block& block, std::uint32_t position, std::uint32_t page) {
@@ -97,7 +107,6 @@ class PagedBlock : public testing::Test {
 
   void check_columns(const Sample& sample) {
     const std::uint32_t rows = sample.block->summary().rows;
-    const std::uint32_t page_rows = page_rows_of(rows);
     for (std::uint32_t position = 0; position < kColumns; ++position) {
       const ColumnType type = sample.type(position);
       std::vector<std::uint32_t> some;
@@ -110,14 +119,22 @@ class PagedBlock : public testing::Test {
       for (std::uint32_t at = 0; at < some.size(); ++at)
         ASSERT_EQ(picked.view().value_at(at, type), sample.at(position, some[at]));
 
-      // Leaves a gap between the pages that are still to be read.
-      Page middle;
-      ASSERT_TRUE(BlockReader(*sample.block).load_pages(position, rows / 2 / page_rows, {&middle, 1}));
-      const std::vector<Page> pages = all_pages(*sample.block, position);
       const OwnedColumn whole = BlockReader(*sample.block).read_whole(position).value();
-      for (std::uint32_t row = 0; row < rows; ++row) {
-        ASSERT_EQ(pages[row / page_rows]->view().value_at(row % page_rows, type), sample.at(position, row));
+      for (std::uint32_t row = 0; row < rows; ++row)
         ASSERT_EQ(whole.view().value_at(row, type), sample.at(position, row));
+
+      // The first walk through the cache leaves a gap between the pages that are still to be read.
+      PassingPages cut(PassingPages::Holding::none);
+      const auto begin = static_cast<std::uint32_t>(random.below(rows));
+      const rows::Run part{begin, begin + 1 + static_cast<std::uint32_t>(random.below(rows - begin))};
+      for (const rows::Run run : {part, rows::Run{0, rows}}) {
+        for (PassingPages* passing : std::initializer_list<PassingPages*>{&cut, nullptr}) {
+          std::set<std::uint32_t> right;
+          ASSERT_TRUE(walk(*sample.block, position, run, passing, [&](std::uint32_t row, const Value& value) {
+            if (value == sample.at(position, row)) right.insert(row);
+          }));
+          ASSERT_TRUE(right.size() == run.size() && *right.begin() == run.begin && *right.rbegin() == run.end - 1);
+        }
       }
     }
   }
@@ -191,10 +208,20 @@ TEST_F(PagedBlock, R4_DamageAfterTheMapWasMadeIsFoundInThePageThatHasIt) {
   world.host(NodeId(1)).disk().flip_bit("t/1", sample.block->summary().size_bytes - 5);
   EXPECT_TRUE(sample.block->read_column(kNumber, ColumnType::int64, first));
   EXPECT_EQ(sample.block->read_column(kNumber, ColumnType::int64, last).error().code, Code::corrupt);
-  Page page;
-  EXPECT_EQ(BlockReader(*sample.block).load_pages(kNumber, 7999 / page_rows_of(8000), {&page, 1}).error().code,
-            Code::corrupt);
+  EXPECT_EQ(walk(*sample.block, kNumber, {7999, 8000}).error().code, Code::corrupt);
   EXPECT_EQ(damages, 2);
+}
+
+TEST_F(PagedBlock, FewFilesStayOpenAndTheScrubMissesOneThatHasGone) {
+  world.limits().http_connections = 4;
+  const std::array<std::uint32_t, 1> row{0};
+  std::vector<Sample> all;
+  for (int i = 0; i < 3; ++i)
+    ASSERT_TRUE(all.emplace_back(store(plain_columns(10))).block->read_column(kNumber, ColumnType::int64, row));
+  ASSERT_TRUE(env.disk.remove("t"));
+  EXPECT_FALSE(all[0].block->read_column(kNumber, ColumnType::int64, row));
+  EXPECT_TRUE(all[2].block->read_column(kNumber, ColumnType::int64, row));
+  EXPECT_EQ(all[2].block->verify().error().reason, "block_missing");
 }
 
 TEST_F(PagedBlock, AScanOfAnOldBlockDecodesOnlyThePagesThatItNeeds) {
@@ -213,7 +240,7 @@ TEST_F(PagedBlock, AScanOfAnOldBlockDecodesOnlyThePagesThatItNeeds) {
   const std::uint32_t page_rows = page_rows_of(kRows);
   const Range pages{10'000 / page_rows, 30'000 / page_rows};
   for (std::uint32_t page = 0; page * page_rows < kRows; ++page) {
-    EXPECT_EQ(is_cached(*old.block, kTime, page), page == pages.min || page == pages.max);
+    EXPECT_FALSE(is_cached(*old.block, kTime, page));
     EXPECT_EQ(is_cached(*old.block, kSmall, page), pages.contains(page));
     EXPECT_EQ(is_cached(*old.block, kNumber, page), page == 20'000 / page_rows);
   }
@@ -233,13 +260,12 @@ TEST_F(PagedBlock, LongScansSideBySideShareOneDecodingAndPushOutNothingInUse) {
     const std::uint64_t reads = Block::reads_by_this_thread();
     for (int scans = 0; scans < 5; ++scans) all_pages(block, kNumber);
     ASSERT_EQ(Block::reads_by_this_thread(), reads);
-    Page page;
-    ASSERT_TRUE(BlockReader(*edge.block).load_pages(kNumber, 3, {&page, 1}));
+    ASSERT_TRUE(walk(*edge.block, kNumber, {4000, 4001}));
     edge_reads += static_cast<int>(Block::reads_by_this_thread() - reads);
     ASSERT_LE(cache->used_bytes(), kCacheBytes);
   }
   EXPECT_EQ(edge_reads, 1);
-  EXPECT_NE(table.front().block->find<PageMap>({PartKind::map, kNumber}), nullptr);
+  EXPECT_NE(table.front().block->find<StripMap>({PartKind::map, kNumber}), nullptr);
   EXPECT_NE(keyed.block->cached(), nullptr);
   EXPECT_TRUE(cache->roomy());
 }

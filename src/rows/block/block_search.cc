@@ -29,7 +29,7 @@ Value only_value(const ColumnValues& column, ColumnType type) {
 
 BlockSearch::BlockSearch(const Block& block)
     : block_(block),
-      reader_(block, Grain::strips),
+      reader_(block),
       lead_(*std::ranges::find_if(block.shape().primary_key, std::bind_front(tells_apart, std::cref(block.shape())))) {}
 
 Result<std::shared_ptr<const std::vector<Range>>> BlockSearch::ranks_of(std::uint32_t position) {
@@ -41,7 +41,7 @@ Result<std::shared_ptr<const std::vector<Range>>> BlockSearch::ranks_of(std::uin
   }
   std::vector<Range> ranks;
   for (Run rest{0, block_.summary().rows}; rest.size() > 0;) {
-    const Run strip = rest.first(reader_.page_rows());
+    const Run strip = rest.first(kStripRows);
     ranks.push_back(Range::of(std::span(column.numbers).subspan(strip.begin, strip.size())));
     rest.begin = strip.end;
   }
@@ -92,7 +92,7 @@ Result<std::uint32_t> BlockSearch::plan_strips(const RowBatch& batch, std::span<
       if (inside.size() == 0 || column.ranks_are_tokens) tokens = inside;
       allows_first = allows_first && range.contains(column.first_rank);
     }
-    const Run rows = Run{strip * reader_.page_rows(), block_.summary().rows}.first(reader_.page_rows());
+    const Run rows = Run{strip * kStripRows, block_.summary().rows}.first(kStripRows);
     if (tokens.size() > 0) probes_.push_back({rows, tokens});
     if (allows_first) rows_for_first += rows.size();
   }
@@ -102,7 +102,7 @@ Result<std::uint32_t> BlockSearch::plan_strips(const RowBatch& batch, std::span<
 Result<const ColumnView*> BlockSearch::strip_at(std::uint32_t position, std::uint32_t index) {
   OpenStrip& open = open_[position];
   if (!open.rows || open.index != index) {
-    open.rows.emplace(TH_TRY(reader_.read_page(position, index)));
+    open.rows.emplace(TH_TRY(reader_.read_strip(position, index)));
     open.index = index;
   }
   return &open.rows->view();
@@ -110,12 +110,12 @@ Result<const ColumnView*> BlockSearch::strip_at(std::uint32_t position, std::uin
 
 Result<Value> BlockSearch::cell(std::uint32_t row, std::uint32_t position, ColumnType type) {
   if (position >= block_.summary().columns) return Value();
-  const std::uint32_t index = row / reader_.page_rows();
+  const std::uint32_t index = row / kStripRows;
   if (OpenStrip& open = open_[position]; open.index != index) {
     open = {index, std::nullopt, TH_TRY(reader_.read_rows(position, {&row, 1}))};
     return only_value(open.lone_row, type);
   }
-  return TH_TRY(strip_at(position, index))->value_at(row % reader_.page_rows(), type);
+  return TH_TRY(strip_at(position, index))->value_at(row % kStripRows, type);
 }
 
 void BlockSearch::match(const Probe& probe, const ColumnView& column, std::uint32_t first,
@@ -142,21 +142,20 @@ void BlockSearch::match(const Probe& probe, const ColumnView& column, std::uint3
 Result<> BlockSearch::find(absl::FunctionRef<bool(std::uint32_t)> sought,
                            absl::FunctionRef<Result<>(std::uint32_t, Key)> visit) {
   const Shape& shape = block_.shape();
-  const std::uint32_t strip_rows = reader_.page_rows();
   std::ranges::sort(probes_, std::greater(), [](const Probe& probe) { return probe.rows.begin; });
   // One read of the whole column costs about as much as single reads of a quarter of its strips.
   std::optional<OwnedColumn> whole;
-  if (probes_.size() > std::max(kFewStrips, block_.summary().rows / strip_rows / 4))
+  if (probes_.size() > std::max(kFewStrips, block_.summary().rows / kStripRows / 4))
     whole.emplace(TH_TRY(reader_.read_whole(lead_)));
   std::vector<std::uint32_t> rows;
   absl::InlinedVector<Value, 8> key(shape.primary_key.back() + 1);
   for (const Probe& probe : std::exchange(probes_, {})) {
     const auto tokens = std::span(tokens_).subspan(probe.tokens.begin, probe.tokens.size());
     if (tokens.size() <= kMostPasses && std::ranges::none_of(tokens, sought, &Token::key)) continue;
-    const std::uint32_t strip = probe.rows.begin / strip_rows;
-    TH_CHECK((probe.rows.end - 1) / strip_rows == strip);
+    const std::uint32_t strip = probe.rows.begin / kStripRows;
+    TH_CHECK((probe.rows.end - 1) / kStripRows == strip);
     const ColumnView& lead = whole ? whole->view() : *TH_TRY(strip_at(lead_, strip));
-    const std::uint32_t first = whole ? 0 : strip * strip_rows;
+    const std::uint32_t first = whole ? 0 : strip * kStripRows;
     rows.clear();
     match(probe, lead, first, rows);
     for (const std::uint32_t row : rows) {

@@ -4,17 +4,21 @@ namespace th::rows {
 namespace {
 
 // About 150 KiB of a usual column: enough to hide a disk's latency, and few enough for the CPU's second cache.
-constexpr std::uint32_t kMostPagesOfARead = 16;
+constexpr std::uint32_t kMostRowsAhead = 60'000;
+// A few columns of this many stay in the CPU's first cache.
+constexpr std::uint32_t kCutPageRows = 4096;
+// An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
+constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 
 }  // namespace
 
-Result<> PageWalk::open(const Block& block, Run rows, Range window, std::size_t slots, PassingPages* passing) {
+Result<> PageWalk::open(const Block& block, Run rows, Range window, PassingPages* passing) {
   close();
-  rest_ = TH_TRY(reader_.emplace(block, Grain::pages, passing).rows_within(window)) & rows;
-  reader_->expect(rest_);
-  columns_ = block.summary().columns;
-  first_page_ = rest_.begin / reader_->page_rows();
-  slots_.resize(slots);
+  summary_ = &block.summary();
+  rest_ = TH_TRY(reader_.emplace(block, passing).rows_within(window)) & rows;
+  is_cut_ = passing != nullptr && !passing->holds();
+  if (rest_.size() > kMostPagesOfAnEdge * page_rows_of(summary_->rows) || (passing != nullptr && !is_cut_))
+    reader_->pass_by();
   return {};
 }
 
@@ -24,27 +28,38 @@ void PageWalk::close() {
   rest_ = {};
   for (Slot& slot : slots_) {
     slot.page = nullptr;
-    slot.stored.clear();
+    slot.stored.rows = {};
   }
 }
 
 Run PageWalk::next() {
   for (Slot& slot : slots_) slot.page = nullptr;
-  page_ = (rest_.end - 1) / reader_->page_rows();
-  const Run run{std::max(rest_.begin, first_row()), rest_.end};
+  if (is_cut_) {
+    const std::uint32_t last_frame = (rest_.end - 1) / kFrameRows * kFrameRows;
+    const std::uint32_t earliest = last_frame - std::min(last_frame, kCutPageRows - kFrameRows);
+    page_ = {std::max(earliest, rest_.begin / kFrameRows * kFrameRows), rest_.end};
+  } else {
+    const std::uint32_t page_rows = page_rows_of(summary_->rows);
+    page_ = Run{(rest_.end - 1) / page_rows * page_rows, summary_->rows}.first(page_rows);
+  }
+  const Run run = page_ & rest_;
   rest_.end = run.begin;
-  return {run.begin - first_row(), run.end - first_row()};
+  return {run.begin - page_.begin, run.end - page_.begin};
 }
 
-Result<const ColumnView*> PageWalk::column(std::size_t slot, std::uint32_t position, bool ahead) {
-  if (position >= columns_) return &null_column();
-  auto& [page, stored] = slots_[slot];
-  if (!page) page = reader_->find_page(position, page_);
-  if (!page) {
-    const std::uint32_t further = ahead ? std::min(page_ - first_page_, kMostPagesOfARead - 1) : 0;
-    if (!stored.has(page_)) TH_TRY(reader_->read_stored(position, {page_ - further, page_ + 1}, stored));
-    page = reader_->keep_page(position, page_, TH_TRY(reader_->decode(position, stored, page_)));
+Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead) {
+  if (position >= summary_->columns) return &null_column();
+  auto* slot = std::ranges::find(slots_, position, [](const Slot& each) { return each.stored.position; });
+  if (slot == slots_.end()) slot = &slots_.emplace_back(Slot{.stored = {.position = position}});
+  auto& [page, stored] = *slot;
+  const std::uint32_t page_rows = is_cut_ ? kFrameRows : page_rows_of(summary_->rows);
+  if (!page && !is_cut_) page = reader_->find_page(position, page_.begin / page_rows);
+  if (page) return &page->view();
+  if (!stored.has(page_)) {
+    const std::uint32_t from = std::max(rest_.begin, page_.begin - std::min(page_.begin, ahead ? kMostRowsAhead : 0));
+    TH_TRY(reader_->read_stored(position, {from / page_rows * page_rows, page_.end}, stored));
   }
+  page = reader_->keep_page(position, page_.begin / page_rows, TH_TRY(reader_->decode(stored, page_)));
   return &page->view();
 }
 

@@ -5,13 +5,11 @@
 namespace th::rows {
 
 // Goes through the pages of one block that hold the rows of a window, from the last to the first. A column of a page is
-// loaded only when it is asked for. One thread.
+// loaded only when it is asked for. Pages that nothing will hold are cut to those rows. One thread.
 class PageWalk {
  public:
-  // The block outlives the walk. It will be asked for this many columns, each under a slot of its own.
-  // `passing` is as for a BlockReader.
-  // Only `rows` of the window are walked.
-  Result<> open(const Block& block, Run rows, Range window, std::size_t slots, PassingPages* passing);
+  // The block outlives the walk, and `passing` is as for a BlockReader. Only `rows` of the window are walked.
+  Result<> open(const Block& block, Run rows, Range window, PassingPages* passing);
   void close();
 
   bool is_open() const { return reader_.has_value(); }
@@ -19,25 +17,25 @@ class PageWalk {
   // Moves to the next page, and returns the window's rows in it, counted from the page's first.
   Run next();
   // In the block, of the current page.
-  std::uint32_t first_row() const { return page_ * reader_->page_rows(); }
+  std::uint32_t first_row() const { return page_.begin; }
 
   // Of the current page. With `ahead`, a read takes in the next pages as well.
-  Result<const ColumnView*> column(std::size_t slot, std::uint32_t position, bool ahead);
+  Result<const ColumnView*> column(std::uint32_t position, bool ahead);
   // Keeps the columns of the current page alive.
   std::shared_ptr<const void> owner() const;
 
  private:
   struct Slot {
     Page page;  // The current one, once it has been asked for.
-    StoredPages stored;
+    StoredStrips stored;
   };
 
   std::optional<BlockReader> reader_;
-  std::uint32_t columns_ = 0;  // Of the block.
+  const BlockSummary* summary_ = nullptr;
+  bool is_cut_ = false;
   Run rest_;
-  std::uint32_t first_page_ = 0;
-  std::uint32_t page_ = 0;
-  std::vector<Slot> slots_;
+  Run page_;
+  absl::InlinedVector<Slot, 4> slots_;  // One for each position that was ever asked for.
 };
 
 }  // namespace th::rows

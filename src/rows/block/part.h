@@ -9,10 +9,10 @@ namespace th::rows {
 class BlockCache;
 
 enum class PartKind : std::uint8_t {
-  map,         // A PageMap.
-  dictionary,  // An OwnedColumn, like the next.
+  map,         // A StripMap.
+  dictionary,  // An OwnedColumn, like the next two.
   page,
-  strip_map,  // A PageMap of strips.
+  strip,      // Of the order column.
   key_ranks,  // A Range for each strip of a column of the primary key.
   dead_keys,  // A DeadKeys::Latest.
 };

@@ -21,6 +21,7 @@ class PassingPages {
 
   explicit PassingPages(Holding holding) : holding_(holding) {}
 
+  bool holds() const { return holding_ == Holding::until_cleared; }
   Page find(const Block& block, std::uint32_t position, std::uint32_t page) const {
     const auto found = pages_.find({&block, position, page});
     return found != pages_.end() ? found->second : nullptr;

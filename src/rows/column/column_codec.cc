@@ -157,45 +157,46 @@ Packed values_of_codes(const EncodedPage& page, const Packed& codes, Buffer& sto
 // Walks a column, and notes where its parts lie.
 class Mapper {
  public:
-  Mapper(std::string_view bytes, std::uint32_t rows, std::uint32_t page_rows)
-      : bytes_(bytes), reader_(bytes), rows_(rows), map_{.page_rows = page_rows} {}
+  Mapper(std::string_view bytes, std::uint32_t rows, std::uint32_t strip_rows)
+      : bytes_(bytes), reader_(bytes), rows_(rows), strip_rows_(strip_rows) {}
 
   Result<ColumnMap> run(ColumnType type) && {
-    if (reader_.get<bool>() && !add_pages(map_.nulls)) return bad_column();
+    if (reader_.get<bool>() && !add_strips(map_.nulls)) return bad_column();
     const Encoding encoding = type == ColumnType::string ? Encoding::dictionary : reader_.get<Encoding>();
     if (encoding != Encoding::frames && !(encoding == Encoding::dictionary && add_dictionary(type)))
       return bad_column();
-    if (!add_pages(map_.values) || !reader_.rest().empty()) return bad_column();
+    if (!add_strips(map_.values) || !reader_.rest().empty()) return bad_column();
     return std::move(map_);
   }
 
  private:
   std::uint32_t offset() const { return static_cast<std::uint32_t>(bytes_.size() - reader_.rest().size()); }
 
-  bool add_pages(std::vector<Extent>& pages) {
-    pages.reserve(rows_ / map_.page_rows + 1);
+  bool add_strips(std::vector<Extent>& strips) {
+    strips.reserve(rows_ / strip_rows_ + 2);
     std::int64_t base = 0;
-    for (std::uint32_t first = 0; first < rows_; first += map_.page_rows) {
-      Extent& page = pages.emplace_back(Extent{.bytes = {offset()}, .base = base});
-      if (!skip_frames(reader_, std::min(map_.page_rows, rows_ - first), base)) return false;
-      page.bytes.end = offset();
+    for (std::uint32_t first = 0; first < rows_; first += strip_rows_) {
+      strips.push_back({base, offset()});
+      if (!skip_frames(reader_, std::min(strip_rows_, rows_ - first), base)) return false;
     }
+    strips.push_back({base, offset()});
     return true;
   }
 
   bool add_dictionary(ColumnType type) {
-    map_.dictionary.bytes.begin = offset();
+    map_.dictionary.push_back({.offset = offset()});
     map_.codes = reader_.get<std::uint32_t>();
     std::int64_t base = 0;
     if (map_.codes == 0 || map_.codes > rows_ || !skip_frames(reader_, map_.codes, base)) return false;
     if (type == ColumnType::string) reader_.get<std::string_view>();
-    map_.dictionary.bytes.end = offset();
+    map_.dictionary.push_back({.offset = offset()});
     return reader_.ok();
   }
 
   std::string_view bytes_;
   abi::Reader reader_;
   std::uint32_t rows_;
+  std::uint32_t strip_rows_;
   ColumnMap map_;
 };
 
@@ -219,8 +220,8 @@ Result<ColumnValues> decode_column(std::string_view bytes, std::uint32_t rows, C
   return bad_column();
 }
 
-Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t page_rows) {
-  return Mapper(bytes, rows, page_rows).run(type);
+Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t strip_rows) {
+  return Mapper(bytes, rows, strip_rows).run(type);
 }
 
 Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
@@ -274,11 +275,11 @@ Result<ColumnValues> decode_rows(const EncodedPage& page, ColumnType type, std::
 Result<OwnedColumn> decode_whole(std::string_view bytes, std::uint32_t rows, ColumnType type,
                                  SharedDictionary* shared) {
   const ColumnMap map = TH_TRY(map_column(bytes, rows, type, rows));
-  EncodedPage page{.rows = rows, .values = {map.values[0].in(bytes)}, .codes = map.codes};
-  if (!map.nulls.empty()) page.nulls = {map.nulls[0].in(bytes)};
+  EncodedPage page{.rows = rows, .values = {bytes_of(map.values, 0, bytes)}, .codes = map.codes};
+  if (!map.nulls.empty()) page.nulls = {bytes_of(map.nulls, 0, bytes)};
   if (map.codes > 0) {
-    page.dictionary =
-        std::make_shared<OwnedColumn>(TH_TRY(decode_dictionary(map.dictionary.in(bytes), map.codes, type, shared)));
+    page.dictionary = std::make_shared<OwnedColumn>(
+        TH_TRY(decode_dictionary(bytes_of(map.dictionary, 0, bytes), map.codes, type, shared)));
   }
   return decode_page(page, type);
 }

@@ -17,25 +17,29 @@ Result<OwnedColumn> decode_whole(std::string_view bytes, std::uint32_t rows, Col
 // The same, for a column of keys. It keeps the stored dictionary, which spares hashing every row.
 Result<CodedTokens> decode_tokens(std::string_view bytes, std::uint32_t rows, ColumnType type);
 
-// Some bytes of a column.
+// Where some frames of a column lie. Their bytes end where the next ones start.
 struct Extent {
-  Run bytes;
   std::int64_t base = 0;  // As in Frames.
-  std::uint64_t sum = 0;  // For the caller to fill in.
-
-  std::string_view in(std::string_view column) const { return column.substr(bytes.begin, bytes.size()); }
+  std::uint32_t offset = 0;
+  std::uint32_t sum = 0;  // For the caller to fill in.
 };
 
-// Where the pages of a column lie. A page is some whole frames of rows, and can be decoded without the others.
+// Where the *strips* of a column lie, which are some whole frames of rows that can be decoded without the others.
+// Each list ends with one more extent, which has no frames.
 struct ColumnMap {
-  std::uint32_t page_rows = 0;
-  std::uint32_t codes = 0;  // Of its dictionary; 0 if it has none.
-  Extent dictionary;
-  std::vector<Extent> nulls;  // Empty if it has none.
+  std::uint32_t codes = 0;         // Of its dictionary; 0 if it has none.
+  std::vector<Extent> dictionary;  // All in one. Empty if it has none, like the next.
+  std::vector<Extent> nulls;
   std::vector<Extent> values;
 };
 
-// One page, or several that follow each other.
+// The bytes of one extent of such a list, among some that start at the offset `first`.
+inline std::string_view bytes_of(std::span<const Extent> extents, std::size_t at, std::string_view bytes,
+                                 std::uint32_t first = 0) {
+  return bytes.substr(extents[at].offset - first, extents[at + 1].offset - extents[at].offset);
+}
+
+// Some rows that start with a frame. More frames may follow theirs.
 struct EncodedPage {
   std::uint32_t rows = 0;
   Frames values;
@@ -44,8 +48,8 @@ struct EncodedPage {
   std::shared_ptr<const OwnedColumn> dictionary;
 };
 
-// These are safe on any bytes too. `page_rows` is a multiple of kFrameRows, or all rows.
-Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t page_rows);
+// These are safe on any bytes too. `strip_rows` is a multiple of kFrameRows, or all rows.
+Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t strip_rows);
 // Row c of the result has the value of code c.
 Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
                                       SharedDictionary* shared);

@@ -45,12 +45,4 @@ KeyCover::KeyCover(const Layout& layout, std::span<const std::shared_ptr<const K
   }
 }
 
-// Small blocks that wait to be merged do not make a large one old.
-bool is_recent(std::span<const Segment> it_and_newer) {
-  if (it_and_newer.size() <= kRecentSegments) return true;
-  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
-  std::uint64_t rows = 0;
-  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
-}
-
 }  // namespace th::rows

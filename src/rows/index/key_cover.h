@@ -21,9 +21,4 @@ struct KeyCover {
   std::vector<std::uint32_t> loose;  // The segments that no file holds, ascending.
 };
 
-inline constexpr std::size_t kRecentSegments = 4;
-// Whether the first of these segments, which end with a table's newest, is one of the few that scans by key read
-// through a key index in the cache.
-bool is_recent(std::span<const Segment> it_and_newer);
-
 }  // namespace th::rows

@@ -109,30 +109,14 @@ Run KeyFile::pages_of(std::int64_t token, Run rows) const {
   return {first + starting_before(rows.begin + 1), first + 1 + starting_before(rows.end)};
 }
 
-Result<std::shared_ptr<File>> KeyFile::open() const {
-  std::unique_lock lock(mutex_);
-  if (file_) return file_;
-  lock.unlock();
-  auto file = TH_TRY(home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read));
-  lock.lock();
-  if (file_) return file_;
-  file_ = file;
-  lock.unlock();
-  home_->keys->note_open(weak_from_this());
-  return file;
-}
-
-void KeyFile::close() const {
-  std::shared_ptr<File> closed_after_unlock;
-  const std::lock_guard lock(mutex_);
-  closed_after_unlock.swap(file_);
-}
-
 Result<> KeyFile::read(std::uint32_t page, KeyPage& into) const {
   const PageEntry& entry = head_.pages[page];
   const std::uint64_t begin = page == 0 ? 0 : head_.pages[page - 1].end;
   const std::span<char> bytes = into.room(entry.end - begin);
-  TH_TRY(TH_TRY(open())->read(begin, bytes));
+  std::shared_ptr<File> file = file_.get();
+  if (!file)
+    file = TH_TRY(home_->cache->open_files().open(home_->env, path_of(*home_, name_), {shared_from_this(), &file_}));
+  TH_TRY(file->read(begin, bytes));
   if (checksum({bytes.data(), bytes.size()}) != entry.sum) return damaged();
   return into.open(columns_);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <mutex>
-
 #include "rows/index/dead_keys.h"
 #include "rows/index/key_page.h"
 
@@ -71,11 +69,8 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   // Nothing is cached: the operating system holds a page in a third of the room, and to read it takes a microsecond.
   // After an error the file is of no use, and its blocks are unharmed.
   Result<> read(std::uint32_t page, KeyPage& into) const;
-  // The next read opens it again.
-  void close() const;
 
  private:
-  Result<std::shared_ptr<File>> open() const;
   std::size_t directory_bytes() const;
 
   const Head head_;
@@ -86,8 +81,7 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   std::optional<std::size_t> text_keys_;
   std::uint32_t rows_ = 0;
   DeadKeys::Latest dead_keys_;
-  mutable std::mutex mutex_;  // Held only to copy or swap the next.
-  mutable std::shared_ptr<File> file_;
+  mutable OpenFile file_;
   const std::shared_ptr<const BlockHome> home_;
   const std::shared_ptr<const Shape> shape_;
   const std::string name_;

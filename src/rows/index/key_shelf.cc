@@ -12,8 +12,6 @@ namespace {
 
 // Files that no call is waiting for take a tenth of one thread's time.
 constexpr int kRestPerWork = 9;
-// A year of twelve partitions by two keys has about 300 files. To open one takes as long as to read two pages.
-constexpr std::size_t kMostOpenFiles = 384;
 
 }  // namespace
 
@@ -46,16 +44,6 @@ void KeyShelf::add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
 void KeyShelf::forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
   disk_gauge_.Decrement(static_cast<double>(disk_bytes));
   cache_->refund(memory_bytes);
-}
-
-void KeyShelf::note_open(std::weak_ptr<const KeyFile> file) {
-  std::unique_lock lock(open_mutex_);
-  open_.push_back(std::move(file));
-  if (open_.size() <= kMostOpenFiles) return;
-  const auto oldest = open_.front().lock();
-  open_.pop_front();
-  lock.unlock();
-  if (oldest) oldest->close();
 }
 
 void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position,

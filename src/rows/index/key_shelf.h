@@ -14,8 +14,7 @@ namespace th::rows {
 
 class KeyFiles;
 
-// What the key files of a node share: the sums of their spans, open files, and the turn to be made. Safe from any
-// thread.
+// What the key files of a node share: the sums of their spans, and the turn to be made. Safe from any thread.
 class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
  public:
   // `run_id` is never the same twice.
@@ -29,8 +28,6 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   void remove_file(const std::string& path);
   Result<> remove_leftovers();
 
-  // Beyond a bound, the file that was opened first is closed.
-  void note_open(std::weak_ptr<const KeyFile> file);
   SpanStore& spans() { return spans_; }
 
   // The columns that any of a table's replicas here was asked for by key, ascending. Its followers make files of them
@@ -54,9 +51,6 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   SpanStore spans_{cache_};
   prometheus::Gauge& disk_gauge_;
   prometheus::Counter& made_;
-
-  std::mutex open_mutex_;
-  std::deque<std::weak_ptr<const KeyFile>> open_;
 
   std::mutex demand_mutex_;
   using PositionsByKey = std::map<std::uint32_t, std::set<std::uint32_t>>;

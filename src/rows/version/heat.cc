@@ -25,7 +25,9 @@ std::vector<Heat> heat_of(const Layout& layout) {
 }
 
 Result<> warm(const Layout& layout, std::span<const Heat> heat) {
+  // One block of corrections stretches the heat over months, but older blocks are read by pages and key files.
   for (auto segment = layout.segments.rbegin(); segment != layout.segments.rend(); ++segment) {
+    if (!is_recent({std::prev(segment.base()), layout.segments.end()})) continue;
     for (const Heat& column : heat) {
       if (column.order > RowOrder::by_key || !column.orders.overlaps(segment->order)) continue;
       if (!segment->block->cache().has_spare_room()) return {};

@@ -10,6 +10,14 @@ constexpr std::size_t kGroupSegments = 32;
 
 }  // namespace
 
+// Small blocks that wait to be merged do not make a large one old.
+bool is_recent(std::span<const Segment> it_and_newer) {
+  if (it_and_newer.size() <= kRecentSegments) return true;
+  const std::uint64_t most_rows = kRecentSegments * it_and_newer.front().rows;
+  std::uint64_t rows = 0;
+  return std::ranges::all_of(it_and_newer, [&](const Segment& segment) { return (rows += segment.rows) <= most_rows; });
+}
+
 Layout::Layout(std::shared_ptr<const Shape> table_shape, std::vector<Segment> oldest_first)
     : shape(std::move(table_shape)), segments(std::move(oldest_first)), key_ranks(shape->primary_key.size()) {
   for (Segment& segment : segments) {

@@ -21,6 +21,11 @@ struct Segment {
   std::uint32_t live_rows() const { return rows - count_dead(dead); }
 };
 
+inline constexpr std::size_t kRecentSegments = 4;
+// Whether the first of these segments, which end with a table's newest, is one of the few that scans by key read
+// through a key index in the cache.
+bool is_recent(std::span<const Segment> it_and_newer);
+
 // The part of a table that most writes leave alone. Immutable.
 struct Layout {
   // Fills in all but `block` and `dead` of the segments.

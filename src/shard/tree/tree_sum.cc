@@ -148,8 +148,8 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   const rows::Segment& segment = table_.layout->segments[block.segment];
   const std::uint32_t leaf_rows = outline_->leaf_rows(block);
   const bool is_small = leaf_rows == 0;
-  const rows::Run run = TH_TRY(
-      rows::BlockReader(*segment.block, rows::Grain::pages, is_small ? nullptr : work_.passing()).rows_within(window));
+  const rows::Run run =
+      TH_TRY(rows::BlockReader(*segment.block, is_small ? nullptr : work_.passing()).rows_within(window));
   if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
 
   const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});
