@@ -218,10 +218,6 @@ struct TopMerchantsByCountry : RiskRoute {
     TH_FIELDS(spend)
   };
 
-  // A busy host sees two million pairs of a country and a merchant in a month.
-  static constexpr Budget budget{
-      .cpu_ms = 2000, .memory_bytes = 512 << 20, .keys = 4'000'000, .partial_bytes = 256 << 20};
-
   static void rank(const Args& args, Partial& out) { out.spend.per_group().keep(args.k); }
 
   static void row(Row<activity::country, activity::merchant_id, activity::amount> row, Partial& out) {

@@ -1,6 +1,7 @@
 #include "partial/held_labels.h"
 
 #include "base/check.h"
+#include "partial/merged.h"
 
 namespace th {
 
@@ -29,10 +30,25 @@ Result<std::shared_ptr<const Labels>> HeldLabels::labels_for(const disclosure::R
   return labels;
 }
 
-Result<> HeldLabels::write_answer(TallyWriter& out, const abi::TallyView& tally, const disclosure::Relabel& question) {
+Result<> HeldLabels::write_relabelled(TallyWriter& out, const std::shared_ptr<const Labels>& labels) const {
+  Bytes bytes;
+  TallyWriter layers(RunningTally::kLayers.size(), {&bytes});
+  for (const RunningTally::Layer layer : RunningTally::kLayers) {
+    const auto of_rows = tally_.numbers(layer, labels, [&] { return labels->of_keys(tally_[layer]); });
+    TH_TRY(labels->write_relabelled(layers, tally_[layer], *of_rows, tally_.hidden(layer)));
+  }
+  const std::vector<abi::TallyView> both = TH_TRY(read_tallies(bytes));
+  MergedTally sum(both[0]);
+  for (const abi::TallyView& each : both) TH_TRY(sum.add(each));
+  sum.write(out);
+  return {};
+}
+
+Result<> HeldLabels::write_answer(TallyWriter& out, const disclosure::Relabel& question) {
+  const abi::TallyView& tally = tally_[RunningTally::kBase];
   std::vector<Digest> lacking;
   if (const auto labels = TH_TRY(labels_for(question, tally.header.key_kind, lacking))) {
-    TH_TRY(labels->write_relabelled(out, tally));
+    TH_TRY(write_relabelled(out, labels));
   } else {
     TH_PROBE("labels.lacking");
     abi::TallyView nothing = tally;

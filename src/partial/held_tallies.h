@@ -3,33 +3,35 @@
 #include <map>
 #include <mutex>
 
+#include "partial/contestant.h"
 #include "partial/held_labels.h"
-#include "partial/ordering.h"
-#include "partial/protocol.h"
 
 namespace th {
 
 // The tallies of one partial that a host has held back, wholly or in part, and its answers to probes and slices of
-// them. Each call gets the tallies, as abridged ones may have been made whole meanwhile. Answers are safe from any
+// them. A slice gets the tallies, as abridged ones may have been made whole meanwhile. Answers are safe from any
 // thread.
 class HeldTallies {
  public:
-  void hold(std::uint32_t position, std::optional<Groups> groups = {}) { held_[position].groups = std::move(groups); }
-  void hold(const Labelling& labelling) { held_[labelling.tally].labels = std::make_unique<HeldLabels>(labelling); }
+  void hold(std::uint32_t position) { held_.try_emplace(position); }
+  void hold(std::uint32_t position, Contestant contestant) { held_[position].contestant = std::move(contestant); }
+  void hold(const Labelling& labelling, RunningTally tally) {
+    held_[labelling.tally].labels = std::make_unique<HeldLabels>(labelling, std::move(tally));
+  }
   bool empty() const { return held_.empty(); }
   std::uint64_t size_bytes() const;
 
-  Result<Bytes> answer(std::span<const abi::TallyView> tallies, const disclosure::Probe& probe) const;
+  Result<Bytes> answer(const disclosure::Probe& probe) const;
   Result<Bytes> answer(std::span<const abi::TallyView> tallies, const disclosure::Slice& slice) const;
 
  private:
   // The rows of each slice, which are found together because all of them will be asked for.
   struct Split {
     std::uint32_t spread;
-    std::vector<TallyRows> slices;
+    std::vector<RunningTally::Rows> slices;
   };
   struct Held {
-    std::optional<Groups> groups;  // If it has an ordering.
+    std::optional<Contestant> contestant;  // If it has an ordering.
     std::unique_ptr<HeldLabels> labels;
     mutable std::shared_ptr<const Split> split;
   };

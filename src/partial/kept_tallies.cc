@@ -130,6 +130,8 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
     const auto answer_from = [&](std::span<const abi::TallyView> tallies, const Abridgement& abridgement) {
       if constexpr (std::is_same_v<Asked, std::vector<disclosure::Ask>>) {
         return answer_to(tallies, abridgement, asked);
+      } else if constexpr (std::is_same_v<Asked, disclosure::Probe>) {
+        return held_->answer(asked);
       } else {
         return held_->answer(tallies, asked);
       }

@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kNoLabel("\0", 1);
 // A cache of small copies stays short enough to search.
 constexpr std::size_t kMostCopies = 32;
+constexpr std::uint32_t kUnused = UINT32_MAX;
 constexpr std::uint64_t kBytesPerLine = 5;  // Beside its label and key: where it ends, and a count.
 
 struct Line {
@@ -27,12 +28,13 @@ std::optional<Line> line_of(std::string_view bytes) {
 
 auto malformed() { return fail(Code::failed, "malformed_partial", "a function output malformed labels"); }
 
-// `places` has, for each row, the place of its label among the `count` that are written.
+// `places` has, for each row, the place of its label among the `count` that are written, or kUnused.
 Result<> write_dense(TallyWriter& out, const abi::ColumnView& column, const TallyRows& places, std::size_t count) {
   const abi::Merge merge = column.header.merge;
   std::vector<Int128> totals(count, merge == abi::Merge::sum ? 0 : merge == abi::Merge::min ? kAboveAll : kBelowAll);
   const bool fits = column.values.visit([&](auto value) {
     for (std::size_t row = 0; row < places.size(); ++row) {
+      if (places[row] == kUnused) continue;
       Int128& total = totals[places[row]];
       total = combine(merge, total, value(row));
       if (!in_range(total)) return false;
@@ -47,6 +49,7 @@ Result<> write_dense(TallyWriter& out, const abi::ColumnView& column, const Tall
 Result<> write_sparse(TallyWriter& out, const abi::ColumnView& column, const TallyRows& places, std::size_t count) {
   std::vector<std::map<std::int64_t, Int128>> totals(count);
   for (std::size_t row = 0; row < places.size(); ++row) {
+    if (places[row] == kUnused) continue;
     for (auto [entry, end] = column.ends.extent(row); entry < end; ++entry) {
       const Int128 value = column.values.wide(entry).value();
       const auto [total, is_new] = totals[places[row]].emplace(column.indexes.narrow(entry), value);
@@ -119,15 +122,21 @@ std::uint64_t Labels::size_bytes() const {
   return total;
 }
 
-Result<> Labels::write_relabelled(TallyWriter& out, const abi::TallyView& tally) const {
-  TallyRows places(tally.size());
+TallyRows Labels::of_keys(const abi::TallyView& tally) const {
+  TallyRows labels(tally.size());
   const KeySet::Matches found = keys_.find(tally);
-  for (std::size_t i = 0; i < found.rows.size(); ++i) places[found.rows[i]] = label_of_[found.numbers[i]];
-  constexpr std::uint32_t kUnused = UINT32_MAX;
+  for (std::size_t i = 0; i < found.rows.size(); ++i) labels[found.rows[i]] = label_of_[found.numbers[i]];
+  return labels;
+}
+
+Result<> Labels::write_relabelled(TallyWriter& out, const abi::TallyView& tally, TallyRows places,
+                                  std::span<const std::uint32_t> hidden) const {
+  for (const std::uint32_t row : hidden) places[row] = kUnused;
   TallyRows place_of(labels_.size(), kUnused);
   TallyRows used;
   for (std::uint32_t& place : places) {
     const std::uint32_t label = place;
+    if (label == kUnused) continue;
     if (place_of[label] == kUnused) {
       place_of[label] = static_cast<std::uint32_t>(used.size());
       used.push_back(label);

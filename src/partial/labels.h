@@ -37,8 +37,11 @@ class Labels {
   bool is(std::span<const Digest> digests, abi::KeyKind kind) const;
   std::uint64_t size_bytes() const;
 
-  // Writes the tally, added up by the labels of its keys.
-  Result<> write_relabelled(TallyWriter& out, const abi::TallyView& tally) const;
+  // The number of each key's label.
+  TallyRows of_keys(const abi::TallyView& tally) const;
+  // Writes the tally but for its hidden rows, added up by those numbers.
+  Result<> write_relabelled(TallyWriter& out, const abi::TallyView& tally, TallyRows places,
+                            std::span<const std::uint32_t> hidden) const;
 
  private:
   std::vector<LabelPiece::Shared> pieces_;

@@ -71,7 +71,8 @@ std::uint64_t Groups::size_bytes() const {
 }
 
 std::vector<std::vector<Contender>> best_of_groups(const abi::TallyView& tally, const abi::Ordering& ordering,
-                                                   const Groups& groups, std::uint32_t count) {
+                                                   const Groups& groups, std::uint32_t count,
+                                                   std::span<const std::uint32_t> hidden) {
   const auto better = [&](const Contender& a, const Contender& b) {
     const auto order = a.score <=> b.score;
     return std::is_neq(order) ? std::is_gt(order) : key_less(tally, a.row, b.row);
@@ -81,7 +82,7 @@ std::vector<std::vector<Contender>> best_of_groups(const abi::TallyView& tally, 
   std::vector<std::vector<Contender>> heaps(groups.size());
   if (count == 0) return heaps;
   std::vector<disclosure::Sieve> sieves(groups.size(), sieve_at(ordering, {}));
-  sift(tally, groups, sieves, [&](std::uint32_t row) {
+  sift(tally, groups, sieves, hidden, [&](std::uint32_t row) {
     const auto holds = [&](const abi::Condition& each) {
       return abi::passes(each, value_at(tally.columns[each.column], row));
     };

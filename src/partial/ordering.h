@@ -30,9 +30,11 @@ struct Contender {
   std::uint32_t row;
 };
 
-// For each group, its `count` best keys that pass the conditions. The worst of them comes first.
+// For each group, its `count` best keys that pass the conditions. The worst of them comes first. The hidden rows,
+// which ascend, take no part.
 std::vector<std::vector<Contender>> best_of_groups(const abi::TallyView& tally, const abi::Ordering& ordering,
-                                                   const Groups& groups, std::uint32_t count);
+                                                   const Groups& groups, std::uint32_t count,
+                                                   std::span<const std::uint32_t> hidden = {});
 TallyRows rows_of(std::span<const std::vector<Contender>> groups);
 
 // The rows that the ordering keeps, in no order.

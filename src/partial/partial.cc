@@ -154,10 +154,10 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
   if (merged_) only_ = TH_TRY(merged_->freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
   const std::span<const abi::TallyView> tallies = only_->views();
-  const Withholding withholding(tallies, declared, sources, budget);
+  const Withholding withholding(only_, declared, sources, budget);
   TH_TRY(check_reply_size(withholding.whole_bytes(), budget));
   const auto ranked = [](const abi::TallyView& tally) { return tally.header.ranking != abi::Ranking::none; };
-  if (withholding.tells_all() && std::ranges::none_of(tallies, ranked)) {
+  if (withholding.tells_all()) {
     return Disclosure{encode(disclosure::Reply{only_->bytes()})};
   }
 
@@ -169,9 +169,11 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
   TallyWriter out(tallies.size(), {&told});
   for (std::uint32_t position = 0; position < tallies.size(); ++position) {
     const abi::TallyView& tally = tallies[position];
-    const TallyRows rows =
-        ranked(tally) ? first.tell(position, tally, reply.rests) : TH_TRY(withholding.tell(position, reply, *held));
-    write_rows(out, tally, rows);
+    if (ranked(tally)) {
+      write_rows(out, tally, first.tell(position, tally, reply.rests));
+    } else {
+      TH_TRY(withholding.tell(position, out, reply, *held));
+    }
   }
   TH_TRY(check_reply_size(told.size(), budget));
   reply.partial = told;

@@ -20,6 +20,7 @@ namespace th {
 class HeldTallies;
 struct Labelling;
 class MergedTallies;
+class RunningTally;
 class Tallies;
 
 class Partial;
@@ -71,6 +72,16 @@ struct Disclosure {
 struct Declared {
   std::span<const abi::Ordering> orderings;
   const std::vector<Labelling>* labellings = nullptr;
+  // By position, if the tallies with an ordering or labels have no rows in the partial, because they are here.
+  const std::vector<RunningTally>* running = nullptr;
+
+  bool any() const { return !orderings.empty() || (labellings != nullptr && !labellings->empty()); }
+  const abi::Ordering* ordering_of(std::uint32_t position) const;
+  const Labelling* labelling_of(std::uint32_t position) const;
+  // Such a tally never leaves a host whole.
+  bool stays(std::uint32_t position) const {
+    return ordering_of(position) != nullptr || labelling_of(position) != nullptr;
+  }
 };
 
 // As the sources of Partial::disclose(), it leaves the reply empty and keeps all tallies, for windows.h to disclose.

@@ -160,8 +160,12 @@ Int128 excess_of(const Sieve& sieve, const abi::TallyView& tally, std::size_t ro
 }
 
 void sift(const abi::TallyView& tally, const Groups& groups, std::span<const Sieve> by_group,
-          absl::FunctionRef<void(std::uint32_t)> visit) {
+          std::span<const std::uint32_t> hidden, absl::FunctionRef<void(std::uint32_t)> visit_shown) {
   if (tally.size() == 0) return;
+  auto visit = [&, next = hidden.begin()](std::uint32_t row) mutable {
+    while (next != hidden.end() && *next < row) ++next;
+    if (next == hidden.end() || *next != row) visit_shown(row);
+  };
   const Sieve like = by_group.front();
   const abi::Ints& firsts = tally.columns[like.first].values;
   const abi::Ints& seconds = tally.columns[like.second].values;

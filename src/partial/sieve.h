@@ -44,9 +44,9 @@ disclosure::Sieve sieve_at(const abi::Ordering& ordering, abi::Score bar);
 // By how much a row exceeds the threshold, or zero. The sieve's columns are dense.
 Int128 excess_of(const disclosure::Sieve& sieve, const abi::TallyView& tally, std::size_t row);
 
-// Calls `visit` for each row that has an excess under its group's sieve, and perhaps for others. It may change the
-// sieves.
+// Calls `visit_shown` for each row that has an excess under its group's sieve, and perhaps for others, but never for a
+// hidden one. Those ascend. It may change the sieves.
 void sift(const abi::TallyView& tally, const Groups& groups, std::span<const disclosure::Sieve> by_group,
-          absl::FunctionRef<void(std::uint32_t)> visit);
+          std::span<const std::uint32_t> hidden, absl::FunctionRef<void(std::uint32_t)> visit_shown);
 
 }  // namespace th

@@ -63,14 +63,24 @@ Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows,
   return {};
 }
 
-Result<Bytes> side_by_side(std::span<const Disclosure> windows, const abi::Budget& budget) {
+}  // namespace
+
+abi::Budget budget_on_host(abi::Budget budget) {
+  budget.partial_bytes = std::max(budget.partial_bytes, budget.memory_bytes);
+  budget.keys = std::max(budget.keys, budget.memory_bytes / (Footprint::kKeyBytes + Footprint::kValueBytes));
+  return budget;
+}
+
+Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_ptr<const Tallies>> windows,
+                                                    const abi::Budget& budget) {
+  if (windows.size() == 1) return windows[0];
   std::vector<std::span<const abi::TallyView>> partials;
-  for (const Disclosure& window : windows) partials.push_back(window.kept->listed()->views());
+  for (const auto& window : windows) partials.push_back(window->views());
   const auto like = std::ranges::max(partials, {}, [](auto tallies) { return tallies.size(); });
   Bytes bytes;
-  if (like.empty()) return bytes;
+  if (like.empty()) return windows[0];
   std::size_t size_bytes = 0;
-  for (const Disclosure& window : windows) size_bytes += window.kept->listed()->bytes().size();
+  for (const auto& window : windows) size_bytes += window->bytes().size();
   bytes.reserve(size_bytes + size_bytes / 4);
   TallyWriter out(like.size(), {&bytes});
   Footprint total;
@@ -83,10 +93,10 @@ Result<Bytes> side_by_side(std::span<const Disclosure> windows, const abi::Budge
     }
     TH_TRY(write_joined(out, tallies, total, budget));
   }
-  return bytes;
+  std::shared_ptr<const Tallies> joined = TH_TRY(Tallies::read(std::move(bytes)));
+  TH_TRY(Footprint::of(joined->views()).check(budget));
+  return joined;
 }
-
-}  // namespace
 
 Result<Disclosure> disclose_together(std::span<const Disclosure> windows, Declared declared, std::uint32_t sources,
                                      const abi::Budget& budget, std::string_view forecast) {
@@ -94,9 +104,10 @@ Result<Disclosure> disclose_together(std::span<const Disclosure> windows, Declar
     const KeptTallies& kept = *windows[0].kept;
     return Partial(kept.listed()).disclose(sources, budget, forecast, kept.abridgement(), declared);
   }
-  Partial joined;
-  TH_TRY(joined.add(TH_TRY(side_by_side(windows, budget)), budget));
-  return std::move(joined).disclose(sources, budget, forecast, {}, declared);
+  std::vector<std::shared_ptr<const Tallies>> partials;
+  for (const Disclosure& window : windows) partials.push_back(window.kept->listed());
+  const auto joined = TH_TRY(side_by_side(partials, declared.any() ? budget_on_host(budget) : budget));
+  return Partial(joined).disclose(sources, budget, forecast, {}, declared);
 }
 
 }  // namespace th

@@ -29,83 +29,97 @@ abi::Ordering for_a_share(abi::Ordering ordering, const abi::TallyView& tally, s
 
 }  // namespace
 
-Withholding::Withholding(std::span<const abi::TallyView> tallies, Declared declared, std::uint32_t sources,
+const abi::Ordering* Declared::ordering_of(std::uint32_t position) const {
+  const auto found = std::ranges::find(orderings, position, &abi::Ordering::tally);
+  return found == orderings.end() ? nullptr : &*found;
+}
+
+const Labelling* Declared::labelling_of(std::uint32_t position) const {
+  if (labellings == nullptr) return nullptr;
+  const auto found = std::ranges::find(*labellings, position, &Labelling::tally);
+  return found == labellings->end() ? nullptr : &*found;
+}
+
+Withholding::Withholding(const std::shared_ptr<const Tallies>& partial, Declared declared, std::uint32_t sources,
                          const abi::Budget& budget)
-    : tallies_(tallies),
-      orderings_(declared.orderings),
-      labellings_(declared.labellings != nullptr ? *declared.labellings : std::span<const Labelling>()),
+    : partial_(partial),
+      declared_(declared),
       sources_(std::max(sources, 1U)),
       budget_(budget),
       share_bytes_(sources_ == 1 ? UINT64_MAX
                                  : std::max(budget.call_bytes / kWholeDivisor / sources_, kLeastShareBytes)) {
+  const std::span<const abi::TallyView> tallies = partial->views();
   for (std::uint32_t position = 0; position < tallies.size(); ++position) {
-    if (tallies[position].header.ranking != abi::Ranking::none || ordering_of(position) != nullptr ||
-        labelling_of(position) != nullptr) {
-      continue;
-    }
+    if (tallies[position].header.ranking != abi::Ranking::none || declared.stays(position)) continue;
     whole_bytes_ += encoded_bytes(tallies[position]);
     ++whole_tallies_;
   }
 }
 
-const abi::Ordering* Withholding::ordering_of(std::uint32_t position) const {
-  const auto found = std::ranges::find(orderings_, position, &abi::Ordering::tally);
-  return found == orderings_.end() ? nullptr : &*found;
-}
-
-const Labelling* Withholding::labelling_of(std::uint32_t position) const {
-  const auto found = std::ranges::find(labellings_, position, &Labelling::tally);
-  return found == labellings_.end() ? nullptr : &*found;
+RunningTally Withholding::running(std::uint32_t position) const {
+  return declared_.running != nullptr ? (*declared_.running)[position] : RunningTally(partial_, position);
 }
 
 std::uint64_t Withholding::affordable_keys(const abi::TallyView& tally) const {
   const std::uint64_t merged_bytes_per_key = Footprint::of({&tally, 1}).bytes / tally.size();
   const std::uint64_t keys =
       std::min({budget_.keys, budget_.call_bytes / bytes_per_key(tally), budget_.partial_bytes / merged_bytes_per_key});
-  return keys / kNomineesDivisor / orderings_.size() / sources_;
+  return keys / kNomineesDivisor / declared_.orderings.size() / sources_;
 }
 
-Result<TallyRows> Withholding::tell(std::uint32_t position, disclosure::Reply& reply, HeldTallies& held) const {
-  const abi::TallyView& tally = tallies_[position];
-  const abi::Ordering* const ordering = ordering_of(position);
+Result<> Withholding::tell(std::uint32_t position, TallyWriter& out, disclosure::Reply& reply,
+                           HeldTallies& held) const {
+  const abi::TallyView& tally = partial_->views()[position];
   disclosure::Withheld withheld{.tally = position, .keys = tally.size(), .bytes_per_key = bytes_per_key(tally)};
-  if (const Labelling* const labelling = labelling_of(position)) {
+  if (const Labelling* const labelling = declared_.labelling_of(position)) {
     withheld.pieces = {labelling->own->digest};
     withheld.piece_bytes = labelling->own->size_bytes();
-    held.hold(*labelling);
-    reply.withheld.push_back(std::move(withheld));
+    held.hold(*labelling, running(position));
+  } else if (const abi::Ordering* const ordering = declared_.ordering_of(position)) {
+    return nominate(*ordering, out, reply, held);
+  } else if (whole_bytes_ <= share_bytes_ || encoded_bytes(tally) <= share_bytes_ / whole_tallies_) {
+    write_rows(out, tally, all_rows(tally));
     return {};
-  }
-  if (tally.size() == 0) return {};
-  if (ordering == nullptr) {
-    if (whole_bytes_ <= share_bytes_ || encoded_bytes(tally) <= share_bytes_ / whole_tallies_) return all_rows(tally);
+  } else {
     TH_PROBE("tally.withheld");
     held.hold(position);
-    reply.withheld.push_back(std::move(withheld));
-    return {};
   }
+  reply.withheld.push_back(std::move(withheld));
+  write_rows(out, tally, {});
+  return {};
+}
 
-  TH_TRY(check_ordering(*ordering, tally));
-  Groups groups(ordering->group, tally);
-  const std::uint64_t affordable = affordable_keys(tally);
-  const std::uint64_t keep = ordering->keep;
-  TallyRows rows;
-  if (tally.size() <= std::min(affordable, kCheapKeys / sources_) && !ordering->local) {
-    rows = all_rows(tally);
+Result<> Withholding::nominate(const abi::Ordering& ordering, TallyWriter& out, disclosure::Reply& reply,
+                               HeldTallies& held) const {
+  RunningTally tally = running(ordering.tally);
+  const std::size_t keys = tally.size();
+  if (keys == 0) return tally.write(out, {}), Result<>();
+  using enum RunningTally::Layer;
+  TH_TRY(check_ordering(ordering, tally[kBase]));
+  const abi::TallyView& like = tally[tally[kBase].size() >= tally[kPatch].size() ? kBase : kPatch];
+  const std::uint64_t affordable = affordable_keys(like);
+  Contestant contestant(std::move(tally), ordering.group);
+  const std::uint64_t groups = contestant.group_count();
+  disclosure::Withheld withheld{.tally = ordering.tally,
+                                .keys = keys,
+                                .bytes_per_key = bytes_per_key(like),
+                                .ordering = ordering,
+                                .groups = groups};
+  if (keys <= std::min(affordable, kCheapKeys / sources_) && !ordering.local) {
+    contestant.tally().write(out);
     withheld.suffices = true;
   } else {
     // A host's own winners suffice if a key's score is the same wherever it occurs.
-    const bool decides = ordering->local || !ordering->cell_column.empty();
-    const std::uint64_t wanted = decides ? keep : groups.size() == 1 ? 4 * keep + 40 : keep + keep / 2 + 4;
-    const auto depth = static_cast<std::uint32_t>(std::min(wanted, affordable / groups.size()));
-    rows = rows_of(best_of_groups(tally, decides ? *ordering : for_a_share(*ordering, tally, sources_), groups, depth));
+    const bool decides = ordering.local || !ordering.cell_column.empty();
+    const std::uint64_t keep = ordering.keep;
+    const std::uint64_t wanted = decides ? keep : groups == 1 ? 4 * keep + 40 : keep + keep / 2 + 4;
+    const auto depth = static_cast<std::uint32_t>(std::min(wanted, affordable / groups));
+    TH_TRY(contestant.write_best(out, decides ? ordering : for_a_share(ordering, like, sources_), depth));
     withheld.suffices = decides && depth == keep;
   }
-  withheld.ordering = *ordering;
-  withheld.groups = groups.size();
-  held.hold(position, std::move(groups));
+  held.hold(ordering.tally, std::move(contestant));
   reply.withheld.push_back(std::move(withheld));
-  return rows;
+  return {};
 }
 
 }  // namespace th

@@ -14,25 +14,24 @@ namespace th {
 class Withholding {
  public:
   // All outlive it. About `sources` hosts share the plan.
-  Withholding(std::span<const abi::TallyView> tallies, Declared declared, std::uint32_t sources,
+  Withholding(const std::shared_ptr<const Tallies>& partial, Declared declared, std::uint32_t sources,
               const abi::Budget& budget);
 
-  // Whether every such tally is told whole.
-  bool tells_all() const { return orderings_.empty() && labellings_.empty() && whole_bytes_ <= share_bytes_; }
+  // Whether every tally is told whole.
+  bool tells_all() const { return whole_tallies_ == partial_->views().size() && whole_bytes_ <= share_bytes_; }
   // What the tallies without an ordering or labels take, which must reach the coordinator one way or the other.
   std::uint64_t whole_bytes() const { return whole_bytes_; }
 
-  // The rows to tell of one such tally. If any are held back, it says so in `reply` and `held`.
-  Result<TallyRows> tell(std::uint32_t position, disclosure::Reply& reply, HeldTallies& held) const;
+  // Writes what is told of one such tally. If any rows are held back, it says so in `reply` and `held`.
+  Result<> tell(std::uint32_t position, TallyWriter& out, disclosure::Reply& reply, HeldTallies& held) const;
 
  private:
-  const abi::Ordering* ordering_of(std::uint32_t position) const;
-  const Labelling* labelling_of(std::uint32_t position) const;
+  RunningTally running(std::uint32_t position) const;
+  Result<> nominate(const abi::Ordering& ordering, TallyWriter& out, disclosure::Reply& reply, HeldTallies& held) const;
   std::uint64_t affordable_keys(const abi::TallyView& tally) const;
 
-  std::span<const abi::TallyView> tallies_;
-  std::span<const abi::Ordering> orderings_;
-  std::span<const Labelling> labellings_;
+  const std::shared_ptr<const Tallies>& partial_;
+  Declared declared_;
   std::uint32_t sources_;
   const abi::Budget& budget_;
   std::uint64_t share_bytes_;

@@ -1,6 +1,7 @@
 #include "shard/host/composite_run.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "partial/tallies.h"
@@ -16,6 +17,12 @@ using Outcome = OrderRun::Outcome;
 // this many times as far back as the last.
 constexpr double kRowsForEachWanted = 256;
 constexpr double kMostGrowth = 32;
+// A scan for a running partial goes on for this long when its call has ended, so that a retry finds the partial. Only
+// so many do at once.
+constexpr Duration kPatienceOfAScan = 10s;
+constexpr std::size_t kMostPatientScans = 16;
+// An order that has waited this often for others, whose partials were then of no use to it, makes its own.
+constexpr int kMostWaits = 2;
 
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
@@ -51,24 +58,29 @@ Bytes partial_without_keys(std::span<const abi::TallyLayout> layouts) {
   return bytes;
 }
 
-class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
+}  // namespace
+
+class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
  public:
-  CompositeRun(Env& env, Scheduler& scheduler, OwnPieces& pieces, RunOrder run, OrderRun::Setup setup,
-               Fn<void(Outcome)> done)
-      : env_(env),
-        scheduler_(scheduler),
-        pieces_(pieces),
-        run_(std::move(run)),
+  Run(CompositeRunner& owner, OrderRun::Setup setup, Fn<void(Outcome)> done)
+      : owner_(owner),
+        loop_(owner.env_.loop),
         part_(std::move(setup)),
         done_(std::move(done)),
+        budget_(part_.job.budget),
         sources_(std::exchange(part_.order.sources, kUndisclosed)),
         orderings_(std::exchange(part_.job.orderings, {})),
+        references_(std::exchange(part_.job.references, {})),
         windows_(std::exchange(part_.job.windows, {})) {}
 
   void start() {
-    read_labels(std::exchange(part_.job.references, {}));
-    part_.exact_versions |= windows_.size() > 1 || !labellings_.empty();
+    part_.exact_versions |= windows_.size() > 1 || !references_.empty();
     if (windows_.empty()) windows_.emplace_back(part_.job.inputs.size());
+    if (!part_.job.latest_by && !(orderings_.empty() && references_.empty())) {
+      part_.job.budget = budget_on_host(budget_);
+      if ((following_ = owner_.runner_.slicer().follow(part_, windows_))) return follow();
+    }
+    read_labels();
     if (!part_.job.latest_by) return run_windows();
     // Partials that have a key for each row are not worth keeping.
     part_.plain = true;
@@ -85,17 +97,70 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
     Result<Disclosure> read;
   };
 
-  void read_labels(const std::vector<Job::Reference>& references) {
-    for (const Job::Reference& reference : references) {
+  void run(OrderRun::Setup setup, Fn<void(Outcome)> then) {
+    auto done = owner_.comparison_.watch(setup, std::move(then));
+    owner_.runner_.run(std::move(setup), std::move(done));
+  }
+
+  // Passes what `work` returns on a worker to `then` on the loop.
+  template <class Work, class Then>
+  void on_worker(Scheduler::Place place, Work work, Then then) {
+    owner_.scheduler_.submit(part_.job.flow, {}, place, [self = shared_from_this(), work, then]() mutable {
+      const Instant start = self->loop_.now();
+      auto result = work();
+      self->worked_ += self->loop_.now() - start;
+      Loop& loop = self->loop_;
+      loop.post([self = std::move(self), result = std::move(result), then]() mutable { then(std::move(result)); });
+    });
+  }
+
+  Outcome failure(Error error) const {
+    return {std::unexpected(std::move(error)), std::vector<CoveredDetail>(part_.shards.size())};
+  }
+
+  // Most orders end with this one task.
+  void follow() {
+    const auto move = [this]() -> std::optional<Outcome> {
+      const Instant start = loop_.now();
+      if (part_.is_withdrawn() || start >= part_.deadline)
+        return failure({Code::deadline, "slow_partitions", "the deadline passed in the queue"});
+      Result<bool> follows = following_->move(part_);
+      if (!follows) return failure(std::move(follows).error());
+      if (!*follows) following_.reset();
+      if (!*follows || following_->partial() == nullptr || !references_.empty()) return std::nullopt;
+      return join(start);
+    };
+    on_worker(Scheduler::Place::back, move,
+              [this](std::optional<Outcome> outcome) { outcome ? finish(*std::move(outcome)) : go_on(); });
+  }
+
+  void go_on() {
+    const bool makes = following_ && following_->partial() == nullptr;
+    if (makes) {
+      const auto [making, is_first] = owner_.making_.try_emplace(following_->name());
+      if (!is_first && waits_++ < kMostWaits) {
+        TH_PROBE("following.waited");
+        return making->second.push_back([self = shared_from_this()] { self->follow(); });
+      }
+      if (is_first) making_ = making->first;
+    }
+    read_labels();
+    if (makes || !following_) return run_windows();
+    if (running_ == 0) on_outcomes();
+  }
+
+  void read_labels() {
+    for (const Job::Reference& reference : references_) {
       OrderRun::Setup setup = part_;
       setup.job = part_.job.reading(reference);
+      setup.job.budget = budget_;
       setup.order.targets = {part_.order.targets.partitions};
       setup.plain = true;
-      labellings_.push_back({reference.tally, pieces_.find(setup), pieces_.copies()});
+      labellings_.push_back({reference.tally, owner_.pieces_.find(setup), owner_.pieces_.copies()});
       if (labellings_.back().own) continue;
       readings_.push_back({labellings_.size() - 1, setup});
       ++running_;
-      run_(std::move(setup), [self = shared_from_this(), at = readings_.size() - 1](Outcome outcome) {
+      run(std::move(setup), [self = shared_from_this(), at = readings_.size() - 1](Outcome outcome) {
         self->worked_ += outcome.worked;
         self->readings_[at].read = std::move(outcome.disclosure);
         if (--self->running_ == 0) self->on_outcomes();
@@ -114,13 +179,29 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
     run_windows();
   }
 
+  OrderRun::Setup order_of(std::size_t window) const {
+    OrderRun::Setup setup = part_;
+    setup.job.narrow_to(windows_[window]);
+    setup.counted = following_ != nullptr;
+    return setup;
+  }
+
+  void make_a_scan(OrderRun::Setup& setup, double rows) const {
+    setup.served = Served::first_call;
+    setup.scans = true;
+    setup.dear = rows > slices::Sizes(owner_.env_.limits).turn;
+    if (!setup.dear || !making_ || owner_.making_.size() > kMostPatientScans) return;
+    setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
+    setup.withdrawn = nullptr;
+  }
+
   void run_windows() {
     outcomes_.assign(windows_.size(), {});
     running_ += windows_.size();
     for (std::size_t window = 0; window < windows_.size(); ++window) {
-      OrderRun::Setup setup = part_;
-      setup.job.narrow_to(windows_[window]);
-      run_(std::move(setup), [self = shared_from_this(), window](Outcome outcome) {
+      OrderRun::Setup setup = order_of(window);
+      if (following_ && !following_->is_for_slices(window)) make_a_scan(setup, following_->guess_rows(window));
+      run(std::move(setup), [self = shared_from_this(), window](Outcome outcome) {
         self->worked_ += outcome.worked;
         self->outcomes_[window] = std::move(outcome);
         if (--self->running_ == 0) self->on_outcomes();
@@ -130,25 +211,39 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
 
   void on_outcomes() {
     for (Outcome& outcome : outcomes_) {
-      if (!outcome.disclosure) return done_(std::move(outcome));
+      if (!outcome.disclosure) return finish(std::move(outcome));
     }
     TH_CHECK(!part_.exact_versions || std::ranges::none_of(outcomes_, &Outcome::newer));
     if (const double share = reach_ ? share_found() : 1; share < 1) {
       TH_PROBE("latest_rows.looked_further_back");
       return look_back(*reach_ * std::min(2 / share, kMostGrowth));
     }
-    scheduler_.submit(part_.job.flow, {}, Scheduler::Place::front, [self = shared_from_this()]() mutable {
-      Outcome outcome = self->join();
-      Loop& loop = self->env_.loop;
-      loop.post([self = std::move(self), outcome = std::move(outcome)]() mutable { self->finish(std::move(outcome)); });
-    });
+    const bool dear = std::ranges::any_of(outcomes_, &Outcome::dear);
+    on_worker(
+        dear ? Scheduler::Place::dear_front : Scheduler::Place::front, [this] { return join(loop_.now()); },
+        [this](Outcome outcome) { finish(std::move(outcome)); });
   }
 
   void finish(Outcome outcome) {
     for (const Reading& reading : readings_) {
-      if (const auto& piece = labellings_[reading.labelling].own) pieces_.add(reading.setup, piece);
+      if (const auto& piece = labellings_[reading.labelling].own) owner_.pieces_.add(reading.setup, piece);
+    }
+    if (outcome.disclosure && following_ && outcomes_.empty()) offer_for_comparison();
+    if (making_) {
+      auto waiting = owner_.making_.extract(*making_);
+      for (Task& task : waiting.mapped()) task();
     }
     done_(std::move(outcome));
+  }
+
+  void offer_for_comparison() {
+    if (owner_.env_.limits.compare_reuse_one_in == 0) return;
+    for (std::size_t window = 0; window < windows_.size(); ++window) {
+      Result<Partial> partial = following_->partial()->window(window);
+      if (!partial) return;
+      owner_.comparison_.watch(order_of(window), [](Outcome /*outcome*/) {})(
+          {.disclosure = std::move(*partial).disclose(kUndisclosed, budget_), .reused = true});
+    }
   }
 
   // Of the latest rows that are wanted.
@@ -162,25 +257,34 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
     return share;
   }
 
-  Result<Disclosure> disclose(std::vector<Disclosure> partials) {
-    const abi::Budget& budget = part_.job.budget;
+  Result<Disclosure> disclose(std::vector<Disclosure> partials, std::uint64_t rows) {
     for (Reading& reading : readings_) {
       labellings_[reading.labelling].own = TH_TRY(LabelPiece::of(TH_TRY(std::move(reading.read)).kept->listed()));
+    }
+    if (following_) {
+      std::vector<std::shared_ptr<const Tallies>> counted;
+      for (const Disclosure& partial : partials) counted.push_back(partial.kept->listed());
+      if (!counted.empty()) TH_TRY(following_->keep(counted, rows));
+      return following_->partial()->disclose({orderings_, &labellings_}, sources_, budget_);
     }
     // A host without rows has to name its pieces too, which it does under their tallies.
     if (!labellings_.empty() && partials[0].kept->listed()->views().empty()) {
       const Bytes blank = partial_without_keys(part_.program->manifest().stages[part_.job.stage].tallies);
-      partials[0] = TH_TRY(Partial(TH_TRY(Tallies::read(blank))).disclose(kUndisclosed, budget));
+      partials[0] = TH_TRY(Partial(TH_TRY(Tallies::read(blank))).disclose(kUndisclosed, budget_));
     }
-    return disclose_together(partials, {orderings_, &labellings_}, sources_, budget, part_.job.forecast);
+    return disclose_together(partials, {orderings_, &labellings_}, sources_, budget_, part_.job.forecast);
   }
 
-  Outcome join() {
-    const Instant start = env_.loop.now();
+  // The task that calls it began at `start`.
+  Outcome join(Instant start) {
     std::vector<Disclosure> partials;
-    for (Outcome& outcome : outcomes_) partials.push_back(*std::move(outcome.disclosure));
-    Outcome all = std::move(outcomes_[0]);
-    for (const Outcome& outcome : std::span(outcomes_).subspan(1)) {
+    std::uint64_t rows = 0;
+    for (Outcome& outcome : outcomes_) {
+      partials.push_back(*std::move(outcome.disclosure));
+      for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
+    }
+    Outcome all = outcomes_.empty() ? following_->outcome(worked_ + (loop_.now() - start)) : std::move(outcomes_[0]);
+    for (const Outcome& outcome : outcomes_ | std::views::drop(1)) {
       all.cached_rows += outcome.cached_rows;
       for (std::size_t shard = 0; shard < all.details.size(); ++shard) {
         all.details[shard].rows += outcome.details[shard].rows;
@@ -188,20 +292,24 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
         all.details[shard].run_us += outcome.details[shard].run_us;
       }
     }
-    all.disclosure = disclose(std::move(partials));
-    all.worked = worked_ + (env_.loop.now() - start);
+    all.disclosure = disclose(std::move(partials), rows);
+    all.worked = worked_ + (loop_.now() - start);
     return all;
   }
 
-  Env& env_;
-  Scheduler& scheduler_;
-  OwnPieces& pieces_;
-  const RunOrder run_;
+  CompositeRunner& owner_;
+  Loop& loop_;
   OrderRun::Setup part_;  // What the simple orders share.
   Fn<void(Outcome)> done_;
+  const abi::Budget budget_;  // As the route has it.
   const std::uint32_t sources_;
   const std::vector<abi::Ordering> orderings_;
+  const std::vector<Job::Reference> references_;
   std::vector<Job::Window> windows_;
+
+  std::unique_ptr<slices::Following> following_;   // May be null.
+  std::optional<slices::Following::Name> making_;  // If others wait for this order.
+  int waits_ = 0;
 
   std::vector<Outcome> outcomes_;  // By window.
   std::vector<Labelling> labellings_;
@@ -214,11 +322,8 @@ class CompositeRun : public std::enable_shared_from_this<CompositeRun> {
   std::optional<double> reach_;  // How far back it looks, unless it reads all.
 };
 
-}  // namespace
-
-void run_composite(Env& env, Scheduler& scheduler, OwnPieces& pieces, RunOrder run, OrderRun::Setup setup,
-                   Fn<void(Outcome)> done) {
-  std::make_shared<CompositeRun>(env, scheduler, pieces, std::move(run), std::move(setup), std::move(done))->start();
+void CompositeRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
 }
 
 }  // namespace th

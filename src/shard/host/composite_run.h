@@ -1,11 +1,10 @@
 #pragma once
 
+#include "shard/host/order_runner.h"
 #include "shard/host/own_pieces.h"
+#include "shard/run/reuse_comparison.h"
 
 namespace th {
-
-// Runs one order, or a part of one, and calls back on the loop.
-using RunOrder = std::function<void(OrderRun::Setup, Fn<void(OrderRun::Outcome)>)>;
 
 inline bool is_composite(const Job& job) {
   return !job.windows.empty() || !job.orderings.empty() || !job.references.empty();
@@ -13,8 +12,27 @@ inline bool is_composite(const Job& job) {
 
 // Runs an order whose job has windows, orderings or references as simple orders over the same versions, which know of
 // none of those: one for each window and each reference, or for Job::latest_by ever longer ones until they hold enough
-// rows. It then discloses their partials as one. Loop thread only.
-void run_composite(Env& env, Scheduler& scheduler, OwnPieces& pieces, RunOrder run, OrderRun::Setup setup,
-                   Fn<void(OrderRun::Outcome)> done);
+// rows. It then discloses their partials as one. If it can move a partial that it kept (slices::Following), the windows
+// need no orders. Loop thread only.
+class CompositeRunner {
+ public:
+  // All outlive it.
+  CompositeRunner(Env& env, Scheduler& scheduler, OrderRunner& runner, ReuseComparison& comparison)
+      : env_(env), scheduler_(scheduler), runner_(runner), comparison_(comparison) {}
+
+  // Calls `done` on the loop, later.
+  void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+
+ private:
+  class Run;
+
+  Env& env_;
+  Scheduler& scheduler_;
+  OrderRunner& runner_;
+  ReuseComparison& comparison_;
+  OwnPieces pieces_;
+  // The running partials that are being made, and what waits for each.
+  std::map<slices::Following::Name, std::vector<Task>> making_;
+};
 
 }  // namespace th

@@ -1,5 +1,6 @@
 #include "shard/host/composite_run.h"
 
+#include "base/check.h"
 #include "shard/host/test_host.h"
 
 namespace th {
@@ -7,30 +8,130 @@ namespace {
 
 using namespace rig::shard;  // NOLINT(google-build-using-namespace)
 
-TEST(CompositeRun, ATallyAndItsLabelsAreOfOneSnapshotThoughALaterOrderRanFirst) {
-  constexpr std::uint32_t kViaItself = 11;
-  Host host(1);
-  OrderRunner runner(host.env(), host.scheduler(), [&](PartitionId id) { return host.versions()[id.value]; });
-  OwnPieces pieces;
+constexpr std::uint32_t kHighs = 2;
+constexpr std::uint32_t kMixed = 4;
+constexpr std::uint32_t kNames = 10;
+constexpr std::uint32_t kViaItself = 11;
+
+struct Composites {
+  struct Answer {
+    Bytes partial;
+    std::uint64_t rows = 0;
+    bool reused = false;
+    bool newer = false;
+  };
+
+  void start(const Job& job, const Versions& versions, bool plain, Fn<void(Answer)> done) {
+    OrderRun::Setup setup = host.setup_for(job, versions);
+    setup.plain = plain;
+    // Then few keys are told at once, and the contest asks for the others.
+    setup.order.sources = host.random().one_of({1, 1000});
+    runner.run(setup, [budget = job.budget, done = std::move(done)](OrderRun::Outcome outcome) mutable {
+      Answer answer{settle({&outcome.disclosure.value(), 1}, budget).value().partial, 0, outcome.reused, outcome.newer};
+      for (const CoveredDetail& detail : outcome.details) answer.rows += detail.rows;
+      done(std::move(answer));
+    });
+  }
+  Answer answer(const Job& job, const Versions& versions, bool plain) {
+    return host.world().await<Answer>([&](auto done) { start(job, versions, plain, done); });
+  }
+
+  Host& host;
+  OrderRunner simple{host.env(), host.scheduler(), [this](PartitionId id) { return host.versions()[id.value]; }};
+  ReuseComparison comparison{host.env(), host.scheduler()};
+  CompositeRunner runner{host.env(), host.scheduler(), simple, comparison};
+};
+
+Job job_with_labels() {
   Job job = Host::job_for(kViaItself, R"("k":1)");
   const std::vector<abi::Stage>& stages = program()->manifest().stages;
   const auto reader = std::ranges::find(stages, "TallyVia", &abi::Stage::name);
-  ASSERT_NE(reader, stages.end());
+  TH_CHECK(reader != stages.end());
   job.references = {{0, static_cast<std::uint32_t>(reader - stages.begin()),
                      bind_scan(kTable, schema(), reader->inputs[0], {}).value()}};
-  const auto answer_from = [&](const Versions& versions, bool plain) {
-    OrderRun::Setup setup = host.setup_for(job, versions);
-    setup.plain = plain;
-    const auto outcome = host.world().await<OrderRun::Outcome>([&](auto done) {
-      run_composite(host.env(), host.scheduler(), pieces, std::bind_front(&OrderRunner::run, &runner), setup, done);
-    });
-    return std::pair(settle({&outcome.disclosure.value(), 1}, job.budget).value().partial, outcome.reused);
-  };
+  return job;
+}
 
-  const Versions earlier = host.versions();
-  host.insert(0);
-  for (int order = 0; order < 3; ++order) answer_from(host.versions(), /*plain=*/false);
-  EXPECT_EQ(answer_from(earlier, /*plain=*/false), std::pair(answer_from(earlier, /*plain=*/true).first, true));
+// The lowest or the highest of the route's first tally, and all keys of the others.
+Job job_with_ordering(std::uint32_t route, std::uint32_t keep, bool ascending) {
+  Job job = Host::job_for(route, R"("k":1)");
+  job.ranks.clear();
+  job.orderings = {{.keep = keep, .ascending = ascending}};
+  return job;
+}
+
+Job::Window window_of(std::int64_t from, std::int64_t to) {
+  return {{{ColumnId(3), abi::Compare::ge, std::vector{from}}, {ColumnId(3), abi::Compare::lt, std::vector{to}}}};
+}
+
+TEST(CompositeRun, ATallyAndItsLabelsAreOfOneSnapshotThoughALaterOrderRanFirst) {
+  for (const bool wants_receipt : {false, true}) {
+    Host host(1);
+    Composites composites{host};
+    Job job = job_with_labels();
+    job.wants_receipt = wants_receipt;
+    const Versions earlier = host.versions();
+    host.insert(0);
+    for (int order = 0; order < 3; ++order) composites.answer(job, host.versions(), /*plain=*/false);
+
+    const Composites::Answer got = composites.answer(job, earlier, /*plain=*/false);
+    EXPECT_TRUE(got.reused);
+    EXPECT_EQ(got.newer, !wants_receipt);
+    EXPECT_EQ(got.partial, composites.answer(job, got.newer ? host.versions() : earlier, /*plain=*/true).partial);
+  }
+}
+
+TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
+  const auto before = probe_counts();
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Host host(seed);
+    host.world().limits().slice_rows = host.random().one_of<std::uint32_t>({16, 4096, 262144});
+    Composites composites{host};
+    const std::uint32_t route = std::array{kMixed, kNames, kViaItself, kHighs}[seed % 4];
+    const bool may_share_orders = route != kViaItself;  // An order has only one label.
+    const std::int64_t windows = 1 + host.below(3);
+    const std::int64_t length = 1 + host.below(kSpan / windows);
+    for (int step = 0; step < 40; ++step) {
+      for (std::int64_t rows = host.below(8); rows > 0; --rows)
+        host.insert(may_share_orders && host.below(4) == 0 ? host.below(kSpan) : 0);
+      if (host.below(2) == 0) host.erase(host.below(host.clock()));
+      if (may_share_orders && host.below(6) == 0) host.disturb();
+      Job job = route == kViaItself
+                    ? job_with_labels()
+                    : job_with_ordering(route, host.random().one_of({1U, 7U, 5000U}), host.below(2) == 0);
+      for (std::int64_t end = host.clock() - host.below(host.random().one_of({3, 3, 300}));
+           std::ssize(job.windows) < windows; end -= length) {
+        job.windows.push_back(window_of(end - length, end));
+      }
+      const Composites::Answer got = composites.answer(job, host.versions(), /*plain=*/false);
+      const Composites::Answer expected = composites.answer(job, host.versions(), /*plain=*/true);
+      ASSERT_TRUE(got.partial == expected.partial) << "seed " << seed << ", step " << step;
+      ASSERT_EQ(got.rows, expected.rows) << "seed " << seed << ", step " << step;
+    }
+  }
+  for (const char* probe : {"following.moved", "running_tally.patched", "running_tally.rebased"})
+    EXPECT_GT(probe_counts()[probe], (before.contains(probe) ? before.at(probe) : 0) + 20) << probe;
+}
+
+TEST(CompositeRun, OrdersThatComeTogetherShareOneScan) {
+  Host host(1, /*cores=*/4);
+  Composites composites{host};
+  std::vector<bool> reused;
+  for (int order = 0; order < 4; ++order) {
+    composites.start(job_with_ordering(kNames, 3, /*ascending=*/true), host.versions(), /*plain=*/false,
+                     [&](const Composites::Answer& answer) { reused.push_back(answer.reused); });
+  }
+  ASSERT_TRUE(host.world().run_until([&] { return reused.size() == 4; }));
+  EXPECT_EQ(std::ranges::count(reused, false), 1);
+}
+
+TEST(CompositeRun, OnlyMemoryBoundsATallyThatStaysOnItsHost) {
+  Host host(1);
+  Composites composites{host};
+  Job job = job_with_ordering(kHighs, 3, /*ascending=*/true);
+  const Bytes expected = composites.answer(job, host.versions(), /*plain=*/true).partial;
+  job.budget.keys = 200;
+  EXPECT_EQ(composites.answer(job, host.versions(), /*plain=*/false).partial, expected);
 }
 
 }  // namespace

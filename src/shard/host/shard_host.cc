@@ -7,7 +7,6 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "shard/host/composite_run.h"
 #include "shard/run/stage_run.h"
 
 namespace th {
@@ -179,12 +178,9 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .deadline = deadline,
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
-  const auto run_simple = [this](OrderRun::Setup simple, Fn<void(OrderRun::Outcome)> then) {
-    auto done = comparison_.watch(simple, std::move(then));
-    runner_.run(std::move(simple), std::move(done));
-  };
-  if (!is_composite(setup.job)) return run_simple(std::move(setup), std::move(on_outcome));
-  run_composite(env_, scheduler_, pieces_, run_simple, std::move(setup), std::move(on_outcome));
+  if (is_composite(setup.job)) return composites_.run(std::move(setup), std::move(on_outcome));
+  auto done = comparison_.watch(setup, std::move(on_outcome));
+  runner_.run(std::move(setup), std::move(done));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "deploy/deployer.h"
+#include "shard/host/composite_run.h"
 #include "shard/host/kept_store.h"
 #include "shard/host/order_runner.h"
-#include "shard/host/own_pieces.h"
 #include "shard/host/reply_box.h"
 #include "shard/run/reuse_comparison.h"
 #include "shard/tree/keeper.h"
@@ -66,9 +66,9 @@ class ShardHost {
   LoadMeter& meter_;
   Scheduler scheduler_;
   KeptStore kept_;
-  OwnPieces pieces_;
   OrderRunner runner_;
   ReuseComparison comparison_;
+  CompositeRunner composites_{env_, scheduler_, runner_, comparison_};
   slices::Keeper keeper_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;

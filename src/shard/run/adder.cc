@@ -1,5 +1,7 @@
 #include "shard/run/adder.h"
 
+#include <numeric>
+
 #include "base/ensure.h"
 
 namespace th {
@@ -12,7 +14,28 @@ constexpr std::uint64_t kUnleasedBytes = 1_MiB;
 // Each may make a cell of a sparse measure. These take about as much.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
 
+constexpr auto kOnes = [] {
+  std::array<std::int64_t, Emitted::kMostRows> ones{};
+  ones.fill(1);
+  return ones;
+}();
+constexpr auto kEachEntry = [] {
+  std::array<std::uint16_t, Emitted::kMostRows> entries{};
+  std::iota(entries.begin(), entries.end(), 0);
+  return entries;
+}();
+
+abi::TallyLayout with_count(abi::TallyLayout layout) {
+  layout.columns.push_back({abi::Merge::sum});
+  return layout;
+}
+
 }  // namespace
+
+void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated) {
+  tally.add(measure, std::span(kOnes).first(entries - repeated), std::span(kEachEntry).first(entries).subspan(repeated),
+            {});
+}
 
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts) {
   if (tally.keys().kind() == abi::KeyKind::integer) return tally.enter(keys);
@@ -20,17 +43,19 @@ void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const Emit
   tally.enter(CodedTexts{keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
 }
 
-Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank)
+Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank, bool counts)
     : header{layout.name, layout.key_kind, rank.keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, rank.keep},
       measures(layout.columns.size()),
-      flat(layout) {
+      counted(counts && !layout.scalar),
+      flat(counted ? FlatTally(with_count(layout)) : FlatTally(layout)) {
   if (header.ranking == abi::Ranking::local) most_keys = rank.keep;
 }
 
-Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget)
+Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted)
     : shape_(stage.shape), budget_(budget) {
   tallies_.reserve(stage.tallies.size());
-  for (const abi::TallyLayout& layout : stage.tallies) tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()));
+  for (const abi::TallyLayout& layout : stage.tallies)
+    tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()), counted);
 }
 
 Result<> Adder::add(const Emitted& emitted) {
@@ -39,7 +64,11 @@ Result<> Adder::add(const Emitted& emitted) {
   // Before the new keys get their cells, of which a wide tally has a thousand each.
   TH_TRY(check_caps());
   const EmittedValues* measures = emitted.measures.data();
-  for (Tally& tally : tallies_) {
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    Tally& tally = tallies_[at];
+    if (tally.counted)
+      count_entries(tally.flat, tally.measures, emitted.keys[at].size(),
+                    emitted.repeated.empty() ? 0 : emitted.repeated[at]);
     for (std::size_t measure = 0; measure < tally.measures; ++measure, ++measures) {
       tally.flat.add(measure, measures->values, measures->entries, measures->indexes);
       if ((unchecked_indexes_ += measures->indexes.size()) > kMostUncheckedIndexes) TH_TRY(check_caps());

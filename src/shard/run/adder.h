@@ -9,12 +9,15 @@ namespace th {
 // Starts a batch with the keys that a function has emitted to the tally.
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts);
 
+// Counts the batch's entries in a measure of the tally, but for the first few, which the last batch had too.
+void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated);
+
 // Adds up what a `row` or `key` function emits into its partial, exactly and within the caps. Sketches and sums of
 // doubles arrive as integers by index, so it knows only sums, minimums and maximums. One thread.
 class Adder final : public EmitSink {
  public:
-  // All outlive it. A tally beyond `ranks` keeps every key.
-  Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget);
+  // All outlive it. A tally beyond `ranks` keeps every key. For `counted`, see RunningPartial.
+  Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted = false);
 
   Result<> add(const Emitted& emitted) override;
   // Says that no key of a local top so far will come again.
@@ -23,10 +26,11 @@ class Adder final : public EmitSink {
 
  private:
   struct Tally {
-    Tally(const abi::TallyLayout& layout, abi::Rank rank);
+    Tally(const abi::TallyLayout& layout, abi::Rank rank, bool counts);
 
     abi::TallyHeader header;
     std::size_t measures;
+    bool counted;
     std::size_t most_keys = SIZE_MAX;  // Of a local top: the others are dropped once they are complete.
     FlatTally flat;
   };

@@ -106,7 +106,7 @@ class OrderRun::Slice final : RowSource {
       first_fed_ = last_fed_ = shard_;
       const Allowance whole{setup_.job.budget, setup_.deadline - now_};
       auto output = run_stage(*setup_.program, setup_.job, *this,
-                              setup_.dear ? whole : whole.cut_to(kTrialOfAPartition), sums_.get());
+                              setup_.dear ? whole : whole.cut_to(kTrialOfAPartition), sums_.get(), setup_.counted);
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();

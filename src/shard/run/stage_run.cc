@@ -24,10 +24,10 @@ class WatchedRows final : public RowSource {
 }  // namespace
 
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
-                        SpanSums* sums) {
+                        SpanSums* sums, bool counted) {
   const abi::Stage& stage = program.manifest().stages[job.stage];
   if (stage.shape == abi::Shape::partition) return program.run_partitions(job.stage, job.args, rows, allowance);
-  Adder adder(stage, job.ranks, allowance.budget);
+  Adder adder(stage, job.ranks, allowance.budget, counted);
   WatchedRows watched(rows, adder);
   EmitSink& sink = sums != nullptr ? sums->in_front_of(adder) : adder;
   TH_TRY(program.run_shaped(job.stage, job.args, watched, sink, allowance));

@@ -11,7 +11,7 @@ namespace th {
 // `partition` stage is to get one whole partition, and makes its own partial. `sums` are those of
 // the Feed that `rows` reads.
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
-                        SpanSums* sums = nullptr);
+                        SpanSums* sums = nullptr, bool counted = false);
 
 // Whether the partials of any parts of a stage's rows add up to that of all, so that a host may keep them.
 bool can_reuse(const abi::Stage& stage);

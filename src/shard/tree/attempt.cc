@@ -16,39 +16,6 @@ Moment::Member member_of(const OrderRun::Setup& setup, std::size_t shard) {
           version->find(setup.job.inputs[0].table)};
 }
 
-Scope scope_of(Shelf& shelf, const OrderRun::Setup& setup, const Family& family, Instant now) {
-  const TableId table = family.input().table;
-  const auto& shards = setup.shards;
-  Timelines::Name name{table, std::vector<PartitionId>(shards.size())};
-  for (std::size_t at = 0; at < shards.size(); ++at)
-    name.partitions[at] = setup.order.targets.partitions[shards[at].position];
-  std::vector<Moment::Member> members(shards.size());
-  // Few partitions change between two orders, and looking at the others would miss the CPU's cache at each.
-  if (const auto timeline = shelf.timelines.find(name, now)) {
-    const auto last = timeline->moment();
-    for (std::size_t at = 0; at < shards.size(); ++at) {
-      if (shards[at].version != last->members()[at].version.get()) members[at] = member_of(setup, at);
-    }
-    if (auto moment = timeline->catch_up(members, family.columns(), now)) return {timeline, std::move(moment)};
-  }
-  for (std::size_t at = 0; at < shards.size(); ++at) members[at] = member_of(setup, at);
-  return shelf.timelines.reach(table, members, family.columns(), now);
-}
-
-// By the partitions' sizes. The rows add up.
-void share_out(const Moment& moment, std::uint64_t rows, Duration worked, std::span<CoveredDetail> details) {
-  std::uint64_t rows_left = rows;
-  for (std::size_t at = 0; at < details.size(); ++at) {
-    const Moment::Member& member = moment.members()[at];
-    const double share = static_cast<double>(member.rows) / static_cast<double>(moment.rows() + 1);
-    const auto part = [share](auto whole) { return static_cast<std::uint64_t>(share * static_cast<double>(whole)); };
-    details[at].index = member.index;
-    details[at].run_us = part(worked.count());
-    rows_left -= details[at].rows = std::min(rows_left, part(rows));
-  }
-  details[0].rows += rows_left;
-}
-
 // The pages of a table that is too large for the row cache would only push others out of it.
 rows::PassingPages* passing_for(const Shelf& shelf, const Moment& moment, rows::PassingPages& pages) {
   return static_cast<double>(moment.rows()) > shelf.sizes.cached ? &pages : nullptr;
@@ -85,22 +52,55 @@ bool is_first_and_small(Shelf& shelf, const SliceOrder& order, double rows) {
   return earlier == 0 && rows <= kPlainTurns * shelf.sizes.turn * static_cast<double>(workers);
 }
 
+Result<Disclosure> disclose(const std::shared_ptr<Shelf>& shelf, const SliceOrder& order, const Scope& scope,
+                            const Slice& sum) {
+  const Job& job = order.setup.job;
+  auto [partial, abridgement] =
+      TH_TRY(as_partial(sum, order.question.family->form(), job.ranks, job.budget, order.setup.counted));
+  if (sum.abridged()) abridgement.whole = make_whole(shelf, order, scope);
+  return std::move(partial).disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement));
+}
+
+}  // namespace
+
+Scope scope_of(Shelf& shelf, const OrderRun::Setup& setup, std::span<const std::uint32_t> columns, Instant now) {
+  const TableId table = setup.job.inputs[0].table;
+  const auto& shards = setup.shards;
+  Timelines::Name name{table, std::vector<PartitionId>(shards.size())};
+  for (std::size_t at = 0; at < shards.size(); ++at)
+    name.partitions[at] = setup.order.targets.partitions[shards[at].position];
+  std::vector<Moment::Member> members(shards.size());
+  // Few partitions change between two orders, and looking at the others would miss the CPU's cache at each.
+  if (const auto timeline = shelf.timelines.find(name, now)) {
+    const auto last = timeline->moment();
+    for (std::size_t at = 0; at < shards.size(); ++at) {
+      if (shards[at].version != last->members()[at].version.get()) members[at] = member_of(setup, at);
+    }
+    if (auto moment = timeline->catch_up(members, columns, now)) return {timeline, std::move(moment)};
+  }
+  for (std::size_t at = 0; at < shards.size(); ++at) members[at] = member_of(setup, at);
+  return shelf.timelines.reach(table, members, columns, now);
+}
+
+void share_out(const Moment& moment, std::uint64_t rows, Duration worked, std::span<CoveredDetail> details) {
+  std::uint64_t rows_left = rows;
+  for (std::size_t at = 0; at < details.size(); ++at) {
+    const Moment::Member& member = moment.members()[at];
+    const double share = static_cast<double>(member.rows) / static_cast<double>(moment.rows() + 1);
+    const auto part = [share](auto whole) { return static_cast<std::uint64_t>(share * static_cast<double>(whole)); };
+    details[at].index = member.index;
+    details[at].run_us = part(worked.count());
+    rows_left -= details[at].rows = std::min(rows_left, part(rows));
+  }
+  details[0].rows += rows_left;
+}
+
 bool is_newer(const Moment& moment, const OrderRun::Setup& setup) {
   return !std::ranges::equal(setup.shards, moment.members(), [&](const auto& shard, const auto& member) {
     return shard.version == member.version.get() ||
            shard.version->find(setup.job.inputs[0].table)->position == member.table->position;
   });
 }
-
-Result<Disclosure> disclose(const std::shared_ptr<Shelf>& shelf, const SliceOrder& order, const Scope& scope,
-                            const Slice& sum) {
-  const Job& job = order.setup.job;
-  auto [partial, abridgement] = TH_TRY(as_partial(sum, order.question.family->form(), job.ranks, job.budget));
-  if (sum.abridged()) abridgement.whole = make_whole(shelf, order, scope);
-  return std::move(partial).disclose(order.setup.order.sources, job.budget, job.forecast, std::move(abridgement));
-}
-
-}  // namespace
 
 Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const Loop& loop = shelf->env.loop;
@@ -117,7 +117,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const auto& [family, window] = order.question;
   if (family->rests(began)) return Served::too_costly;
 
-  Scope scope = scope_of(*shelf, setup, *family, began);
+  Scope scope = scope_of(*shelf, setup, family->columns(), began);
   const double rows = scope.moment->guess_rows(window);
   if (is_new && is_first_and_small(*shelf, order, rows)) return Served::first_call;
   if (setup.exact_versions && is_newer(*scope.moment, setup)) {

@@ -21,6 +21,7 @@ struct Shelf {
   Sightings sightings;
   std::atomic<std::uint64_t> orders = 0;
   std::atomic<std::uint64_t> sheets = 0;
+  std::atomic<std::uint64_t> followings = 0;
   std::atomic<std::uint32_t> urgent_crews = 0;  // Of the Builder.
 };
 

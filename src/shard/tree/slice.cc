@@ -123,7 +123,8 @@ Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> r
 }
 
 Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,
-                                                   std::span<const abi::Rank> ranks, const abi::Budget& budget) {
+                                                   std::span<const abi::Rank> ranks, const abi::Budget& budget,
+                                                   bool counted) {
   thread_local std::vector<abi::TallyView> views;
   TH_TRY(read_slice(slice, form, views));
   Abridgement abridgement;
@@ -146,7 +147,7 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
     }
     const std::uint32_t keep = rank_at(ranks, at).keep;
     tally.header = {layout.name, layout.key_kind, keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, keep};
-    tally.columns.resize(layout.columns.size() - (layout.scalar ? 0 : 1));
+    tally.columns.resize(layout.columns.size() - (layout.scalar || counted ? 0 : 1));
     slice.floor(at) != 0 ? write_rows(out, tally, rows) : write_all(out, tally);
   }
   Partial partial;

@@ -91,7 +91,8 @@ Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> r
 
 // The exact keys of a slice as a stage's partial, and what that leaves out. The caller adds Abridgement::whole.
 Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,
-                                                   std::span<const abi::Rank> ranks, const abi::Budget& budget);
+                                                   std::span<const abi::Rank> ranks, const abi::Budget& budget,
+                                                   bool counted = false);
 
 // A partial with the best quarter of the keys of each abridged tally.
 Bytes leaders_of(const Slice& slice, const Form& form);

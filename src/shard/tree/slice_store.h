@@ -15,7 +15,9 @@
 
 namespace th::slices {
 
-// A slice or a sheet, and what it is of beyond its key. Immutable.
+struct Followed;
+
+// A slice, a sheet or a running partial, and what it is of beyond its key. Immutable.
 struct Kept {
   Slice slice;
   // Of a part of a tree, its Outline::Part::stamp. Of a window or a sheet, its position on the timeline. Of a run of a
@@ -25,6 +27,8 @@ struct Kept {
   Range window;
   std::unique_ptr<const Sheet> sheet;
   bool has_leaves = false;  // Of a block: they were made with it.
+  std::shared_ptr<const Followed> followed;
+  std::uint64_t followed_bytes = 0;
 };
 using Shared = std::shared_ptr<const Kept>;
 
@@ -38,7 +42,7 @@ using Shared = std::shared_ptr<const Kept>;
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:
-  enum class Kind : std::uint8_t { part, leaf, window, sheet, run_of_sheet };
+  enum class Kind : std::uint8_t { part, leaf, window, sheet, run_of_sheet, followed };
   enum class Use : std::uint8_t { lasting, in_passing };
 
   struct Key {

@@ -66,6 +66,17 @@ void Slicer::run(Setup setup, Done done) {
   submit(std::make_shared<Pending>(SliceOrder{std::move(setup)}, std::move(done)));
 }
 
+std::unique_ptr<Following> Slicer::follow(const Setup& setup, const std::vector<Job::Window>& windows) {
+  const Job& job = setup.job;
+  // A receipt has the rows of each partition, and a lowered cap on rows is for those of each window.
+  if (setup.plain || reason_against(setup) || job.wants_receipt || job.budget.rows < env_.limits.default_budget.rows ||
+      std::ranges::any_of(job.ranks, [](abi::Rank rank) { return rank != abi::Rank(); })) {
+    return nullptr;
+  }
+  start_tending();
+  return std::make_unique<Following>(shelf_, setup, windows);
+}
+
 void Slicer::run_plainly(Pending& pending, Served reason) {
   TH_PROBE("slices.ran_plainly");
   pending.order.setup.served = reason;

@@ -2,6 +2,7 @@
 
 #include "shard/tree/attempt.h"
 #include "shard/tree/builder.h"
+#include "shard/tree/following.h"
 
 namespace prometheus {
 class Gauge;
@@ -23,6 +24,8 @@ class Slicer {
 
   // Calls `done` on the loop, later.
   void run(Setup setup, Done done);
+  // Null unless the order's windows could be followed. They have no filters in its job.
+  std::unique_ptr<Following> follow(const Setup& setup, const std::vector<Job::Window>& windows);
 
   // The rest is for those who make slices ahead, and calls `done` in the same way.
 
