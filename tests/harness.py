@@ -211,6 +211,9 @@ class Cluster:
     def start(self, node: int) -> None:
         """Starts the node, and waits until it answers."""
         self.cli("cluster", "start-node", node)
+        self.await_start(node)
+
+    def await_start(self, node: int) -> None:
         eventually(lambda: self.request("GET", "/healthz", node=node).status == 200, f"node {node} to answer")
         self._away.discard(node)
 

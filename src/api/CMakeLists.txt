@@ -1,5 +1,4 @@
 th_module(api DEPS th_archive th_call th_ingest TEST_DEPS th_fake)
-set_source_files_properties(backup_protocol.cc PROPERTIES COMPILE_DEFINITIONS TH_VERSION="${PROJECT_VERSION}")
 
 # The console and the description of the interface are compiled in.
 set(embedded "")

@@ -14,20 +14,18 @@ std::string sum_of(std::string_view subject, std::string_view body) {
 
 }  // namespace
 
-std::string_view this_release() { return TH_VERSION; }
-
 Result<> check_release(std::string_view theirs) {
-  if (theirs == this_release()) return {};
   const auto in_version = [](char each) { return absl::ascii_isdigit(each) || each == '.'; };
   const bool named = !theirs.empty() && theirs.size() <= kLongestVersion && std::ranges::all_of(theirs, in_version);
+  if (named && !(theirs.size() > 3 && theirs.starts_with("0.") && theirs[2] < '7' && theirs[3] == '.')) return {};
   return fail(Code::conflict, "other_release",
               "the command and the nodes are of different releases, {} and {}; use the `tallyhost` program that the "
               "nodes run",
-              this_release(), named ? theirs : "0.2.0 or earlier");
+              this_release().name, named ? theirs : "0.2.0 or earlier");
 }
 
 Bytes seal_body(std::string_view subject, std::string_view body) {
-  return fmt::format("{}{}\n{}{}", kMark, this_release(), sum_of(subject, body), body);
+  return fmt::format("{}{}\n{}{}", kMark, this_release().name, sum_of(subject, body), body);
 }
 
 Result<std::string_view> unseal_body(std::string_view subject, std::string_view sealed) {

@@ -8,8 +8,7 @@
 // that are not a file with a checksum of its own are sealed.
 namespace th {
 
-// A backup is in the formats of the release that reads it from the nodes, so the command must be of theirs.
-std::string_view this_release();
+// Releases before 0.7.0 had no levels, and understood only their own bodies.
 Result<> check_release(std::string_view theirs);
 
 // Puts this release's version and a checksum in front of a body. `subject` is what the body is for: it is not sent, but

@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "api/endpoints.h"
 #include "api/feed_status.h"
 #include "api/first_token.h"
 #include "api/json.h"
 #include "archive/archiver.h"
+#include "catalog/upgrade.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/service_problems.h"
 #include "ingest/formats/timestamps.h"
@@ -48,6 +51,8 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"zone", info.profile.zone},
           {"role", info.profile.role == NodeRole::gateway ? "gateway" : "data"},
           {"state", to_string(info.state)},
+          {"release", info.profile.release.name},
+          {"newest_level", info.profile.release.newest},
           {"reachable", node.reachable},
           {"ready", node.ready},
           {"in_touch", node.in_touch},
@@ -105,6 +110,8 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
   return {{"cluster", fmt::format("{:016x}", catalog.cluster.value)},
           {"node", env.self.value},
           {"version", catalog.version},
+          {"level", catalog.level},
+          {"coming_level", coming_level(catalog)},
           {"replicas", catalog.replicas},
           {"time_us", catalog.time_us},
           {"archive", describe_archive(catalog, archive_of(report))},
@@ -171,6 +178,26 @@ Result<> accept_time(ApiParts& parts, Exchange& exchange) {
     return fail(Code::bad_request, "bad_field", "time_us must be the present time, in microseconds since 1970");
   }
   return change_catalog(parts, exchange, AcceptTime{time_us.get<std::int64_t>()});
+}
+
+// The catalog knows only which program each node last joined with. One that is down may be getting the old one back.
+Result<> finish_upgrade(ApiParts& parts, Exchange& exchange) {
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  parts.cluster.report([&cluster = parts.cluster, origin = std::move(origin),
+                        done = exchange.answer<Unheard>(render_unheard)](const ClusterReport& report) mutable {
+    const Catalog& catalog = *cluster.catalog();
+    std::vector<NodeId> silent;
+    for (const NodeReport& node : report.nodes) {
+      const NodeInfo* info = catalog.find(node.id);
+      if (info != nullptr && !dismissed(info->state) && !(node.reachable && node.joined)) silent.push_back(node.id);
+    }
+    const bool is_repeat = origin.key && catalog.find(*origin.key) != nullptr;
+    if (silent.empty() || is_repeat) return cluster.change(FinishUpgrade(), std::move(done), std::move(origin));
+    done(fail(Code::conflict, "nodes_silent",
+              "the nodes [{}] have not said which release they run; start them, or drain them first",
+              fmt::join(silent, ", ")));
+  });
+  return {};
 }
 
 Result<> drain_node(ApiParts& parts, Exchange& exchange) {

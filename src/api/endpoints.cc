@@ -45,6 +45,7 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/cluster", Need::any_token, get_cluster},
       {"POST", "/v1/cluster/init", Need::formation_token, form_cluster},
       {"POST", "/v1/cluster/time", Need::admin, accept_time},
+      {"POST", "/v1/cluster/upgrade", Need::admin, finish_upgrade},
       {"POST", "/v1/nodes/{id}/drain", Need::admin, drain_node},
       {"POST", "/v1/nodes/{id}/lost", Need::admin, lose_node},
 

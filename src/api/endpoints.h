@@ -85,7 +85,7 @@ Handler list_services, get_service, put_service, roll_back_service, remove_servi
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc
 Handler get_health, get_ready, get_metrics, get_activity;                                 // monitoring_endpoints.cc
 Handler get_console, get_console_script, get_console_style, get_openapi;                  // console_endpoints.cc
-Handler get_cluster, form_cluster, drain_node, lose_node, accept_time;                    // cluster_endpoints.cc
+Handler get_cluster, form_cluster, drain_node, lose_node, accept_time, finish_upgrade;    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
 Handler take_holds, renew_holds, release_holds, back_up_log, back_up_results;             // backup_endpoints.cc
 Handler start_archive, stop_archive;                                                      // archive_endpoints.cc

@@ -69,11 +69,12 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text) 
 Result<> begin_restore(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   const Json body =
-      TH_TRY(parse_object(TH_TRY(checked_body(exchange)), {"partitions", "largest_request_bytes", "run"}));
+      TH_TRY(parse_object(TH_TRY(checked_body(exchange)), {"partitions", "largest_request_bytes", "run", "level"}));
   TH_TRY(check_fits(TH_TRY(count_field(body, "largest_request_bytes")), parts.env.limits));
   const std::uint32_t partitions = TH_TRY(count_field(body, "partitions"));
   const std::uint32_t run = TH_TRY(count_field(body, "run", 0));
-  return change_catalog(parts, exchange, BeginRestore{exchange.parameters[0], partitions, run});
+  const Level level = TH_TRY(count_field(body, "level", kFirstLevel));
+  return change_catalog(parts, exchange, BeginRestore{exchange.parameters[0], partitions, run, level});
 }
 
 Result<> restore_step(ApiParts& parts, Exchange& exchange) {

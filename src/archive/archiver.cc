@@ -50,12 +50,8 @@ std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<Ar
 
 }  // namespace
 
-Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store, std::string release)
-    : context_(context),
-      blobs_(blobs),
-      open_store_(std::move(open_store)),
-      release_(std::move(release)),
-      timer_(context.env.loop) {
+Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store)
+    : context_(context), blobs_(blobs), open_store_(std::move(open_store)), timer_(context.env.loop) {
   serve_logs(context);
   context.bus.serve<VisitArchive>([this](NodeId /*from*/, const VisitArchive& visit, Done<> done) {
     const Label label{context_.cluster.catalog()->cluster, context_.env.loop.random()};
@@ -142,7 +138,7 @@ void Archiver::tick() {
   if (!writer_ && !place_.empty() && now >= retry_at_) {
     const auto store = open_store_(place_);
     report_.encrypted = store && (*store)->is_encrypted();
-    store ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *store, release_)) : give_up(store.error());
+    store ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *store)) : give_up(store.error());
   }
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });

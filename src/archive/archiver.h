@@ -12,7 +12,7 @@ class Writer;
 // Nothing else on the node ever waits for it. Loop thread only.
 class Archiver {
  public:
-  Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store, std::string release);
+  Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store);
   ~Archiver();
 
   // Labels the place as this cluster's archive. Fails if a node that answers does not find the label there.
@@ -33,7 +33,6 @@ class Archiver {
   Context context_;
   deploy::Blobs& blobs_;
   const StoreOpener open_store_;
-  const std::string release_;
   Timer timer_;
 
   std::string place_;  // Empty unless this node keeps the archive.

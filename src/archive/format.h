@@ -63,10 +63,9 @@ struct Head {
   std::uint64_t segments = 0;
   std::map<std::uint64_t, Epoch> writers;       // By the first segment that each wrote.
   std::vector<std::optional<LogIndex>> logged;  // By GroupId: how far the segments go.
-  // The logs are only continued while these stay the same.
-  std::string release;
-  std::vector<Member> lost;
-  std::optional<Loss> loss;  // The latest.
+  std::string release;                          // Of its writer.
+  std::vector<Member> lost;                     // The logs are only continued while these stay the same.
+  std::optional<Loss> loss;                     // The latest.
   std::int64_t written_us = 0;
   std::vector<std::uint64_t> sums;  // By GroupId: the LogPage::sum of the entry in `logged`, or zero.
 

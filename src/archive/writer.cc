@@ -44,12 +44,11 @@ std::set<Digest> deployed_modules(const LogPage& of_catalog) {
 
 }  // namespace
 
-Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store, std::string release)
+Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store)
     : context_(context),
       blobs_(blobs),
       connection_(std::make_shared<Connection>(context.env, std::move(store))),
       audit_(std::make_shared<Audit>(context.env.loop.random())),
-      release_(std::move(release)),
       term_(context.replicas.hint(kCatalogGroup).term) {
   connection_->run(
       [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::tuple<Label, Head, bool>> {
@@ -85,7 +84,7 @@ void Writer::resume(Label label, Head head, bool has_bases) {
   unchecked_sums_ = head_.sums;
   found_old_head_ = head_.written && Duration(context_.bus.epochs().time_us() - head_.written_us) > kLongestHandover;
   if (has_bases && !head_.written) note_loss("its heads, and with them all earlier times");
-  if (std::exchange(head_.release, release_) != release_) break_off("the nodes run a new release", /*is_planned=*/true);
+  head_.release = context_.env.release.name;
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
   begin_round();
 }

@@ -21,7 +21,7 @@ namespace th::archive {
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
 class Writer {
  public:
-  Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store, std::string release);
+  Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store);
   Writer(const Writer&) = delete;
   ~Writer();
 
@@ -62,7 +62,6 @@ class Writer {
   deploy::Blobs& blobs_;
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Audit> audit_;
-  const std::string release_;
   const Term term_;
 
   Epoch id_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/level.h"
 #include "rows/column/schema.h"
 
 namespace th {
@@ -34,6 +35,7 @@ struct NodeProfile {
   std::string url;      // For clients.
   std::string zone;
   NodeRole role = NodeRole::data;
+  Release release;  // It has no name before 0.7.0.
   bool operator==(const NodeProfile&) const = default;
 };
 
@@ -232,6 +234,7 @@ struct Catalog {
   std::vector<std::string> disputed_tables;
   std::vector<std::string> disputed_services;
   std::string archive;  // Where the cluster keeps one, if it does.
+  Level level = kFirstLevel;
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

@@ -5,6 +5,7 @@
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 #include "catalog/restore.h"
+#include "catalog/upgrade.h"
 
 namespace th {
 namespace {

@@ -69,7 +69,8 @@ struct DeclareLost {
 struct BeginRestore {
   std::string backup;
   std::uint32_t partitions = 0;
-  std::uint32_t run = 0;  // A random number for each run of the command. Zero in the entries of earlier releases.
+  std::uint32_t run = 0;      // A random number for each run of the command. Zero in the entries of earlier releases.
+  Level level = kFirstLevel;  // Of the backup.
 };
 // A service's versions come in order, and keep their numbers.
 struct RestoreVersion {
@@ -98,9 +99,12 @@ struct SetArchive {
   std::string place;
 };
 
+// Raises the level to the newest that some node's program has, unless another's lacks it.
+struct FinishUpgrade {};
+
 using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
                                    RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,
-                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive>;
+                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive, FinishUpgrade>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

@@ -69,7 +69,7 @@ void note_success(Catalog& catalog, const RequestChange& request) {
     catalog.services.at(activate->name).changed_at = catalog.version + 1;
   if (std::holds_alternative<RemoveService>(change)) catalog.service_removed_at = catalog.version + 1;
   if (!std::holds_alternative<DrainNode>(change) && !std::holds_alternative<DeclareLost>(change) &&
-      !std::holds_alternative<AcceptTime>(change)) {
+      !std::holds_alternative<AcceptTime>(change) && !std::holds_alternative<FinishUpgrade>(change)) {
     catalog.last_edit = request.id;
     if (request.wall_us != 0) catalog.last_edit_us = std::max(catalog.last_edit_us + 1, request.wall_us);
   }
@@ -148,6 +148,7 @@ Result<> run(Catalog& catalog, const JoinNode& join) {
   if (known != nullptr && known->profile.role != join.profile.role && known->state != NodeState::removed) {
     return fail(Code::conflict, "role_changed", "drain node {} before giving it another role", join.member.node);
   }
+  TH_TRY(check_level(join.profile.release, catalog.level, "the cluster"));
   NodeInfo& node = catalog.nodes[join.member.node];
   // The process that had the id may run on, and honour its tokens. A dismissed one gets no new lease.
   if (known != nullptr && (!same_disk || known->profile.address != join.profile.address))

@@ -228,6 +228,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   add_missing(merged.drawn_principals, copy.drawn_principals);
   merged.narrowed_at = merged.version;
   merged.chosen.clear();
+  merged.level = std::max(group.level, copy.level);
   if (is_early_fork(copy, group)) return merged;
 
   take_newcomers(merged, copy);

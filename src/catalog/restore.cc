@@ -85,6 +85,10 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
   }
   if (!catalog.archive.empty())
     return fail(Code::conflict, "archiving", "the cluster keeps an archive; stop that until the restore is done");
+  if (begin.level > catalog.level) {
+    return fail(Code::conflict, kOtherLevel, "the backup is of level {} and the cluster at level {}; upgrade it first",
+                begin.level, catalog.level);
+  }
   if (begin.partitions != catalog.partitions) {
     return fail(Code::conflict, "partitions_differ", "the backup has {} partitions and the cluster has {}",
                 begin.partitions, catalog.partitions);

@@ -8,7 +8,6 @@ target_link_libraries(tallyhost-follow PRIVATE th_cli pq rdkafka)
 
 add_executable(tallyhost main.cc)
 target_link_libraries(tallyhost PRIVATE th_cli)
-target_compile_definitions(tallyhost PRIVATE TH_VERSION="${PROJECT_VERSION}")
 add_dependencies(tallyhost tallyhost-compile tallyhost-follow tallyhost-parquet)
 # Sanitizers bring their own allocator.
 if(NOT TH_SANITIZE)

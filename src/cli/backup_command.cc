@@ -127,6 +127,7 @@ Result<backup::Index> copy_cut(const ClientOptions& options, Client& client, Obj
   const HeldCluster held = TH_TRY(holds.take());
   TH_TRY(check_same_life(first, held.catalog));
   backup::Index index = TH_TRY(copy_logs(options, client, folder, held));
+  TH_TRY(check_readable(index.catalog.level, "the cluster"));
   TH_TRY(copy_artifacts(client, folder, index.catalog));
 
   // Partitions come first, since their holds take room.

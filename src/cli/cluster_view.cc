@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 ClusterView parse(const Json& json) {
   ClusterView view{
       .version = json.at("version"), .partitions = json.at("partitions").size(), .replicas = json.at("replicas")};
+  view.level = json.value("level", kFirstLevel);
   std::map<std::uint32_t, ClusterView::Node> tallies;
   const auto leader_of = [&](const Json& group) -> std::uint32_t {
     view.displaced += group.at("leader") == group.at("preferred") ? 0 : 1;
@@ -39,7 +40,7 @@ ClusterView parse(const Json& json) {
     const ClusterView::Node& tally = tallies[id];
     view.nodes.push_back({NodeId(id), node.at("url"), node.at("zone"), node.at("role"), node.at("state"),
                           node.at("reachable"), node.at("ready"), node.value("in_touch", true), node.at("free_bytes"),
-                          tally.replicas, tally.leads, tally.size_bytes, tally.coordinates});
+                          tally.replicas, tally.leads, tally.size_bytes, tally.coordinates, node.value("release", "")});
   }
   if (const Json archive = json.value("archive", Json()); !archive.is_null()) {
     const auto field = [&](const char* name, auto otherwise) {

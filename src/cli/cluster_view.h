@@ -24,6 +24,7 @@ struct ClusterView {
     std::size_t leads = 0;
     std::uint64_t size_bytes = 0;
     std::size_t coordinates = 0;  // Result groups that it leads.
+    std::string release;
   };
 
   struct Archive {
@@ -36,6 +37,7 @@ struct ClusterView {
   };
 
   std::uint64_t version = 0;  // Of the catalog of the node that answered.
+  Level level = kFirstLevel;
   std::vector<Node> nodes;
   std::size_t partitions = 0;
   std::size_t replicas = 0;

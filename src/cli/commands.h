@@ -37,6 +37,7 @@ void add_status_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_declare_lost_command(CLI::App& app);
 void add_accept_time_command(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
 void add_restore_command(CLI::App& app);

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "base/level.h"
 #include "base/planted.h"
 #include "cli/commands.h"
 
@@ -7,7 +8,7 @@ namespace {
 
 // In the order that --help lists them.
 void add_commands(CLI::App& app, char** argv) {
-  app.set_version_flag("--version", "tallyhost " TH_VERSION);
+  app.set_version_flag("--version", "tallyhost " + th::this_release().name);
   th::add_new_command(app);
   th::add_build_command(app);
   th::add_test_command(app);
@@ -26,6 +27,7 @@ void add_commands(CLI::App& app, char** argv) {
   th::add_drain_command(app);
   th::add_declare_lost_command(app);
   th::add_accept_time_command(app);
+  th::add_upgrade_command(app);
   th::add_backup_command(app);
   th::add_archive_command(app);
   th::add_restore_command(app);

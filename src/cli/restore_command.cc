@@ -47,6 +47,7 @@ Result<archive::Image> read_backup(ObjectStore& store) {
 Result<Source> read_through(ObjectStore& store, std::optional<std::int64_t> time_us) {
   const bool is_archive = contains(TH_TRY(store.list("")), std::string(archive::kLabelName));
   Source source{store, TH_TRY(is_archive ? archive::find_image(store, time_us) : read_backup(store)), is_archive};
+  TH_TRY(check_readable(source.image.catalog.level, "its cluster"));
   if (time_us.value_or(source.image.time_us) != source.image.time_us) {
     return fail(Code::bad_request, "no_such_time", "it is a backup of {}, and --to needs an archive",
                 format_timestamp(source.image.time_us));
@@ -179,8 +180,10 @@ Result<> restore(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   const std::string path = "/v1/restores/" + image.id;
   const std::uint32_t run = static_cast<std::uint32_t>(checksum(make_secret())) | 1U;
-  const Json begin{
-      {"partitions", image.catalog.partitions}, {"largest_request_bytes", source.largest_request_bytes}, {"run", run}};
+  const Json begin{{"partitions", image.catalog.partitions},
+                   {"largest_request_bytes", source.largest_request_bytes},
+                   {"run", run},
+                   {"level", image.catalog.level}};
   const auto begun = client.send_retrying(sealed_put(path, begin.dump()));
   if (!begun && begun.error().reason == "bad_json") return check_release("");  // Earlier releases know no seal.
   if (!begun) return std::unexpected(begun.error());

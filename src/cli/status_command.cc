@@ -35,12 +35,13 @@ void print(const ClusterView& view) {
   if (view.shows_counts && view.uncounted > 0)
     fmt::print(", and the rows of {} partitions that cannot be counted now", view.uncounted);
   fmt::print("\n\n");
-  constexpr std::string_view kRow = "{:>5}  {:<9}  {:<7}  {:<10}  {:>8}  {:>5}  {:>11}  {:>10}  {:>10}  {}\n";
-  fmt::print(kRow, "node", "state", "role", "zone", "replicas", "leads", "coordinates", "stored", "free", "url");
+  constexpr std::string_view kRow = "{:>5}  {:<9}  {:<7}  {:<10}  {:<7}  {:>8}  {:>5}  {:>11}  {:>10}  {:>10}  {}\n";
+  fmt::print(kRow, "node", "state", "role", "zone", "release", "replicas", "leads", "coordinates", "stored", "free",
+             "url");
   for (const ClusterView::Node& node : view.nodes) {
     fmt::print(kRow, node.id.value, printable(condition_of(node)), printable(node.role),
-               node.zone.empty() ? "-" : printable(node.zone), node.replicas, node.leads, node.coordinates,
-               view.shows_counts ? readable_size(node.size_bytes) : "-",
+               node.zone.empty() ? "-" : printable(node.zone), node.release.empty() ? "-" : printable(node.release),
+               node.replicas, node.leads, node.coordinates, view.shows_counts ? readable_size(node.size_bytes) : "-",
                node.reachable ? readable_size(node.free_bytes) : "-", printable(node.url));
   }
   if (const auto& archive = view.archive) {

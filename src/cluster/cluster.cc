@@ -6,6 +6,7 @@
 #include "cluster/membership/contact.h"
 #include "cluster/membership/founder.h"
 #include "cluster/membership/inquirer.h"
+#include "cluster/membership/level_keeper.h"
 #include "cluster/membership/restarts.h"
 #include "cluster/membership/split_finder.h"
 #include "cluster/placement/governor.h"
@@ -41,6 +42,7 @@ struct Cluster::Parts {
   ClusterOptions options;
   cluster::CatalogCopy catalog;
   cluster::Context context;
+  cluster::LevelKeeper level_keeper{context};
   cluster::Inquirer inquirer{context, options};
   cluster::Lease lease{context, options.profile.address};
   Router router{context};
@@ -65,6 +67,7 @@ struct Cluster::Parts {
 };
 
 Result<std::unique_ptr<Cluster>> Cluster::open(Env& env, Bus& bus, Replicas& replicas, ClusterOptions options) {
+  options.profile.release = env.release;
   auto parts = std::make_unique<Parts>(env, bus, replicas, std::move(options));
   TH_TRY(parts->catalog.load());
   TH_TRY(parts->enrolment.load());

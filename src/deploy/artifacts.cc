@@ -31,6 +31,7 @@ Artifacts::Artifacts(Env& env, Bus& bus, Cluster& cluster)
       retry_(env.loop),
       next_tidy_(env.loop) {
   bus.serve<deploy::Warm>([this](NodeId /*from*/, const deploy::Warm& request, Done<deploy::Warm::Reply> done) {
+    entries_[request.native].module = request.module;
     load(request.native, request.source, [this, request, done = std::move(done)](const auto& program) mutable {
       if (!program) return done(std::unexpected(program.error()));
       done(deploy::Warm::Reply{request.replaces && is_preparing(*request.replaces, request.native)});
@@ -63,7 +64,8 @@ void Artifacts::load(const Digest& native, NodeId source, Done<std::shared_ptr<c
 }
 
 void Artifacts::remake(const Digest& native) {
-  remakes_.get(native, [this, native](const Result<deploy::Blob>& code) { open(native, code, true); });
+  remakes_.get(native, entries_.at(native).module,
+               [this, native](const Result<deploy::Blob>& code) { open(native, code, true); });
 }
 
 void Artifacts::open(const Digest& native, const Result<deploy::Blob>& code, bool remade) {

@@ -40,7 +40,8 @@ class Artifacts {
     std::shared_ptr<const Program> program;
     std::vector<Done<std::shared_ptr<const Program>>> waiters;  // Some exactly while it is loading.
     Instant last_wanted;
-    bool in_touch = false;  // With the cluster, when the last load began. Otherwise its failure does not count.
+    std::optional<Digest> module;  // Its .wasm, if a deploy has named that.
+    bool in_touch = false;         // With the cluster, when the last load began. Otherwise its failure does not count.
     unsigned failures = 0;
     std::optional<Error> failure;           // Of the last load, unless a later one succeeded.
     std::shared_ptr<const bool> preparing;  // Set while a deploy asks, and true until it may go on.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "catalog/commands.h"
+#include "deploy/guest_level.h"
 #include "deploy/manifest_check.h"
 #include "deploy/spread.h"
 
@@ -141,13 +142,14 @@ void Deployer::find_version(const JobPtr& job, std::uint32_t number) {
 void Deployer::reuse_or_compile(const JobPtr& job) {
   const ServiceVersion* compiled = find_compiled(*cluster_.catalog(), job->version.artifact);
   if (compiled == nullptr) return compile(job);
-  artifacts_.blobs().get(
-      compiled->native, NodeId(), [this, job, listed = compiled->native](const Result<Blob>& native) {
-        reuse(job, native, [this, job, listed] {
-          artifacts_.remakes().get(
-              listed, [this, job](const Result<Blob>& remade) { reuse(job, remade, [this, job] { compile(job); }); });
-        });
-      });
+  artifacts_.blobs().get(compiled->native, NodeId(),
+                         [this, job, listed = compiled->native](const Result<Blob>& native) {
+                           reuse(job, native, [this, job, listed] {
+                             artifacts_.remakes().get(listed, std::nullopt, [this, job](const Result<Blob>& remade) {
+                               reuse(job, remade, [this, job] { compile(job); });
+                             });
+                           });
+                         });
 }
 
 void Deployer::reuse(const JobPtr& job, const Result<Blob>& native, Task otherwise) {
@@ -209,6 +211,8 @@ void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
 
 void Deployer::store(const JobPtr& job) {
   const Catalog& catalog = *cluster_.catalog();
+  if (const Result<> runs = deploy::check_guest_abi(job->program->manifest().abi_version, env_.level); !runs)
+    return finish(job, std::unexpected(runs.error()));
   auto tables = job->restored ? job->restored->version.tables
                               : deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables,
                                                        env_.limits.budget_ceiling);
@@ -230,7 +234,8 @@ void Deployer::warm(const JobPtr& job) {
   const auto service = cluster_.catalog()->services.find(job->service);
   const bool replaces = service != cluster_.catalog()->services.end() && !service->second.versions.empty();
   const auto live = replaces ? std::optional(service->second.versions.back().native) : std::nullopt;
-  deploy::warm_nodes(env_, bus_, std::move(nodes), job->version.native, live,
+  deploy::warm_nodes(env_, bus_, std::move(nodes),
+                     {.native = job->version.native, .replaces = live, .module = job->version.artifact},
                      [this, job, asked](const Result<std::size_t>& warmed) {
                        // A restore brings the rows back even so.
                        if (!warmed && !job->restored) return finish(job, std::unexpected(warmed.error()));

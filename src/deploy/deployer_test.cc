@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <gmock/gmock.h>
 
+#include "deploy/guest_level.h"
 #include "fake/world.h"
 #include "partition/partition.h"
 #include "results/result_store.h"
@@ -143,6 +144,26 @@ TEST_F(DeployTest, CodeOfAnotherReleaseIsMadeAgainByWhicheverNodeCan) {
   ASSERT_TRUE(change(ActivateService{"s", {.artifact = sha256("one"), .native = sha256(earlier), .tables = {"t"}}}));
   world.run_for(10s);
   for (const NodeId id : world.nodes()) EXPECT_NE(node(id).artifacts.find(sha256(earlier)), nullptr) << id.value;
+}
+
+TEST_F(DeployTest, WhatANodeOfAnotherReleaseDeploysIsMadeAgainBeforeItIsListed) {
+  form(4);
+  const Bytes foreign = in_format_1(native_of("one"));
+  for (const Bytes& blob : {Bytes("one"), foreign})
+    node(keepers[0]).artifacts.blobs().add(sha256(blob), std::make_shared<const Bytes>(blob));
+  const auto ask = [&]<class Request>(const Request& request) {
+    return world.await<Result<typename Request::Reply>>(
+        [&](auto done) { node(keepers[0]).bus.ask(others[0], request, 10s, done); });
+  };
+  EXPECT_TRUE(ask(deploy::Warm{.native = sha256(foreign), .source = keepers[0], .module = sha256("one")}));
+  EXPECT_NE(node(others[0]).artifacts.find(sha256(foreign)), nullptr);
+  EXPECT_EQ(ask(deploy::Remake{sha256(foreign), TH_NATIVE_FORMAT}), native_of("one"));
+  EXPECT_EQ(ask(deploy::Remake{sha256(foreign), TH_NATIVE_FORMAT + 1}).error().reason, kOtherNativeFormat);
+}
+
+TEST(GuestLevel, ANewerAbiWaitsForItsLevel) {
+  EXPECT_TRUE(deploy::check_guest_abi(abi::kVersion, this_release().newest));
+  EXPECT_FALSE(deploy::check_guest_abi(abi::kVersion + 1, kFirstLevel));
 }
 
 TEST_F(DeployTest, NativeCodeThatIsLostIsMadeAgainAndNotMissed) {

@@ -21,11 +21,13 @@ struct Keep {
   std::vector<std::string_view> blobs;
 };
 
-// Asks for native code in this release's format, in place of the one that the catalog lists.
+// Asks for native code in the asker's format, in place of the one that the catalog lists.
 struct Remake {
   static constexpr MessageKind kKind{509, Lane::bulk};
   using Reply = Bytes;
   Digest native{};
+  std::uint32_t format = 0;
+  std::optional<Digest> module;  // As in Warm.
 };
 
 // Answered once the program is loaded. By then the node can pass it on.
@@ -37,6 +39,7 @@ struct Warm {
   Digest native{};
   NodeId source;
   std::optional<Digest> replaces;
+  std::optional<Digest> module;  // Its .wasm, which no catalog lists yet. A node of another release compiles that.
 };
 
 }  // namespace th::deploy

@@ -28,7 +28,9 @@ Result<Bytes> of_this_release(Result<Bytes> native) {
 Remakes::Remakes(Env& env, Bus& bus, Cluster& cluster, Blobs& blobs)
     : env_(env), bus_(bus), cluster_(cluster), blobs_(blobs) {
   bus.serve<Remake>([this](NodeId /*from*/, const Remake& request, Done<Bytes> done) {
-    make(request.native, [done = std::move(done)](const Result<Blob>& native) mutable {
+    if (request.format != TH_NATIVE_FORMAT)
+      return done(fail(Code::unavailable, kOtherNativeFormat, "node {} runs another release", env_.self));
+    make(request.native, request.module, [done = std::move(done)](const Result<Blob>& native) mutable {
       if (!native) return done(std::unexpected(native.error()));
       done(**native);
     });
@@ -36,24 +38,27 @@ Remakes::Remakes(Env& env, Bus& bus, Cluster& cluster, Blobs& blobs)
   remove_unlisted();
 }
 
-void Remakes::get(const Digest& listed, Done<Blob> done) {
-  make(listed, [this, listed, done = std::move(done)](const Result<Blob>& native) mutable {
-    // No peer can compile a module that none has.
-    if (native || native.error().reason == "no_artifact") return done(native);
-    std::vector<NodeId> peers;
-    for (const auto& [node, info] : cluster_.catalog()->nodes) {
-      if (node != env_.self && (info.state == NodeState::active || info.state == NodeState::draining)) {
-        peers.push_back(node);
-      }
-    }
-    ask(listed, std::move(peers), native.error(), std::move(done));
-  });
+void Remakes::get(const Digest& listed, std::optional<Digest> module, Done<Blob> done) {
+  make(listed, module,
+       [this, request = Remake{listed, TH_NATIVE_FORMAT, module},
+        done = std::move(done)](const Result<Blob>& native) mutable {
+         // No peer can compile a module that none has.
+         if (native || native.error().reason == "no_artifact") return done(native);
+         std::vector<NodeId> peers;
+         for (const auto& [node, info] : cluster_.catalog()->nodes) {
+           if (node != env_.self && (info.state == NodeState::active || info.state == NodeState::draining)) {
+             peers.push_back(node);
+           }
+         }
+         ask(request, std::move(peers), native.error(), std::move(done));
+       });
 }
 
-void Remakes::make(const Digest& listed, Done<Blob> done) {
+void Remakes::make(const Digest& listed, std::optional<Digest> module, Done<Blob> done) {
   if (const auto refusal = refused_.find(listed); refusal != refused_.end()) {
     return done(std::unexpected(refusal->second));
   }
+  if (module) named_modules_[listed] = *module;
   waiters_[listed].push_back(std::move(done));
   make_next();
 }
@@ -69,7 +74,8 @@ void Remakes::make_next() {
 }
 
 void Remakes::compile(const Digest& listed) {
-  const std::map<Digest, Digest> modules = modules_of(*cluster_.catalog());
+  std::map<Digest, Digest> modules = modules_of(*cluster_.catalog());
+  modules.insert(named_modules_.begin(), named_modules_.end());
   if (!modules.contains(listed)) {
     return finish(listed, fail(Code::unavailable, "no_artifact", "this node's catalog does not list the service"));
   }
@@ -90,12 +96,13 @@ void Remakes::compile(const Digest& listed) {
 
 void Remakes::finish(const Digest& listed, const Result<Blob>& native) {
   auto waiters = std::move(waiters_.extract(listed).mapped());
+  named_modules_.erase(listed);
   making_ = false;
   make_next();
   for (Done<Blob>& waiter : waiters) waiter(native);
 }
 
-void Remakes::ask(const Digest& listed, std::vector<NodeId> peers, Error cause, Done<Blob> done) {
+void Remakes::ask(const Remake& request, std::vector<NodeId> peers, Error cause, Done<Blob> done) {
   if (peers.empty()) {
     return done(fail(Code::unavailable, "not_compiled",
                      "the service's native code is lost or of another release, and no node could compile it again ({})",
@@ -104,11 +111,11 @@ void Remakes::ask(const Digest& listed, std::vector<NodeId> peers, Error cause, 
   std::swap(peers[env_.loop.random() % peers.size()], peers.back());
   const NodeId peer = peers.back();
   peers.pop_back();
-  bus_.ask(peer, Remake{listed}, env_.limits.compile_timeout,
-           [this, listed, peers = std::move(peers), cause = std::move(cause),
+  bus_.ask(peer, request, env_.limits.compile_timeout,
+           [this, request, peers = std::move(peers), cause = std::move(cause),
             done = std::move(done)](Result<Bytes> native) mutable {
-             if (!native) return ask(listed, std::move(peers), std::move(cause), std::move(done));
-             store(listed, share(*std::move(native)), std::move(done));
+             if (!native) return ask(request, std::move(peers), std::move(cause), std::move(done));
+             store(request.native, share(*std::move(native)), std::move(done));
            });
 }
 

@@ -21,13 +21,11 @@ Duration patience_for_slices(const Limits& limits) {
 
 class Warming : public std::enable_shared_from_this<Warming> {
  public:
-  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-          Done<std::size_t> done)
+  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Done<std::size_t> done)
       : env_(env),
         bus_(bus),
         unasked_(std::move(nodes)),
-        native_(native),
-        replaces_(replaces),
+        request_(request),
         patient_until_(env.loop.now() + patience_for_slices(env.limits)),
         done_(std::move(done)) {}
 
@@ -38,12 +36,18 @@ class Warming : public std::enable_shared_from_this<Warming> {
   }
 
  private:
+  Warm from(NodeId source) const {
+    Warm request = request_;
+    request.source = source;
+    return request;
+  }
+
   void ask(std::size_t count, NodeId source) {
     for (; count > 0 && !unasked_.empty(); --count) {
       const NodeId node = unasked_.back();
       unasked_.pop_back();
       ++unanswered_;
-      bus_.ask(node, Warm{native_, source, replaces_}, env_.limits.warm_timeout,
+      bus_.ask(node, from(source), env_.limits.warm_timeout,
                [self = shared_from_this(), node](const Result<Warm::Reply>& reply) { self->on_reply(node, reply); });
     }
   }
@@ -69,7 +73,7 @@ class Warming : public std::enable_shared_from_this<Warming> {
       return;
     }
     env_.loop.start_timer(kAskAgainAfter, [self = shared_from_this(), node] {
-      self->bus_.ask(node, Warm{self->native_, self->env_.self, self->replaces_}, self->env_.limits.warm_timeout,
+      self->bus_.ask(node, self->from(self->env_.self), self->env_.limits.warm_timeout,
                      [self, node](const Result<Warm::Reply>& next) { self->await_preparation(node, next); });
     });
   }
@@ -80,8 +84,7 @@ class Warming : public std::enable_shared_from_this<Warming> {
   std::vector<NodeId> warm_;
   std::size_t unanswered_ = 0;
   std::optional<Error> refusal_;
-  Digest native_;
-  std::optional<Digest> replaces_;
+  Warm request_;
   Instant patient_until_;
   Done<std::size_t> done_;
 };
@@ -111,9 +114,8 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
   }
 }
 
-void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-                Done<std::size_t> done) {
-  std::make_shared<Warming>(env, bus, std::move(nodes), native, replaces, std::move(done))->start();
+void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Done<std::size_t> done) {
+  std::make_shared<Warming>(env, bus, std::move(nodes), request, std::move(done))->start();
 }
 
 }  // namespace th::deploy

@@ -12,7 +12,6 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
 // the source for a few more, so that no node's link carries all the copies. It waits for a silent node
 // for Limits::warm_timeout, and for one that prepares to replace another program for Limits::slicing_patience, or
 // as much of that as a deploy has time for. Fails if a node has no room for it.
-void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Digest& native, std::optional<Digest> replaces,
-                Done<std::size_t> done);
+void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Done<std::size_t> done);
 
 }  // namespace th::deploy

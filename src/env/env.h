@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <type_traits>
 #include <utility>
 
+#include "base/level.h"
 #include "base/result.h"
 #include "env/executor.h"
 #include "env/files.h"
@@ -36,6 +38,9 @@ struct Env {
   Metrics& metrics;
   // Ends the process, for a fault after which only a restart is safe, such as a failed sync. May return first.
   Fn<void(const Error&)> halt;
+  Release release = this_release();
+  // What the node may send and store. It only rises, and only once the data folder says so. Safe from any thread.
+  std::atomic<Level> level = kFirstLevel;
 };
 
 // Runs `work` on a pool, then `done` on the loop with what it returned.

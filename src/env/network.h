@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/level.h"
 #include "base/types.h"
 
 namespace th {
@@ -42,6 +43,8 @@ class Network {
   virtual void find_twin(const std::string& /*address*/, Fn<void(bool)> done) { done(false); }
   // Once set, peers that belong to another cluster are refused. Peers that belong to none yet are let in.
   virtual void set_cluster(ClusterId cluster) = 0;
+  // Once set, peers whose programs are too old for it are refused. Only a real network meets other programs.
+  virtual void set_level(Level /*level*/) {}
 };
 
 }  // namespace th

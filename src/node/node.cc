@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
+#include "cluster/membership/level_keeper.h"
 #include "ingest/sources/feeds.h"
 #include "node/caretaker.h"
 #include "node/door.h"
@@ -33,6 +34,7 @@ struct Store {
 };
 
 Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
+  TH_TRY(cluster::load_level(env));
   auto store = std::make_unique<Store>(env);
   auto make_machine = [&env, &partitions = store->partitions](
                           GroupId group, const std::string& folder,
@@ -78,8 +80,7 @@ struct Node::Parts {
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
   Calls calls{env, bus, cluster, artifacts};
-  archive::Archiver archiver{
-      {env, bus, replicas, cluster}, deployer.blobs(), open_archive, std::string(this_release())};
+  archive::Archiver archiver{{env, bus, replicas, cluster}, deployer.blobs(), open_archive};
   Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
   Door door{api};
 

@@ -91,6 +91,7 @@ void Testbed::retire(NodeId id) {
 Result<> Testbed::start(NodeId id) {
   if (host(id).up() || std::ranges::find(ids_, id) == ids_.end()) return {};
   Env& env = world_.boot(id);
+  env.release = release(id);
   running_.erase(id);
   auto opened = Node::open(env, options_for(id));
   if (!opened) {

@@ -54,6 +54,12 @@ class Testbed {
   // Null while the node is down.
   Node* node(NodeId id);
 
+  // The program that the node's next process runs. At first, and for new nodes, it is the default.
+  Release& release(NodeId id) { return releases_.try_emplace(id, default_release).first->second; }
+  Release default_release = this_release();
+  // Of a node that runs.
+  Level level(NodeId id) { return running_.at(id).env->level; }
+
   // Sends a request as the admin unless it has a token, and calls `done` once, later.
   void send(NodeId via, HttpRequest request, Duration patience, Fn<void(Reply)> done);
   // The same, running the world until then.
@@ -96,6 +102,7 @@ class Testbed {
   std::vector<NodeId> ids_;
   NodeId last_id_;
   std::map<NodeId, Running> running_;
+  std::map<NodeId, Release> releases_;
   std::map<std::pair<GroupId, Term>, NodeId> leaders_;
   std::uint64_t digest_ = 0;
   fake::Disk archive_{0};

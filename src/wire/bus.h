@@ -19,6 +19,10 @@ struct MessageKind {
   Lane lane;
 };
 
+// The name of this symbol tells the number of each message that the program takes. See tests/upgrades/wire_shapes.py.
+template <class Message, std::uint16_t kNumber, class Reply>
+[[gnu::used]] inline constexpr char kTakenAs = 0;
+
 // Typed messages and requests between nodes, with the delivery of Network. Loop thread only.
 //
 //   struct Ping {
@@ -41,6 +45,7 @@ class Bus final : Network::Receiver {
 
   template <class Message>
   void on(Fn<void(NodeId from, Message)> handler) {
+    static_assert(kTakenAs<Message, Message::kKind.number, void> == 0);
     add_handler(Message::kKind, [handler = std::move(handler)](NodeId from, Ticket, std::string_view bytes) mutable {
       auto message = abi::decode<Message>(bytes);
       if (!message) return false;
@@ -69,6 +74,7 @@ class Bus final : Network::Receiver {
 
   template <class Request>
   void serve(Fn<void(NodeId from, Request, Done<typename Request::Reply>)> handler) {
+    static_assert(kTakenAs<Request, Request::kKind.number, Result<typename Request::Reply>> == 0);
     add_handler(Request::kKind,
                 [this, handler = std::move(handler)](NodeId from, Ticket ticket, std::string_view bytes) mutable {
                   auto request = abi::decode<Request>(bytes);

@@ -88,7 +88,7 @@ class Plan:
     def all_steps(self) -> Iterator[Step]:
         """Each lane takes its steps in this order: first those that are long, or that long ones wait for."""
         many = self.jobs >= MANY_JOBS
-        yield (product := build("build", "product tallybench"))
+        yield (product := build("build", "product tallybench tallyhost-next"))
         yield Step("lint-style", Lane.COMPUTE, shell("lint_style"))
         yield from after(
             product,

@@ -75,9 +75,10 @@ function showNodes({ nodes, partitions }) {
     const status = make("span", {}, make("i", { className: `cell ${tone}` }), ` ${state}`);
     const free = node.reachable ? bytes(node.free_bytes) : "–";
     const ledRows = isCounted(partitions) ? number(sum(led, (partition) => partition.rows)) : "–";
-    return [node.id, status, node.role, node.zone || "–", node.url, led.length, held.length, ledRows, free];
+    const release = node.release || "–";
+    return [node.id, status, node.role, node.zone || "–", release, node.url, led.length, held.length, ledRows, free];
   });
-  const headings = ["Node", "State", "Role", "Zone", "URL", "Leads", "Holds", "Rows led", "Disk free"];
+  const headings = ["Node", "State", "Role", "Zone", "Release", "URL", "Leads", "Holds", "Rows led", "Disk free"];
   find("#nodes").replaceChildren(table(headings, rows));
 }
 

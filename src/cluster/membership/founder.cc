@@ -96,6 +96,8 @@ void Founder::claimed(ClusterId attempt, const Replies<Claim>& claims) {
                            [](const auto& node) { return node.second.profile.role == NodeRole::data; })) {
     return finish(fail(Code::bad_request, "formation", "every node is a gateway; a cluster needs a data node"));
   }
+  genesis.level = context_.env.release.newest;
+  for (const auto& [id, node] : genesis.nodes) genesis.level = std::min(genesis.level, node.profile.release.newest);
   genesis.lineage = {attempt.value};
   genesis.lease.us = context_.env.limits.token_lease.count();
   genesis.last_principal = PrincipalId(1);

@@ -112,7 +112,8 @@ void Joiner::unless_ousted(Task next) {
 void Joiner::join(Incarnation replaces) {
   const JoinNode command{context_.replicas.self(), profile_, replaces};
   submit_command(proposer_, command, context_.env.loop.now() + kStepTimeout, [this](const Result<>& outcome) {
-    if (!outcome && outcome.error().reason == "role_changed") return context_.env.halt(outcome.error());
+    if (!outcome && (outcome.error().reason == "role_changed" || outcome.error().reason == kOtherLevel))
+      return context_.env.halt(outcome.error());
     if (!outcome) log::warn("cannot join the cluster yet: {}", outcome.error().detail);
     refresher_.refresh(kStepTimeout, [this](const Result<>& /*refreshed*/) { rest(); });
   });

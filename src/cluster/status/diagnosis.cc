@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/contains.h"
+#include "catalog/upgrade.h"
 #include "cluster/routing/drift.h"
 
 namespace th {
@@ -71,6 +72,7 @@ class Examiner {
     thin();
     zones();
     in_progress();
+    upgrade();
     std::ranges::stable_partition(problems_, [](const Problem& problem) { return problem.severity == "critical"; });
     return std::move(problems_);
   }
@@ -331,7 +333,7 @@ class Examiner {
     for (const NodeReport& node : report_.nodes)
       foreign.insert(node.of_other_wire_version.begin(), node.of_other_wire_version.end());
     about_nodes("warning", "Running a release with another wire version",
-                "Such nodes refuse each other. Start all nodes on the newer release.",
+                "A release before 0.7.0 cannot run beside others. Start all nodes on the newer release.",
                 [&](const NodeReport& node, NodeState) { return !node.reachable && foreign.contains(node.id); });
     const auto patience_s = std::chrono::duration_cast<std::chrono::seconds>(limits_.replace_absent_after).count();
     about_nodes("warning", "Not answering",
@@ -459,6 +461,17 @@ class Examiner {
       add("notice", fmt::format("A change of table {} is under way", name),
           "It ends once every partition has a leader.");
     }
+  }
+
+  void upgrade() {
+    if (coming_level(catalog_) == catalog_.level) return;
+    const std::vector<NodeId> behind = nodes_to_upgrade(catalog_);
+    if (behind.empty()) {
+      return add("notice", "Every node runs the new release, and the upgrade is not finished",
+                 "Until it is, the old program can be put back. To finish it, run: tallyhost upgrade finish");
+    }
+    add("notice", fmt::format("An upgrade is under way. Still on the old release: {}", listed("node", behind)),
+        "Restart each with the new program, one at a time, or put the old program back on the others.");
   }
 
   const Catalog& catalog_;

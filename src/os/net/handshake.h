@@ -8,6 +8,7 @@
 
 namespace th {
 
+// Of the handshake and the frames, which stay as they are. Messages change with the Level.
 inline constexpr std::uint32_t kWireVersion = 10;
 
 // What each side of a connection between nodes says of itself.
@@ -18,6 +19,8 @@ struct Hello {
   std::string address;
   std::optional<Lane> lane;  // From the dialling side. None if it only asks who is there.
   Digest nonce{};
+  Release release;
+  Level level = 0;  // Zero unless it has joined a cluster.
 };
 
 struct Credentials {

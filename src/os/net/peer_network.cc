@@ -47,7 +47,9 @@ PeerNetwork::PeerNetwork(IoThreads& io, const Limits& limits, Metrics& metrics, 
       run_(loop_.random() | 1),
       listener_(std::move(listener)),
       greeter_(io, limits, std::move(options.credentials)),
-      refusals_(metrics.counter("peer_refusals_total", "Peers refused for their credentials, version or cluster.")) {
+      refusals_(metrics.counter("peer_refusals_total", "Peers refused for their credentials, version or cluster.")),
+      release_(std::move(options.release)),
+      on_other_level_(std::move(options.on_other_level)) {
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     // Waves pace themselves, and a second beat would only add its wait to theirs.
     const Duration longest_wait = static_cast<Lane>(lane) == Lane::calls ? 0us : limits.longest_write_wait;
@@ -77,7 +79,13 @@ PeerNetwork::Peer& PeerNetwork::peer(NodeId node) {
 }
 
 Hello PeerNetwork::hello(std::optional<Lane> lane) const {
-  return {.node = self_, .run = run_, .cluster = cluster_, .address = address_, .lane = lane};
+  return {.node = self_,
+          .run = run_,
+          .cluster = cluster_,
+          .address = address_,
+          .lane = lane,
+          .release = release_,
+          .level = level_};
 }
 
 void PeerNetwork::set_address(NodeId node, const std::string& address) {
@@ -276,6 +284,12 @@ Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
   if (expected && hello.node != expected) {
     return fail(Code::failed, "node_id", "it is node {}, not node {}", hello.node, expected);
   }
+  if (hello.release.newest < level_ || (hello.level == 0 && level_ != 0 && hello.release.oldest > level_)) {
+    return fail(Code::failed, "peer_level", "its release {} cannot work at this cluster's level, {}",
+                hello.release.name, level_);
+  }
+  // A peer may not have heard of the latest upgrade, so its level is too low only for a node that knows no better.
+  if (hello.level != 0) return check_level(release_, std::max(hello.level, level_), "the cluster");
   return {};
 }
 
@@ -284,6 +298,7 @@ Result<> PeerNetwork::admit(const Result<Greeted>& greeted, NodeId expected, con
   Result<> verdict = greeted ? check(greeted->peer, expected) : std::unexpected(greeted.error());
   of_other_wire_version_.erase(verdict ? greeted->peer.node : expected);
   if (expected && !verdict && verdict.error().reason == "wire_version") of_other_wire_version_.insert(expected);
+  if (!verdict && verdict.error().reason == kOtherLevel && on_other_level_) on_other_level_(verdict.error());
   if (!verdict && verdict.error().code == Code::failed) {
     refusals_.Increment();
     if (loop_.now() >= quiet_until_) {

@@ -23,6 +23,9 @@ class PeerNetwork final : public Network, Link::User {
     std::string address;  // Where peers reach `listener`.
     Credentials credentials;
     unsigned cores = 1;
+    Release release = this_release();
+    // Told when this program cannot work at the level of a peer's cluster. May be empty.
+    std::function<void(const Error&)> on_other_level;
   };
 
   PeerNetwork(IoThreads& io, const Limits& limits, Metrics& metrics, std::unique_ptr<Listener> listener,
@@ -35,6 +38,7 @@ class PeerNetwork final : public Network, Link::User {
   void identify(const std::string& address, Fn<void(NodeId)> done) override;
   void find_twin(const std::string& address, Fn<void(bool)> done) override;
   void set_cluster(ClusterId cluster) override;
+  void set_level(Level level) override { level_ = level; }
 
   // The peers that have connected to this node, but that it cannot dial. They are asked to open each lane themselves.
   std::vector<NodeId> undialable() const;
@@ -128,6 +132,9 @@ class PeerNetwork final : public Network, Link::User {
   Instant quiet_until_;           // Refusals are logged once a second at most.
   std::array<LaneMetrics, kLanes> metrics_{};
   prometheus::Counter& refusals_;
+  const Release release_;
+  const std::function<void(const Error&)> on_other_level_;
+  Level level_ = 0;
 };
 
 }  // namespace th

@@ -112,8 +112,9 @@ class Runtime {
         boot_memory_(resources.boot_memory),
         key_values_(config.data_dir / "results", config.limits),
         compiler_(config.limits, config.data_dir / "compile"),
-        network_(io_, config.limits, metrics_, std::move(resources.peers),
-                 {config.id, options.cluster.profile.address, resources.credentials, config.cores}),
+        network_(
+            io_, config.limits, metrics_, std::move(resources.peers),
+            {config.id, options.cluster.profile.address, resources.credentials, config.cores, this_release(), halt}),
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
@@ -238,7 +239,7 @@ Result<> run_on(std::unique_ptr<Stage> stage, const NodeConfig& config) {
 
 }  // namespace
 
-int exit_status_of(const Error& cause) { return cause.reason == kWrongFolder ? 2 : 1; }
+int exit_status_of(const Error& cause) { return cause.reason == kWrongFolder || cause.reason == kOtherLevel ? 2 : 1; }
 
 Result<> run_node(NodeConfig config) {
   std::ignore = std::signal(SIGHUP, SIG_IGN);  // A closed terminal or a rotation of logs must not end a node.

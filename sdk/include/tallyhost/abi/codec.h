@@ -43,6 +43,31 @@ concept Expected = requires { typename T::unexpected_type; };
 template <class T>
 concept Wrapper = requires { typename T::Wrapped; };
 
+// How many fields are written. The last ones may ask to be left out, so that an older reader can take the rest.
+template <class T>
+std::size_t written_fields(const T& value) {
+  std::size_t count = 0;
+  boost::pfr::for_each_field(value, [&count](const auto& field, std::size_t index) {
+    if constexpr (requires { field.is_left_out(); }) {
+      if (field.is_left_out()) return;
+    }
+    count = index + 1;
+  });
+  return count;
+}
+
+// In a native program, the name of this symbol describes each struct and variant that the program decodes.
+template <class T, class... Fields>
+#ifndef __wasm__
+[[gnu::used]]
+#endif
+inline constexpr char kFieldsOf = 0;
+
+template <class T, std::size_t... I>
+constexpr char name_fields(std::index_sequence<I...> /*all*/) {
+  return kFieldsOf<T, boost::pfr::tuple_element_t<I, T>...>;
+}
+
 }  // namespace shape
 
 inline constexpr std::size_t kMostVarintBytes = 10;
@@ -140,8 +165,11 @@ class Writer {
     } else if constexpr (std::is_empty_v<T>) {
       varint(0);
     } else {
-      varint(boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+      const std::size_t count = shape::written_fields(value);
+      varint(count);
+      boost::pfr::for_each_field(value, [this, count](const auto& field, std::size_t index) {
+        if (index < count) this->put(field);
+      });
     }
   }
 
@@ -271,10 +299,12 @@ class Reader {
     } else if constexpr (shape::Expected<T>) {
       get_expected(value);
     } else if constexpr (shape::is<T, std::variant>) {
+      static_assert(shape::kFieldsOf<T> == 0);
       get_alternative(value, varint(), std::make_index_sequence<std::variant_size_v<T>>{});
     } else if constexpr (std::is_empty_v<T>) {
       require(varint() == 0);
     } else {
+      static_assert(shape::name_fields<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>()) == 0);
       const std::uint64_t present = varint();
       if (!require(present <= boost::pfr::tuple_size_v<T>)) return;
       boost::pfr::for_each_field(value, [this, present](auto& field, std::size_t index) {
