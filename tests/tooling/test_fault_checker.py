@@ -7,8 +7,9 @@ import json
 import pytest
 from faultrun.caller import census
 from faultrun.checker import judge
+from faultrun.labeller import labelling, rows_by_label
 from faultrun.ledger import LEDGER
-from faultrun.record import PLAIN, VERSIONED, Exchange, Record, Request, time_text
+from faultrun.record import LABELLED, LABELS, PLAIN, VERSIONED, Exchange, Record, Request, time_text
 from faultrun.steward import fresh, keyed, notes_schema
 from faultrun.updater import read_updated
 from faultrun.verdict import PROMISES
@@ -121,6 +122,10 @@ def updated_rows(table, at, **fields):
     return answered(read_updated(table, 1), at, {"rows": [stored]})
 
 
+def labelled(at, *labels):
+    return answered(rows_by_label(), at, [{"label": label, "rows": 1} for label in labels])
+
+
 def restored(exchange):
     return dataclasses.replace(exchange, request=dataclasses.replace(exchange.request, restored=True))
 
@@ -222,6 +227,12 @@ CORRECT = {
     "older version": update(VERSIONED, 82, {"stale": 1}, version=2, b=8),
     "newer version again": again(NEWER, 83),
     "newest version": updated_rows(VERSIONED, 84, version=3, a=7),
+    "label": answered(labelling(LABELS, account=1, label=2), 85, {"inserted": 1}),
+    "label without a row": labelled(86),
+    "labelled row": answered(labelling(LABELLED, account=1), 87, {"inserted": 1}),
+    "during that write": labelled(87, 2),
+    "second label": answered(labelling(LABELS, account=1, label=3), 89, {"replaced": 1}),
+    "after the second label": labelled(90, 3),
     "last rows": listing(1, 101, A, C),
     "other last rows": listing(2, 102, B, D),
     "last call": result("last", 103, A, B, C, D),
@@ -249,6 +260,11 @@ DOCTORED = {
     "a changed value": ("P1", edited("last rows", rows=[A, {**C, "amount": 11}])),
     "a stale call": ("P2", edited("before it applies", **counted([A, B]))),
     "a stale read of rows": ("P2", {"read": listing(1, 20, A)}),
+    "a row ahead of its label": ("labels", {"during that write": labelled(87, None)}),
+    "a label ahead of its write": ("labels", {"during that write": labelled(87, 3)}),
+    "a row under two labels": ("labels", {"both": labelled(89, 2, 3)}),
+    "a labelled row that is missed": ("labels", {"none": labelled(88)}),
+    "a stale label": ("labels", {"after the second label": labelled(90, 2)}),
     "a write seen and then not": ("P2 order", edited("and again", **counted([A, B, C]))),
     "a second result": ("P3", edited("replay", accepted=6)),
     "a second id": ("P3", edited("replay", {"tallyhost-call-id": "new"})),

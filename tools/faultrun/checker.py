@@ -7,6 +7,7 @@ from typing import Any
 
 from .check_calls import CallChecker
 from .check_catalog import TokenChecker, check_columns, check_detours, check_withdrawals
+from .check_labels import check_labels
 from .check_repeats import check_repeats
 from .check_rows import account_of, check_last_rows, check_reads, check_restore, check_writes
 from .check_stale import check_changes, check_late_drops, check_late_writes
@@ -57,6 +58,7 @@ def judge(record: Record) -> Verdict:
     check_late_writes(record, verdict)
     check_late_drops(record, verdict)
     check_updates(record, verdict)
+    check_labels(record, verdict)
     check_repeats(record, verdict)
     check_restore(record, history, verdict)
     for purge in record.named("purge"):

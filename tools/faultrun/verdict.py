@@ -16,6 +16,7 @@ PROMISES = {
     "top-K": "a ranking is exact for the rows that its call counted",
     "slices": "a call over any window of the ledger is exact and fresh",
     "key lists": "so is one with a list of keys",
+    "labels": "a tally by a reference table is fresh, and has no row without the label that came before it",
     "large answer": "an answer that is stored in pieces is whole, and of one run",
     "expiry": "no row expires by a retention that has been replaced",
     "restore": "a restored cluster has all that was acknowledged before its backup, and answers exactly",

@@ -1,3 +1,4 @@
+#include "labels.h"
 #include "ledger.h"
 #include "witness.h"
 
@@ -8,3 +9,4 @@ TH_ROUTE("POST /window", witness::Window<1>);
 TH_ROUTE("POST /ledger/tops", ledger::Tops<1>);
 TH_ROUTE("POST /ledger/summary", ledger::Summary<1>);
 TH_ROUTE("POST /ledger/fees", ledger::Fees<1>);
+TH_ROUTE("POST /labels", labels::RowsByLabel);

@@ -1,3 +1,4 @@
+#include "labels.h"
 #include "ledger.h"
 #include "witness.h"
 
@@ -8,3 +9,4 @@ TH_ROUTE("POST /window", witness::Window<2>);
 TH_ROUTE("POST /ledger/tops", ledger::Tops<2>);
 TH_ROUTE("POST /ledger/summary", ledger::Summary<2>);
 TH_ROUTE("POST /ledger/fees", ledger::Fees<2>);
+TH_ROUTE("POST /labels", labels::RowsByLabel);
