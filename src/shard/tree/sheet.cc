@@ -1,5 +1,6 @@
 #include "shard/tree/sheet.h"
 
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -12,6 +13,8 @@ using rows::SharedDictionary;
 
 // One word of a filter's mask.
 constexpr std::uint32_t kFenceRows = 64;
+// Between two far ones.
+constexpr std::uint32_t kFences = 32;
 
 // The rows by ascending value. A radix sort, which takes a tenth of the time of comparisons here.
 std::vector<std::uint32_t> ascending(std::span<const std::int64_t> values) {
@@ -53,19 +56,43 @@ std::size_t append(ColumnValues& column, const rows::ColumnView& from, const row
 
 }  // namespace
 
-std::unique_ptr<const Sheet> Sheet::make(const Moment& moment, Range orders, std::span<const std::uint32_t> columns,
-                                         std::uint32_t axis, double most_rows, std::uint64_t serial) {
-  const auto& shape = moment.members()[0].table->layout->shape;
+std::unique_ptr<const Sheet> Sheet::of_moment(const Moment& moment, Range orders,
+                                              std::span<const std::uint32_t> columns, double most_rows,
+                                              std::uint64_t serial) {
+  std::span members = moment.members();
+  const auto& shape = members[0].table->layout->shape;
   const auto lacks_one = [&](const Moment::Member& it) { return it.table->layout->shape->columns() <= columns.back(); };
-  if (std::ranges::any_of(moment.members(), lacks_one) || !std::ranges::binary_search(columns, axis)) return nullptr;
+  if (std::ranges::any_of(members, lacks_one)) return nullptr;
+  const auto open_next = [&](rows::RowSelector& selector) {
+    if (members.empty()) return false;
+    selector.open(*std::exchange(members, members.subspan(1)).front().table, nullptr, orders);
+    return true;
+  };
+  return make(shape, open_next, columns, shape->order.value_or(0), most_rows, serial);
+}
 
+std::unique_ptr<const Sheet> Sheet::of_stretches(const std::shared_ptr<const rows::Shape>& shape,
+                                                 std::span<const rows::Stretch> stretches,
+                                                 std::span<const std::uint32_t> columns, std::uint32_t axis,
+                                                 std::uint64_t serial) {
+  const auto open_next = [&](rows::RowSelector& selector) {
+    selector.open(stretches);
+    return !std::exchange(stretches, {}).empty();
+  };
+  return make(shape, open_next, columns, axis, INFINITY, serial);
+}
+
+std::unique_ptr<const Sheet> Sheet::make(const std::shared_ptr<const rows::Shape>& shape,
+                                         absl::FunctionRef<bool(rows::RowSelector&)> open_next,
+                                         std::span<const std::uint32_t> columns, std::uint32_t axis, double most_rows,
+                                         std::uint64_t serial) {
+  if (shape->columns() <= columns.back() || !std::ranges::binary_search(columns, axis)) return nullptr;
   const Column& sorted_by = shape->schema.columns[axis];
   const BoundFilter has_a_value{sorted_by.id, abi::Compare::not_null};
   rows::RowSelector selector(shape, columns, {&has_a_value, sorted_by.nullable ? 1U : 0U});
   std::vector<ColumnValues> values(columns.size());
   std::vector<std::shared_ptr<const void>> text_owners;
-  for (const Moment::Member& member : moment.members()) {
-    selector.open(*member.table, nullptr, orders);
+  while (open_next(selector)) {
     while (true) {
       const Result<rows::Piece> piece = selector.next(rows::kMaskRows);
       if (!piece || most_rows < 0) return nullptr;
@@ -88,7 +115,9 @@ std::unique_ptr<const Sheet> Sheet::make(const Moment& moment, Range orders, std
   const std::vector<std::int64_t>& along = values[std::ranges::find(columns, axis) - columns.begin()].numbers;
   const std::vector<std::uint32_t> sorted = along.empty() ? std::vector<std::uint32_t>() : ascending(along);
   sheet->rows_ = static_cast<std::uint32_t>(sorted.size());
+  if (!sorted.empty()) sheet->values_ = {along[sorted.front()], along[sorted.back()]};
   for (std::uint32_t row = 0; row < sheet->rows_; row += kFenceRows) sheet->fences_.push_back(along[sorted[row]]);
+  for (std::size_t at = 0; at < sheet->fences_.size(); at += kFences) sheet->far_fences_.push_back(sheet->fences_[at]);
   sheet->views_.resize(columns.back() + 1);
   sheet->columns_.reserve(columns.size());
   for (std::size_t at = 0; at < columns.size(); ++at) {
@@ -104,18 +133,28 @@ std::unique_ptr<const Sheet> Sheet::make(const Moment& moment, Range orders, std
   return sheet;
 }
 
-rows::Run Sheet::run_of(Range values) const {
-  const auto first_not = [this](auto is_before) {
-    if (is_before(INT64_MAX)) return rows_;
-    const auto fence = static_cast<std::uint32_t>(std::ranges::partition_point(fences_, is_before) - fences_.begin());
-    const auto near = std::views::iota((std::max(fence, 1U) - 1) * kFenceRows, std::min(fence * kFenceRows, rows_));
-    const auto value_at = [this](std::uint32_t row) { return views_[axis_].values[row]; };
-    return *near.begin() +
-           static_cast<std::uint32_t>(std::ranges::partition_point(near, is_before, value_at) - near.begin());
+// Each level is counted through and not bisected, so that its lines are fetched at once. That makes three waits for
+// memory, where bisection had nine.
+std::uint32_t Sheet::rows_below(std::int64_t value) const {
+  if (value > values_.max) return rows_;
+  if (value <= values_.min) return 0;
+  const auto last_below = [value](std::span<const std::int64_t> some) {
+    std::uint32_t below = 0;
+    for (const std::int64_t each : some) below += each < value ? 1 : 0;
+    return below - 1;
   };
+  const std::uint32_t first = last_below(far_fences_) * kFences;
+  const std::span near = std::span(fences_).subspan(first, std::min<std::size_t>(kFences, fences_.size() - first));
+  const std::uint32_t row = (first + last_below(near)) * kFenceRows;
+  const auto between = std::views::iota(row, std::min(row + kFenceRows, rows_));
+  views_[axis_].values.prefetch({row, row + static_cast<std::uint32_t>(between.size())});
+  const auto is_below = [&](std::uint32_t each) { return value_at(each) < value; };
+  return row + static_cast<std::uint32_t>(std::ranges::partition_point(between, is_below) - between.begin());
+}
+
+rows::Run Sheet::run_of(Range values) const {
   if (values.empty() || rows_ == 0) return {};
-  return {first_not([=](std::int64_t value) { return value < values.min; }),
-          first_not([=](std::int64_t value) { return value <= values.max; })};
+  return {rows_below(values.min), values.max >= values_.max ? rows_ : rows_below(values.max + 1)};
 }
 
 std::uint64_t Sheet::size_bytes() const {

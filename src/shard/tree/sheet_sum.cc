@@ -7,26 +7,22 @@
 namespace th::slices {
 namespace {
 
-// A wide cell is eight narrow ones, and has up to 65,536 rows, which take 2 ms to sort.
-constexpr int kWiderBits = 3;
-constexpr int kMostWidthBits = 62 - kWiderBits;
-// A sheet is made once this many of some orders in a row have wanted it. Windows that lie anywhere seldom do that.
-constexpr std::uint32_t kWishes = 4;
-constexpr std::uint64_t kAmongOrders = 2048;
-// Sorting a row into a sheet costs as much as reading this many, and with all the slices of a busy sheet that many.
-constexpr double kCostOfSorting = 4;
-constexpr std::uint64_t kCostOfRemaking = 32;
-// A visit to a partition costs as much as sorting this many rows.
-constexpr std::uint64_t kRowsLikeAVisit = 128;
-// So a threshold reads a 128th of a wide sheet on average.
-constexpr std::uint32_t kSteps = 64;
+// A cell has up to Sizes::scale rows, or an eighth or a 64th of that if the window has under a quarter of them.
+constexpr int kNarrowerBits = 3;
+constexpr int kWidths = 3;
+constexpr int kMostWidthBits = 62;
+// Blocks and step sums are made once doing without them has cost about as much.
+constexpr std::uint32_t kWishesForABlock = 8;
+constexpr std::uint32_t kWishesForSteps = 2;
+constexpr std::uint32_t kWishesForARoster = 4;
+// The least block has this many steps: 2,048 rows. A smaller one would save less than its visit costs.
+constexpr std::uint32_t kStepsOfTheLeastBlock = 8;
+// So step sums take up to 16 bytes a row.
+constexpr std::uint32_t kSumsForARow = 4;
+// So a threshold reads a 128th of a sheet on average, if it has slices in place of step sums.
+constexpr std::uint32_t kSlicedSteps = 64;
 // So the slices of all thresholds read each row of a sheet eight times, and not 32.
 constexpr std::uint32_t kStepsOfAStride = 8;
-// A key has this many for each end of a run, beside eight for the axis and eight for the width.
-constexpr int kRowBits = 24;
-static_assert(kMaxColumns <= 256);
-// Where rows lie this many times as densely as usual, a cell gets no sheet.
-constexpr double kMostCrowding = 4;
 
 }  // namespace
 
@@ -34,162 +30,273 @@ int width_bits_for(const Moment& moment, double rows) {
   return rows > moment.density() ? std::min(std::ilogb(rows / moment.density()), kMostWidthBits) : 0;
 }
 
-SheetSum::SheetSum(Work& work, Family& family, const Scope& scope, Range window)
+SheetSum::SheetSum(Work& work, Family& family, const Scope& scope)
     : work_(work),
       shelf_(work.shelf()),
       family_(family),
+      wider_(family.axis() != nullptr ? *family.axis()->wider : family),
       scope_(scope),
       moment_(*scope.moment),
-      narrow_bits_(width_bits_for(moment_, shelf_.sizes.leaf / 2.0)) {
-  if (moment_.guess_rows(window) < shelf_.sizes.many * 2) narrow_bits_ = std::max(narrow_bits_ - kWiderBits, 0);
+      allowed_rows_(shelf_.sizes.turn) {}
+
+void SheetSum::avoid_subtracting() {
+  subtracts_ = false;
+  cover_.reset();
 }
 
-Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted& wanted, Terms& terms) {
+const SheetSum::Cover& SheetSum::cover(Range window) {
+  if (cover_ && cover_->window.min == window.min && cover_->window.max == window.max) return *cover_;
+  Cover& cover = cover_.emplace(window);
   const Range filled = window & moment_.orders() & moment_.dense();
-  if (!moment_.ordered() || filled.empty() || moment_.density() * length(filled) > shelf_.sizes.turn)
-    return Ranges{window};
+  const double rows = moment_.density() * length(filled);
+  if (!moment_.ordered() || filled.empty() || rows > shelf_.sizes.turn) {
+    cover.rest = {window};
+    return cover;
+  }
+  if (const Family::Axis* axis = family_.axis()) {
+    const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
+    axis_values_ = rows::Predicate(shape, axis->position, axis->filter.compare, axis->filter.values).bounds();
+  }
+  std::uint32_t cell_rows = shelf_.sizes.scale;
+  for (int width = 1; width < kWidths && 4 * rows < cell_rows; ++width) cell_rows >>= kNarrowerBits;
+  const int bits = width_bits_for(moment_, std::max(cell_rows, shelf_.sizes.leaf / 4));
 
-  const auto cell_at = [](std::int64_t order, int bits) {
-    const std::int64_t mask = (std::int64_t{1} << bits) - 1;
-    return Cell{{order & ~mask, order | mask}, bits};
-  };
-  Ranges rest;
   Range ahead = window;
-  for (std::int64_t order = filled.min;;) {
-    Cell cell = cell_at(order, narrow_bits_ + kWiderBits);
-    // Cutting a sheet by time needs it sorted by time, and then it has no slices for an axis.
-    const bool suits = family_.axis() != nullptr && !cuts_by_value(slices)
-                           ? window.contains(cell.orders & moment_.orders())
-                           : (cell.orders & filled).spread() >> narrow_bits_ > 1;
-    const bool starts = order == cell.orders.min || order == filled.min;
-    bool added = suits && starts && TH_TRY(add_cell(cell, window, slices, wanted, terms));
-    if (!added) added = TH_TRY(add_cell(cell = cell_at(order, narrow_bits_), window, slices, wanted, terms));
-    if (added && ahead.min < cell.orders.min) rest.push_back({ahead.min, cell.orders.min - 1});
-    if (added) ahead = cell.orders.max < window.max ? Range{cell.orders.max + 1, window.max} : Range();
+  for (Cell cell = Cell::around(filled.min, bits);; cell = Cell::around(cell.orders.max + 1, bits)) {
+    if (cover_cell(cell, cover)) {
+      if (ahead.min < cell.orders.min) cover.rest.push_back({ahead.min, cell.orders.min - 1});
+      ahead = cell.orders.max < window.max ? Range{cell.orders.max + 1, window.max} : Range();
+    }
     if (cell.orders.max >= filled.max) break;
-    order = cell.orders.max + 1;
   }
-  rest.push_back(ahead);
-  rest.erase(std::ranges::remove_if(rest, [this](Range each) { return !each.overlaps(moment_.orders()); }).begin(),
-             rest.end());
-  return rest;
+  cover.rest.push_back(ahead);
+  const auto has_no_rows = [this](Range each) { return !each.overlaps(moment_.orders()); };
+  cover.rest.erase(std::ranges::remove_if(cover.rest, has_no_rows).begin(), cover.rest.end());
+  return cover;
 }
 
-// The rows of one value are few, so testing their orders costs less than visiting narrower cells.
-bool SheetSum::cuts_by_value(Using slices) const {
-  return slices != Using::none && family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
-}
-
-// False if the cell has no sheet.
-Result<bool> SheetSum::add_cell(Cell cell, Range window, Using slices, const Wanted& wanted, Terms& terms) {
-  const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
-  const bool is_inside = window.contains(cell.orders & moment_.orders());
-  const Family::Axis* axis = is_inside || cuts_by_value(slices) ? family_.axis() : nullptr;
-  const bool tests_orders = axis != nullptr && !is_inside;
-  const std::uint32_t position = axis != nullptr ? axis->position : shape.order.value_or(0);
-  auto [kept, patch] = current_sheet(cell, position);
-  if (!kept) return false;
+// False if the cell has no stack.
+bool SheetSum::cover_cell(Cell cell, Cover& cover) {
+  Stack::Current current = Stack::find(shelf_, scope_, {cell, family_.columns(), subtracts_}, allowed_rows_);
+  if (!current.kept) return false;
   TH_PROBE("slices.sheet_read");
-  const Sheet& sheet = *kept->sheet;
-  Family& owner = axis != nullptr ? *axis->wider : family_;
-  const rows::Run run = sheet.run_of(
-      axis != nullptr ? rows::Predicate(shape, position, axis->filter.compare, axis->filter.values).bounds() : window);
-  const auto stretch_of = [&](rows::Run some) {
-    return rows::Stretch{{kept, &sheet.views()}, some, tests_orders ? window : Range::all()};
-  };
-
-  for (Stretches* changes : {&patch.added, &patch.removed}) {
-    for (rows::Stretch& stretch : *changes)
-      stretch.orders = axis != nullptr && is_inside ? cell.orders : cell.orders & window;
+  const Stack& stack = current.stack();
+  const std::uint64_t name = rows::mix_key(static_cast<std::uint64_t>(cell.width_bits), cell.orders.min);
+  cover_run(stack.base, name, cover);
+  if (stack.added) cover_run(stack.added, ~name, cover);
+  if (stack.removed)
+    cover.changes.removed.push_back(Sheet::stretch(stack.removed, stack.removed->run_of(cover.window)));
+  for (const auto part : {&ChangeLog::Patch::added, &ChangeLog::Patch::removed}) {
+    for (rows::Stretch& stretch : current.patch.*part)
+      (cover.changes.*part).emplace_back(std::move(stretch)).orders = cell.orders & cover.window;
   }
-  add_rows(family_.input(), std::move(patch.added), terms.added);
-  add_rows(family_.input(), std::move(patch.removed), terms.removed);
-
-  const std::uint32_t step_rows = std::max(shelf_.sizes.step, sheet.rows() / kSteps);
-  // The run of one value is the same for all who ask for it, so its slice needs no steps.
-  const bool is_of_a_value = axis != nullptr && axis->filter.compare == abi::Compare::eq;
-  const std::uint32_t least_rows = is_of_a_value && !owner.form().abridges_any ? shelf_.sizes.step / 2 : step_rows;
-  const Steps steps(run, is_of_a_value ? 1 : step_rows, sheet.rows());
-  Shared slice;
-  if (slices != Using::none && steps.whole.size() >= least_rows && (is_inside || family_.axis() == nullptr)) {
-    slice = TH_TRY(
-        slice_of({owner, cell, position, kept, is_of_a_value ? sheet.rows() : step_rows}, steps.whole, slices, wanted));
-  }
-  if (slice) TH_PROBE("slices.sheet_sliced");
-  terms.unsliced_rows += run.size() - (slice ? steps.whole.size() : 0);
-  add_rows(owner.input(),
-           slice ? Stretches{stretch_of(steps.before), stretch_of(steps.after)} : Stretches{stretch_of(run)},
-           terms.added);
-  if (slice) terms.slices.push_back(std::move(slice));
   return true;
 }
 
+void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Cover& cover) {
+  const auto add_piece = [&](std::shared_ptr<const Sheet> of, rows::Run run, std::uint64_t its_name) {
+    cover.rows += run.size();
+    if (run.size() > 0) cover.pieces.push_back({std::move(of), run, its_name});
+  };
+  const rows::Run run = sheet->run_of(cover.window);
+  if (family_.axis() == nullptr) return add_piece(sheet, run, name);
+
+  const std::uint32_t least = std::bit_floor(kStepsOfTheLeastBlock * shelf_.sizes.step);
+  const std::uint32_t all = std::bit_ceil(sheet->rows());
+  const std::uint32_t end = run.end == sheet->rows() ? all : run.end;  // The last block may be short.
+  std::uint32_t covered = run.begin;
+  const auto read_up_to = [&](std::uint32_t row) {
+    if (covered < row) cover.changes.added.push_back(Sheet::stretch(sheet, {covered, row}));
+  };
+  for (std::uint32_t begin = (run.begin + least - 1) / least * least; begin < run.end;) {
+    const std::uint32_t size = std::bit_floor(std::min(begin == 0 ? all : begin & -begin, end - begin));
+    const rows::Run block{begin, std::min(begin + size, sheet->rows())};
+    if (size < least && (size < all || block.size() < shelf_.sizes.step)) break;
+    const std::uint64_t block_name =
+        rows::mix_key(rows::mix_key(name, family_.axis()->position), std::int64_t{begin} << 32 | size);
+    if (auto sorted = block_of(sheet, block, block_name)) {
+      read_up_to(begin);
+      covered = block.end;
+      const rows::Run passing = sorted->run_of(axis_values_);
+      add_piece(std::move(sorted), passing, block_name);
+    }
+    begin = block.end;
+  }
+  read_up_to(run.end);
+}
+
+// Whether this order is to make something. One that was worth having is made again at once, by one order.
+bool SheetSum::is_due(const Shared& old, std::initializer_list<std::uint64_t> wanted, std::uint32_t wishes,
+                      double cost_rows) {
+  if (allowed_rows_ <= 0 || shelf_.sightings.count(wanted) % wishes != (old ? 1 : 0)) return false;
+  allowed_rows_ -= cost_rows;
+  return true;
+}
+
+// Null if there is none.
+std::shared_ptr<const Sheet> SheetSum::block_of(const std::shared_ptr<const Sheet>& sheet, rows::Run block,
+                                                std::uint64_t name) {
+  const std::uint32_t axis = family_.axis()->position;
+  const SliceStore::Key key{
+      SliceStore::Kind::block_of_sheet, 0, scope_.timeline->id(), name,
+      std::uint64_t{axis} << 40 | std::uint64_t{block.begin} << 8 | std::bit_width(block.size() - 1)};
+  Shared kept = shelf_.store.find(key, SliceStore::Use::lasting);
+  const double cost_rows = Sheet::kCostOfSorting * block.size();
+  if (!kept || kept->stamp != sheet->serial() || kept->window.max != block.end) {
+    if (!is_due(kept, {sheet->serial(), name}, kWishesForABlock, cost_rows)) return nullptr;
+    const rows::Stretch rows = Sheet::stretch(sheet, block);
+    auto sorted = Sheet::of_stretches(moment_.members()[0].table->layout->shape, {&rows, 1}, sheet->columns(), axis,
+                                      ++shelf_.sheets);
+    if (!sorted) return nullptr;
+    kept = shelf_.store.put(key,
+                            {.stamp = sheet->serial(), .window = {block.begin, block.end}, .other = std::move(sorted)},
+                            cost_rows, SliceStore::Use::lasting);
+  }
+  const Sheet* const sorted = &kept->as<Sheet>();
+  return {std::move(kept), sorted};
+}
+
+SliceStore::Key SheetSum::roster_key() const { return {SliceStore::Kind::roster, wider_.id(), scope_.timeline->id()}; }
+
+Result<std::optional<Slice>> SheetSum::sum_by_roster(Range window) {
+  const Cover& covered = cover(window);
+  is_covered_ = covered.rest.empty();
+  const Shared kept = is_covered_ ? shelf_.store.find(roster_key(), SliceStore::Use::lasting) : nullptr;
+  if (!kept) return std::nullopt;
+  const auto& roster = kept->as<Roster>();
+  if (!roster.is_usable() || !roster.is_worth_trying(covered.rows)) return std::nullopt;
+  roster.note_try(covered.rows);
+  Result<Slice> sum = add_steps(covered, roster);
+  if (sum || sum.error().reason != FlatSum::kUnfit) return TH_TRY(std::move(sum));
+  TH_PROBE("slices.unfit_for_roster");
+  roster.note_miss(covered.rows);
+  return std::nullopt;
+}
+
+void SheetSum::note_too_loose(Range window) {
+  const Cover& covered = cover(window);
+  is_covered_ = covered.rest.empty();
+  if (const Shared kept = is_covered_ ? shelf_.store.find(roster_key(), SliceStore::Use::in_passing) : nullptr)
+    kept->as<Roster>().note_miss(covered.rows);
+}
+
+void SheetSum::learn_from(const Slice& sum) {
+  if (!is_covered_) return;
+  const Shared last = shelf_.store.find(roster_key(), SliceStore::Use::in_passing);
+  if (last ? !last->as<Roster>().is_outdated_by(sum)
+           : !shelf_.sightings.is_nth({wider_.id(), scope_.timeline->id()}, kWishesForARoster))
+    return;
+  if (last) TH_PROBE("slices.roster_replaced");
+  auto roster = std::make_unique<Roster>(wider_.form(), sum, last ? &last->as<Roster>() : nullptr, ++shelf_.sheets);
+  shelf_.store.put(roster_key(), {.other = std::move(roster)}, shelf_.sizes.turn, SliceStore::Use::lasting);
+}
+
+Result<Slice> SheetSum::add_steps(const Cover& cover, const Roster& roster) {
+  FlatSum sum(roster);
+  Terms terms;
+  for (const Piece& piece : cover.pieces) {
+    const auto [begin, end] = piece.run;
+    const Shared steps = end - begin > shelf_.sizes.step / 2 ? TH_TRY(steps_of(piece, roster)) : nullptr;
+    rows::Run summed = steps ? TH_TRY(steps->as<StepSums>().add(piece.run, sum)) : rows::Run();
+    if (summed.size() > 0) TH_PROBE("slices.steps_summed");
+    if (summed.size() == 0) summed = {end, end};
+    // Each end of the steps falls short of the run's, or lies beyond it.
+    for (const auto [from, to] : {std::pair(begin, summed.begin), std::pair(summed.end, end)}) {
+      add_rows(wider_.input(), Sheet::stretch(piece.sheet, {std::min(from, to), std::max(from, to)}),
+               from < to ? terms.added : terms.removed);
+    }
+  }
+  add_changes(cover, terms);
+  sum.count_rows(TH_TRY(work_.run(terms.added, sum)));
+  sum.subtract_from_now();
+  sum.count_rows(TH_TRY(work_.run(terms.removed, sum)));
+  return sum.slice();
+}
+
+// Null if there are none.
+Result<Shared> SheetSum::steps_of(const Piece& piece, const Roster& roster) {
+  const Sheet& sheet = *piece.sheet;
+  const SliceStore::Key key{SliceStore::Kind::step_sums, wider_.id(), scope_.timeline->id(), piece.name};
+  Shared old = shelf_.store.find(key, SliceStore::Use::lasting);
+  if (old && old->as<StepSums>().is_of(roster, sheet)) return old;
+  if (!is_due(old, {sheet.serial(), roster.serial()}, kWishesForSteps, sheet.rows())) return nullptr;
+  const auto read = [&](rows::Run step, FlatSum& sum) -> Result<> {
+    const Reading reading{&wider_.input(), moment_.members()[0].table, Stretches{Sheet::stretch(piece.sheet, step)}};
+    sum.count_rows(TH_TRY(work_.run({&reading, 1}, sum)));
+    return {};
+  };
+  const std::uint32_t step_rows = std::max(shelf_.sizes.step, roster.sums() / kSumsForARow);
+  return shelf_.store.put(key, {.other = TH_TRY(StepSums::make(roster, sheet, step_rows, read))}, sheet.rows(),
+                          SliceStore::Use::lasting);
+}
+
+Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted& wanted, Terms& terms) {
+  const Cover& covered = cover(window);
+  // The run of one value is the same for all who ask for it, so its slice needs no steps.
+  const bool is_of_a_value = family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
+  // The slices of a top would list most keys of so few rows, and still prove less.
+  if (wider_.form().abridges_any && covered.rest.empty() && covered.rows <= shelf_.sizes.leaf / 2.0)
+    slices = Using::none;
+  for (const Piece& piece : covered.pieces) {
+    const std::uint32_t all_rows = piece.sheet->rows();
+    const std::uint32_t step_rows = std::max(shelf_.sizes.step, all_rows / kSlicedSteps);
+    const Steps steps(piece.run, is_of_a_value ? 1 : step_rows, all_rows);
+    Shared slice;
+    if (slices != Using::none && steps.whole.size() >= (is_of_a_value ? shelf_.sizes.step : step_rows))
+      slice = TH_TRY(slice_of(piece, steps.whole, is_of_a_value ? all_rows : step_rows, slices, wanted));
+    if (slice) TH_PROBE("slices.sheet_sliced");
+    terms.unsliced_rows += piece.run.size() - (slice ? steps.whole.size() : 0);
+    for (const rows::Run run : {slice ? steps.before : piece.run, slice ? steps.after : rows::Run()})
+      add_rows(wider_.input(), Sheet::stretch(piece.sheet, run), terms.added);
+    if (slice) terms.slices.push_back(std::move(slice));
+  }
+  terms.unsliced_rows += rows_in(covered.changes.added);
+  add_changes(covered, terms);
+  return covered.rest;
+}
+
 // Null if there is none of that kind. Most are made from that of the next start that is a multiple of a few steps.
-Result<Shared> SheetSum::slice_of(const Sliced& of, rows::Run run, Using slices, const Wanted& wanted) {
-  const auto& [owner, cell, axis, kept, step_rows] = of;
-  const std::uint64_t which_sheet = std::uint64_t{axis} << 8 | static_cast<std::uint64_t>(cell.width_bits);
-  const SliceStore::Key key{SliceStore::Kind::run_of_sheet, owner.id(), scope_.timeline->id(),
-                            static_cast<std::uint64_t>(cell.orders.min),
-                            (which_sheet << kRowBits | run.begin) << kRowBits | run.end};
-  Shared old = shelf_.store.find(key, use_by(owner));
-  const bool serves = old && old->stamp == kept->sheet->serial() && wanted.are_in(old->slice);
+Result<Shared> SheetSum::slice_of(const Piece& piece, rows::Run run, std::uint32_t step_rows, Using slices,
+                                  const Wanted& wanted) {
+  const SliceStore::Key key{SliceStore::Kind::run_of_sheet, wider_.id(), scope_.timeline->id(), piece.name,
+                            std::uint64_t{run.begin} << 32 | run.end};
+  Shared old = shelf_.store.find(key, use_by(wider_));
+  const bool serves = old && old->stamp == piece.sheet->serial() && wanted.are_in(old->slice);
   if (slices == Using::whole_ones) return serves && !old->slice.abridged() ? old : nullptr;
   if (serves) return old;
 
   Terms terms;
   rows::Run unsliced = run;
-  const std::uint32_t stride_rows = kStepsOfAStride * step_rows;
-  if (const std::uint32_t next = (run.begin / stride_rows + 1) * stride_rows;
+  const std::uint64_t stride_rows = std::uint64_t{kStepsOfAStride} * step_rows;
+  if (const std::uint64_t next = (run.begin / stride_rows + 1) * stride_rows;
       run.begin % stride_rows != 0 && next < run.end) {
-    terms.slices.push_back(TH_TRY(slice_of(of, {next, run.end}, slices, wanted)));
-    unsliced.end = next;
+    unsliced.end = static_cast<std::uint32_t>(next);
+    terms.slices.push_back(TH_TRY(slice_of(piece, {unsliced.end, run.end}, step_rows, slices, wanted)));
   }
-  add_rows(owner.input(), {{{kept, &kept->sheet->views()}, unsliced}}, terms.added);
+  add_rows(wider_.input(), Sheet::stretch(piece.sheet, unsliced), terms.added);
   terms.unsliced_rows = unsliced.size();
-  Total total(owner.form(), work_.budget());
+  Total total(wider_.form(), work_.budget());
   TH_TRY(work_.add(terms, total));
-  return shelf_.store.put(key, {work_.cut(total, owner, Family::kSheets, 0, wanted, old.get()), kept->sheet->serial()},
-                          run.size(), use_by(owner));
-}
-
-// With the changes since it was made. It is made again once reading those has cost as much as that does.
-std::pair<Shared, ChangeLog::Patch> SheetSum::current_sheet(Cell cell, std::uint32_t axis) {
-  const SliceStore::Key key{SliceStore::Kind::sheet, 0, scope_.timeline->id(),
-                            static_cast<std::uint64_t>(cell.orders.min),
-                            std::uint64_t{axis} << 8 | static_cast<std::uint64_t>(cell.width_bits)};
-  const Shared old = shelf_.store.find(key, SliceStore::Use::lasting);
-  if (old && old->sheet->has(family_.columns())) {
-    if (old->stamp == moment_.position()) return {old, {}};
-    auto patch = scope_.timeline->patch(cell.orders, old->stamp, moment_.position());
-    if (patch && (subtracts_ || patch->removed.empty())) {
-      const auto changes = static_cast<std::uint64_t>(rows_in(patch->added) + rows_in(patch->removed));
-      const std::uint64_t cost = kCostOfRemaking * (old->sheet->rows() + kRowsLikeAVisit * moment_.members().size());
-      // Only the order that crosses the line makes it again, so that others do not at the same time.
-      if (old->sheet->count_changes(changes) % cost >= changes) return {old, *std::move(patch)};
-    }
-  }
-  if (!old && !shelf_.sightings.is_nth({key.owner, key.name, key.detail, shelf_.orders / kAmongOrders}, kWishes))
-    return {};
-  const double most_rows = kMostCrowding * std::max(moment_.density() * length(cell.orders), 1.0);
-  if (made_rows_ * kCostOfSorting > shelf_.sizes.turn || moment_.estimate_rows(cell.orders) > most_rows) return {};
-  auto sheet = Sheet::make(moment_, cell.orders, *scope_.timeline->columns(), axis, most_rows, ++shelf_.sheets);
-  made_rows_ += sheet ? sheet->rows() : shelf_.sizes.turn;
-  if (!sheet || sheet->rows() >> kRowBits != 0 || !sheet->has(family_.columns())) return {};
-  const double cost_rows = kCostOfSorting * sheet->rows();
-  return {shelf_.store.put(key, {.stamp = moment_.position(), .sheet = std::move(sheet)}, cost_rows,
-                           SliceStore::Use::lasting),
-          {}};
+  return shelf_.store.put(key, {work_.cut(total, wider_, Family::kSheets, 0, wanted, old.get()), piece.sheet->serial()},
+                          run.size(), use_by(wider_));
 }
 
 // One reading for each input, so that their rows share chunks.
-void SheetSum::add_rows(const ScanSpec& input, Stretches stretches, std::vector<Reading>& readings) const {
-  std::erase_if(stretches, [](const rows::Stretch& stretch) { return stretch.run.size() == 0; });
-  if (stretches.empty()) return;
-  const auto same = std::ranges::find_if(readings, [&](const Reading& each) {
+void SheetSum::add_rows(const ScanSpec& input, rows::Stretch stretch, std::vector<Reading>& readings) const {
+  if (stretch.run.size() == 0) return;
+  auto same = std::ranges::find_if(readings, [&](const Reading& each) {
     return each.input == &input && std::holds_alternative<Stretches>(each.source);
   });
-  if (same == readings.end()) return readings.push_back({&input, moment_.members()[0].table, std::move(stretches)});
-  std::ranges::move(stretches, std::back_inserter(std::get<Stretches>(same->source)));
+  if (same == readings.end()) {
+    same = readings.insert(same, {&input, moment_.members()[0].table, Stretches()});
+    std::get<Stretches>(same->source).reserve(cover_->pieces.size() + cover_->changes.added.size());
+  }
+  std::get<Stretches>(same->source).push_back(std::move(stretch));
+}
+
+void SheetSum::add_changes(const Cover& cover, Terms& terms) const {
+  for (const rows::Stretch& stretch : cover.changes.added) add_rows(family_.input(), stretch, terms.added);
+  for (const rows::Stretch& stretch : cover.changes.removed) add_rows(family_.input(), stretch, terms.removed);
 }
 
 }  // namespace th::slices

@@ -18,8 +18,8 @@ class Sightings {
   // The same, but true at every nth sight. `n` is a power of two, up to 128.
   bool is_nth(std::initializer_list<std::uint64_t> numbers, std::uint32_t n) { return count(numbers) % n == 0; }
 
- private:
-  // A mark is 24 bits of the hash, and this count, which goes back from 256 to 128.
+  // The same, but it gives the number of sights, which goes back from 256 to 128. A mark is that and 24 bits of the
+  // hash.
   std::uint8_t count(std::initializer_list<std::uint64_t> numbers) {
     std::uint64_t hash = 0;
     for (const std::uint64_t number : numbers) hash = rows::mix_key(hash, static_cast<std::int64_t>(number));
@@ -31,6 +31,7 @@ class Sightings {
     return sights;
   }
 
+ private:
   // At some hundreds of new things a second, a mark lasts for over a minute.
   static constexpr std::size_t kMarks = 1 << 15;
 

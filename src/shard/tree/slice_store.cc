@@ -55,7 +55,7 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   if (tallies.capacity() > tallies.size() + tallies.size() / 16 + kUsualPartialBytes) tallies.shrink_to_fit();
   const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() + kept.followed_bytes +
                                    (kept.dead && key.kind == Kind::part ? std::span(*kept.dead).size_bytes() : 0) +
-                                   (kept.sheet ? kept.sheet->size_bytes() : 0);
+                                   (kept.other ? kept.other->size_bytes() : 0);
   auto shared = std::make_shared<const Kept>(std::move(kept));
   Shared old;  // It is freed outside the lock.
   const std::lock_guard lock(mutex_);

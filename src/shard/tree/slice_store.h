@@ -19,16 +19,21 @@ struct Followed;
 
 // A slice, a sheet or a running partial, and what it is of beyond its key. Immutable.
 struct Kept {
+  template <class Other>
+  const Other& as() const {
+    return static_cast<const Other&>(*other);
+  }
+
   Slice slice;
-  // Of a part of a tree, its Outline::Part::stamp. Of a window or a sheet, its position on the timeline. Of a run of a
-  // sheet, that sheet's serial number.
+  // Of a part of a tree, its Outline::Part::stamp. Of a window or a stack, its position on the timeline. Of a block or
+  // a run of a sheet, that sheet's serial number.
   std::uint64_t stamp = 0;
   DeadList dead;  // Of a block or a leaf.
   Range window;
-  std::unique_ptr<const Sheet> sheet;
   bool has_leaves = false;  // Of a block: they were made with it.
   std::shared_ptr<const Followed> followed;
   std::uint64_t followed_bytes = 0;
+  std::unique_ptr<const Keepable> other;
 };
 using Shared = std::shared_ptr<const Kept>;
 
@@ -42,7 +47,7 @@ using Shared = std::shared_ptr<const Kept>;
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:
-  enum class Kind : std::uint8_t { part, leaf, window, sheet, run_of_sheet, followed };
+  enum class Kind : std::uint8_t { part, leaf, window, stack, block_of_sheet, run_of_sheet, roster, step_sums, followed };
   enum class Use : std::uint8_t { lasting, in_passing };
 
   struct Key {

@@ -16,6 +16,8 @@ constexpr double kMostMovedShare = 1.0 / 16;
 constexpr double kNearerOnSheets = 4;
 // A sum is taken over from the key before only this near its end, so that it seldom travels further than that.
 constexpr std::uint64_t kJustCrossedOneIn = 3;
+// Step sums add a window up for the price of reading about this many steps.
+constexpr double kStepsWorthMoving = 2;
 // Amending a whole sum takes its rows through one more tally. That pays once it has about two keys for each.
 constexpr double kBytesWorthAmending = 32;
 
@@ -47,7 +49,7 @@ WindowSum::WindowSum(Work& work, Setup setup)
       moment_(*setup_.scope.moment),
       form_(setup_.family->form()),
       window_(setup_.window),
-      sheets_(work, *setup_.family, setup_.scope, setup_.window) {
+      sheets_(work, *setup_.family, setup_.scope) {
   subtracts_ = seldom_loses_an_extreme(form_, moment_.guess_rows(window_) >= shelf_.sizes.scale);
   const Range orders = moment_.orders();
   const Range filled = window_ & orders;
@@ -74,8 +76,28 @@ bool WindowSum::is_clear(const Slice& slice) const {
 
 Result<Shared> WindowSum::sum() {
   if (!window_.overlaps(moment_.orders())) return unkept(Total(form_, work_.budget()).unabridged());
-  if (Shared moved = TH_TRY(move_kept())) return moved;
+  const Shared old = setup_.scope.timeline ? find_kept() : nullptr;
+  const bool is_near = old && rows_between(old->window) <= shelf_.sizes.step;
+  if (Shared moved = is_near ? TH_TRY(move_kept(old, kStepsWorthMoving * shelf_.sizes.step)) : nullptr) return moved;
+  if (auto flat = setup_.scope.timeline ? TH_TRY(sheets_.sum_by_roster(window_)) : std::nullopt) {
+    // Windows that jump to and fro leave the kept sum where it is.
+    if (is_clear(*flat)) return !old || is_near || has_crossed_ ? keep(*std::move(flat)) : unkept(*std::move(flat));
+    sheets_.note_too_loose(window_);
+  }
+  Shared made = old ? TH_TRY(move_kept(old, shelf_.sizes.turn)) : nullptr;
+  if (!made) made = TH_TRY(add_afresh());
+  sheets_.learn_from(made->slice);
+  return made;
+}
 
+double WindowSum::rows_between(Range other) const {
+  double rows = 0;
+  for (const auto& parts : {outside(other, window_), outside(window_, other)})
+    rows += moment_.guess_rows(parts[0]) + moment_.guess_rows(parts[1]);
+  return rows;
+}
+
+Result<Shared> WindowSum::add_afresh() {
   // The abridged leaves of a short window would seldom prove its top.
   const bool is_short = form_.abridges_any && moment_.guess_rows(window_) < shelf_.sizes.scale / 2.0;
   const Using slices = is_short ? Using::no_leaves : Using::all;
@@ -108,8 +130,9 @@ Result<Shared> WindowSum::sum() {
 }
 
 Result<Shared> WindowSum::whole() {
+  if (setup_.scope.timeline) sheets_.note_too_loose(window_);
   const std::unique_ptr<Total> total = TH_TRY(whole_total());
-  if (window_.overlaps(moment_.orders())) keep(total->abridged());
+  if (window_.overlaps(moment_.orders())) sheets_.learn_from(keep(total->abridged())->slice);
   return unkept(total->unabridged());
 }
 
@@ -160,21 +183,21 @@ Shared WindowSum::find_kept() {
   return nullptr;
 }
 
-// Null if no kept sum leads to this window's.
-Result<Shared> WindowSum::move_kept() {
-  Shared old = setup_.scope.timeline ? find_kept() : nullptr;
-  if (!old || !old->window.overlaps(window_)) return nullptr;
+// Null if the kept sum does not lead to this window's.
+Result<Shared> WindowSum::move_kept(const Shared& old, double most_changes) {
+  if (!old->window.overlaps(window_)) return nullptr;
   const bool is_current = old->stamp == moment_.position() || planted(PlantedFault::stale_slice);
   auto patch =
       is_current ? ChangeLog::Patch() : setup_.scope.timeline->patch(old->window, old->stamp, moment_.position());
   if (!patch) return nullptr;
+  const double changed_rows = rows_in(patch->added) + rows_in(patch->removed);
+  if (changed_rows > most_changes) return nullptr;
 
   Terms terms;
   for (const Range left : outside(old->window, window_)) TH_TRY(add_between(left, terms));
   std::swap(terms.added, terms.removed);
   for (const Range entered : outside(window_, old->window)) TH_TRY(add_between(entered, terms));
   TH_ENSURE(terms.slices.empty(), "a window moves by rows alone");
-  const double changed_rows = rows_in(patch->added) + rows_in(patch->removed);
   const auto reading_of = [this](Stretches& rows) {
     return Reading{&setup_.family->input(), moment_.members()[0].table, std::move(rows)};
   };

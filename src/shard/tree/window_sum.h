@@ -53,7 +53,9 @@ class WindowSum {
   };
 
   Shared find_kept();
-  Result<Shared> move_kept();
+  double rows_between(Range other) const;
+  Result<Shared> move_kept(const Shared& old, double most_changes);
+  Result<Shared> add_afresh();
   Result<> add_between(Range orders, Terms& terms);
   Result<Plan> plan(const std::shared_ptr<Family>& family, Using slices);
   Result<std::unique_ptr<Total>> add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices);

@@ -27,17 +27,21 @@ bool Terms::has_abridged() const {
 }
 
 Result<> Work::read(std::span<const Reading> readings, Total& total) {
-  if (readings.empty()) return {};
+  total.count_rows(TH_TRY(run(readings, total)));
+  return {};
+}
+
+Result<std::uint64_t> Work::run(std::span<const Reading> readings, EmitSink& sink) {
+  if (readings.empty()) return 0;
   const Duration time_left = deadline_ - shelf_.env.loop.now();
   if (time_left <= 0us) return fail(Code::deadline, "slow_partitions", "the deadline passed in the queue");
   unopened_ = readings;
   scan_ = nullptr;
   opened_ = false;
   const std::uint64_t rows_before = read_rows_;
-  TH_TRY(program_.run_shaped(job_.stage, job_.args, *this, total, {job_.budget, time_left}));
+  TH_TRY(program_.run_shaped(job_.stage, job_.args, *this, sink, {job_.budget, time_left}));
   TH_ENSURE(unopened_.empty() && scan_ == nullptr, "a `row` function has had all its rows");
-  total.count_rows(read_rows_ - rows_before);
-  return {};
+  return read_rows_ - rows_before;
 }
 
 Result<> Work::add(const Terms& terms, Total& total) {

@@ -45,6 +45,8 @@ class Work final : RowSource {
   // That the function has got.
   std::uint64_t read_rows() const { return read_rows_; }
 
+  // Returns how many rows the function got.
+  Result<std::uint64_t> run(std::span<const Reading> readings, EmitSink& sink);
   Result<> read(std::span<const Reading> readings, Total& total);
   // But for the removed rows.
   Result<> add(const Terms& terms, Total& total);
