@@ -220,6 +220,31 @@ TEST(Slices, SheetsGiveWhatAScanGivesWhileRowsChange) {
   }
 }
 
+// Many orders between changes, so that blocks, rosters and step sums are made and outlive them.
+TEST(Slices, StepSumsGiveWhatAScanGivesWhileRowsChange) {
+  constexpr std::array<std::uint32_t, 8> kRowRoutes{0, 1, 2, 3, 4, 5, 7, 10};
+  for (std::uint64_t seed = 1; seed <= seeds_or(24) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, host.random().one_of<std::uint32_t>({1024, 4096, 16384}));
+    const auto size = host.random().one_of<std::int64_t>({5, 1L << 31, 1L << 44, INT64_MAX});
+    const std::uint64_t kind = host.below(7);
+    for (int step = 0; step < 300 && !HasFailure(); ++step) {
+      const Versions older = host.versions();
+      if (host.random().chance(0.3)) change_rows(host, seed % 3 == 0 ? 0 : 0.3);
+      if (host.random().chance(0.005)) host.insert_with(host.clock() - host.below(kSpan), size * host.random().one_of({-1, 1}));
+      const std::string filter = kind < 5 ? random_threshold(host, kind) : kind == 5 ? R"(,"label":"1")" : "";
+      const Job job = Host::job_for(kRowRoutes[seed % 8], R"("k":2)" + random_window(host, kSpan / 2 + host.below(kSpan)) + filter);
+      host.expect_same_with_runner(job, host.versions());
+      if (host.random().chance(0.1)) host.expect_same_with_runner(job, older, std::array{host.versions()});
+    }
+  }
+  for (const char* probe :
+       {"slices.steps_summed", "slices.changes_stacked", "slices.unfit_for_roster", "slices.roster_replaced"}) {
+    EXPECT_GT(probe_counter(probe), 0) << probe;
+  }
+}
+
 TEST(Slices, AThresholdThatNeverRepeatsCostsAStepOfEachSheet) {
   Host host(1);
   slice_by(host, 4096);

@@ -45,7 +45,7 @@ Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, d
     found.patch = *std::move(patch);
     const auto changes =
         static_cast<std::uint64_t>(rows_in(found.patch.added) + rows_in(found.patch.removed)) + rows_of(old.removed);
-    const std::uint64_t small_rows = rows_of(old.added) + rows_of(old.removed) + shelf.sizes.spilt;
+    const std::uint64_t small_rows = rows_of(old.added) + rows_of(old.removed) + std::uint64_t{2} * shelf.sizes.step;
     // Only the order that crosses the line does the work, so that others do not at the same time.
     const bool is_due = changes != 0 && (old.read_changes_ += changes) % (kCostOfRemaking * small_rows) < changes;
     if ((!is_due && found.patch.lasts) || found.kept->stamp > moment.position()) return found;
