@@ -232,9 +232,11 @@ TEST(Slices, StepSumsGiveWhatAScanGivesWhileRowsChange) {
     for (int step = 0; step < 300 && !HasFailure(); ++step) {
       const Versions older = host.versions();
       if (host.random().chance(0.3)) change_rows(host, seed % 3 == 0 ? 0 : 0.3);
-      if (host.random().chance(0.005)) host.insert_with(host.clock() - host.below(kSpan), size * host.random().one_of({-1, 1}));
+      if (host.random().chance(0.005))
+        host.insert_with(host.clock() - host.below(kSpan), size * host.random().one_of({-1, 1}));
       const std::string filter = kind < 5 ? random_threshold(host, kind) : kind == 5 ? R"(,"label":"1")" : "";
-      const Job job = Host::job_for(kRowRoutes[seed % 8], R"("k":2)" + random_window(host, kSpan / 2 + host.below(kSpan)) + filter);
+      const Job job =
+          Host::job_for(kRowRoutes[seed % 8], R"("k":2)" + random_window(host, kSpan / 2 + host.below(kSpan)) + filter);
       host.expect_same_with_runner(job, host.versions());
       if (host.random().chance(0.1)) host.expect_same_with_runner(job, older, std::array{host.versions()});
     }
