@@ -58,7 +58,8 @@ class Gather final : Waves::Asker {
   std::size_t unanswered_ = 0;
   std::optional<SourceWatch> watch_;  // During a shuffle.
   std::uint64_t network_bytes_ = 0;
-  std::uint64_t answer_bytes_ = 0;
+  std::uint64_t answer_bytes_ = 0;  // Of the rounds, or of the shuffle.
+  bool asked_for_least_ = false;
   bool can_never_fit_ = false;
 };
 

@@ -170,6 +170,10 @@ Combiner::Shuffle Combiner::State::ask_slices() {
       .count = static_cast<std::uint32_t>(std::min<std::uint64_t>(std::max(keys / slice_keys, bytes / kSliceBytes),
                                                                   disclosure::Slice::kMostSlices - 1) +
                                           1)};
+  // What a contest spent in vain depends on who leads what, and that must not decide whether its winners fit.
+  if (std::ranges::any_of(shuffled, [](const Shuffled& each) { return each.held.ordering.has_value(); }))
+    intake.forget_spending();
+  Shuffle shuffle;
   for (const auto& [held, adds_to_told] : shuffled) {
     // Each slice that has a part of a group sends `keep` keys of it. So more hosts, and so more slices, must not
     // spread a group further than the call can afford.
@@ -180,8 +184,8 @@ Combiner::Shuffle Combiner::State::ask_slices() {
     const bool sends_all = adds_to_told || keep == abi::kKeepAll || held.keys <= affordable_keys;
     const std::uint64_t spread = sends_all ? slice.count : affordable_keys / groups / keep;
     slice.tallies.emplace_back(held.tally, std::clamp<std::uint64_t>(spread, 1, slice.count), held.ordering);
+    shuffle.is_least &= adds_to_told || keep == abi::kKeepAll || slice.tallies.back().spread == 1;
   }
-  Shuffle shuffle;
   for (; slice.index < slice.count; ++slice.index) shuffle.slices.push_back(encode(disclosure::Question(slice)));
   return shuffle;
 }

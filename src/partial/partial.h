@@ -139,6 +139,7 @@ class Combiner {
   // KeptTallies and runs merge_slice() on the answers. Pass the outputs to resume() in order.
   struct Shuffle {
     std::vector<Bytes> slices;
+    bool is_least = true;  // The outputs have only keys that the reducer needs, each once.
   };
   using Step = std::variant<Finished, Round, Shuffle>;
 
