@@ -15,6 +15,7 @@ set(TH_TIERS
     "catalog partition results"
     "cluster"
     "ingest deploy"
+    "query"
     "shard archive"
     "call"
     "api"

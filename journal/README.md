@@ -68,6 +68,7 @@ outline that was written before the code.
 | [sources.md](sources.md) | knowing a row by its source and position |
 | [follow.md](follow.md) | following a log exactly once |
 | [export.md](export.md) | getting a table out |
+| [sql.md](sql.md) | asking in SQL without a compiler or a second engine |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key |
 

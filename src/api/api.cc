@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "ingest/read/table_reader.h"
+#include "query/query.h"
 
 namespace th {
 namespace {
@@ -104,11 +105,13 @@ bool needs_lease(const Endpoint& endpoint) {
          !contains(std::array{get_cluster, get_metrics}, endpoint.handler);
 }
 
+bool is_call(const Endpoint& endpoint) { return endpoint.handler == call_service || endpoint.handler == call_query; }
+
 // A deadline that is no number is refused by the handler.
 std::optional<Instant> due_time(const Exchange& exchange, const Endpoint& endpoint, const Limits& limits) {
   std::optional<Duration> allowed = exchange.deadline(limits).value_or(std::nullopt);
-  if (!allowed && endpoint.handler == call_service) allowed = limits.default_deadline;
-  const bool takes_deadline = contains(std::array{Need::call, Need::write, Need::read}, endpoint.need);
+  if (!allowed && is_call(endpoint)) allowed = limits.default_deadline;
+  const bool takes_deadline = is_call(endpoint) || endpoint.need == Need::write || endpoint.need == Need::read;
   if (!allowed || !takes_deadline) return std::nullopt;
   return *exchange.request.arrived + *allowed;
 }
@@ -158,10 +161,12 @@ std::map<std::string, RecentCalls> Api::recent_calls() const {
 
 HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
   const auto found = match(request);
-  const bool is_call = found && found->endpoint->handler == call_service;
-  if (is_call) count_unstarted_call(parts_->shared, found->parameters[0], error);
+  const bool of_call = found && is_call(*found->endpoint);
+  if (of_call)
+    count_unstarted_call(parts_->shared,
+                         found->parameters.empty() ? std::string(query::kService) : found->parameters[0], error);
   HttpResponse refusal =
-      is_call && error.code == Code::unavailable ? refuse_unstarted_call(parts_->shared, error) : problem(error);
+      of_call && error.code == Code::unavailable ? refuse_unstarted_call(parts_->shared, error) : problem(error);
   if (lacks_access(error) || (found && is_audited(*found->endpoint))) {
     const auto caller = parts_->access.authorize(parts_->shared.cluster.catalog(), request, Need::any_token, {});
     audit_refusal(request, caller ? caller->name : "", refusal);

@@ -4,6 +4,7 @@
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "base/log.h"
+#include "query/query.h"
 
 namespace th {
 namespace {
@@ -22,10 +23,11 @@ HttpResponse render_result(StoredResult result) {
 }
 
 // A service decides what its callers learn of the rows. Their number, and the size of the partials, would tell more.
+// Whoever has had a query answered may read its table.
 enum class Counts : std::uint8_t { hidden, shown };
 
 Counts counts_for(const Caller& caller, const Digest& artifact) {
-  return caller.may_count_rows_of(artifact) ? Counts::shown : Counts::hidden;
+  return query::is_query(artifact) || caller.may_count_rows_of(artifact) ? Counts::shown : Counts::hidden;
 }
 
 // A refused call names no artifact, so it is judged by the live one.
@@ -116,7 +118,8 @@ Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(c
 
 // A name that only the caller typed must not make a series.
 void count_call(ApiParts& parts, const std::string& service, const CallOutcome& outcome, Duration took) {
-  const bool real = !outcome.route.empty() || parts.cluster.catalog()->services.contains(service);
+  const bool real =
+      !outcome.route.empty() || service == query::kService || parts.cluster.catalog()->services.contains(service);
   parts.call_metrics.record(real ? service : "", outcome, took, parts.env.loop.now());
 }
 
@@ -140,18 +143,10 @@ Result<CallRequest> take_call(Exchange& exchange, const Env& env) {
                      .wants_receipt = receipt.has_value()};
 }
 
-}  // namespace
-
-std::unexpected<Error> unknown_call() {
-  return fail(Code::not_found, "unknown_call", "no result was published under this id");
-}
-
-Result<> call_service(ApiParts& parts, Exchange& exchange) {
-  Result<CallRequest> call = take_call(exchange, parts.env);
+void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
   if (!call) {
     count_unstarted_call(parts, exchange.parameters[0], call.error());
-    exchange.respond(refuse_unstarted_call(parts, call.error()));
-    return {};
+    return exchange.respond(refuse_unstarted_call(parts, call.error()));
   }
   parts.calls.call(*std::move(call),
                    [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
@@ -166,6 +161,26 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
                      const Counts counts = counts_for(caller, service, outcome);
                      respond(render_outcome(std::move(outcome), took, counts));
                    });
+}
+
+}  // namespace
+
+std::unexpected<Error> unknown_call() {
+  return fail(Code::not_found, "unknown_call", "no result was published under this id");
+}
+
+Result<> call_service(ApiParts& parts, Exchange& exchange) {
+  if (exchange.parameters[0] == query::kService)
+    return fail(Code::not_found, "unknown_service", "queries go to {}", query::kRoute);
+  start_call(parts, exchange, take_call(exchange, parts.env));
+  return {};
+}
+
+Result<> call_query(ApiParts& parts, Exchange& exchange) {
+  exchange.parameters = {std::string(query::kService), ""};
+  Result<CallRequest> call = take_call(exchange, parts.env);
+  if (call) call->request.caller = query::spell_readable(exchange.caller.principal->rights);
+  start_call(parts, exchange, std::move(call));
   return {};
 }
 

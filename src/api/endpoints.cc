@@ -7,6 +7,7 @@ namespace th {
 std::span<const Endpoint> endpoints() {
   static constexpr Endpoint kAll[] = {
       {"", "/services/{name}/{...}", Need::call, call_service, Query::taken},
+      {"POST", "/v1/query", Need::any_token, call_query},
       {"GET", "/v1/calls/{id}", Need::any_token, get_call},
       {"DELETE", "/v1/calls/{id}", Need::any_token, erase_call},
       {"GET", "/v1/calls/{id}/receipt", Need::any_token, get_receipt},

@@ -76,7 +76,7 @@ void serve_backups(ApiParts& parts);
 // The number of a partition's group or of a result group.
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 
-Handler call_service, get_call, get_receipt;                                              // call_endpoints.cc
+Handler call_service, call_query, get_call, get_receipt;                                  // call_endpoints.cc
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
 Handler read_page;                                                                        // page_endpoints.cc

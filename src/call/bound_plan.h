@@ -12,7 +12,7 @@ namespace th {
 // What a call keeps from start to end: one artifact, one route and one version of the catalog. Immutable.
 struct CallScope {
   std::shared_ptr<const Catalog> catalog;
-  const ServiceVersion* version = nullptr;  // In `catalog`.
+  const ServiceVersion* version = nullptr;  // In `catalog`, unless the call is a query.
   std::shared_ptr<const Program> program;
   std::uint32_t route = 0;
   FlowId flow;

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "call/bound_plan.h"
+#include "query/query.h"
 
 namespace th {
 namespace {
@@ -209,6 +210,7 @@ void Calls::move_reads(GroupId group) {
 // The coordinator looks again. Here all calls of a principal that match no route, as far as this node knows, are one
 // flow.
 std::pair<FlowId, std::string> Calls::find_route(const CallRequest& call) const {
+  if (call.service == query::kService) return {flow_of(call.principal, call.service, 0), std::string(query::kRoute)};
   const auto& services = cluster_.catalog()->services;
   const auto service = services.find(call.service);
   if (const auto program =

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/log.h"
 #include "catalog/restore.h"
+#include "query/query.h"
 
 namespace th {
 namespace {
@@ -38,6 +39,7 @@ void Execution::resolve(bool catalog_is_fresh) {
     return refuse({Code::unavailable, "restoring", "the call arrived before the restore had finished"});
   }
   const std::string& name = setup_.call.request.service;
+  if (name == query::kService) return begin(std::string(query::kRoute), 0, {});
   const auto service = scope_.catalog->services.find(name);
   const bool unknown = service == scope_.catalog->services.end();
   // During a switch, another coordinator may have run the next version already.
@@ -64,10 +66,15 @@ void Execution::match(std::shared_ptr<const Program> program) {
   const auto number = match_route(scope_.program->manifest(), call.request.method, call.request.path);
   if (!number) return refuse(number.error());
   const abi::Route& route = scope_.program->manifest().routes[*number];
-  outcome_.route = route.method + ' ' + route.path;
-  scope_.route = *number;
-  scope_.flow = flow_of(call.principal, call.service, *number);
-  scope_.budget = grant_budget(route.budget, env_.limits);
+  begin(route.method + ' ' + route.path, *number, route.budget);
+}
+
+void Execution::begin(std::string route, std::uint32_t number, const abi::Budget& asked) {
+  const CallRequest& call = setup_.call.request;
+  outcome_.route = std::move(route);
+  scope_.route = number;
+  scope_.flow = flow_of(call.principal, call.service, number);
+  scope_.budget = grant_budget(asked, env_.limits);
   scope_.wants_receipt = call.wants_receipt;
   run_handler();
 }
@@ -83,7 +90,9 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
+      handled.next = bind(setup_.call.request.service == query::kService
+                              ? prepare_query()
+                              : scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
     }
     return handled;
   };
@@ -93,6 +102,15 @@ void Execution::run_handler() {
     key_free_at_ = handled.looked_at;
     follow(std::move(handled.next));
   });
+}
+
+// While the handler runs, the loop thread does not look at the scope's version or program.
+Result<abi::Decision> Execution::prepare_query() {
+  query::Prepared prepared = TH_TRY(query::prepare(setup_.call.request.request, *scope_.catalog));
+  query_version_ = std::move(prepared.version);
+  scope_.version = &query_version_;
+  scope_.program = std::move(prepared.program);
+  return std::move(prepared.plan);
 }
 
 // A leader that is new or deposed may still have a result that was erased or has expired.

@@ -64,7 +64,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   void resolve(bool catalog_is_fresh);
   void match(std::shared_ptr<const Program> program);
+  void begin(std::string route, std::uint32_t number, const abi::Budget& asked);
   void run_handler();
+  Result<abi::Decision> prepare_query();
   void replay();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
@@ -104,6 +106,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Setup setup_;
   Fn<void(CallOutcome)> done_;  // Null once the call has ended.
   CallScope scope_;
+  ServiceVersion query_version_;
   CallOutcome outcome_;
   std::optional<LogIndex> key_free_at_;
   const char* doing_ = "loading the service";

@@ -1,4 +1,4 @@
-th_module(cli DEPS th_fake th_os th_node pg_query z zstd)
+th_module(cli DEPS th_fake th_os th_node z zstd)
 th_fuzzer(follow th_cli)
 th_fuzzer(where th_cli)
 

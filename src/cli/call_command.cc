@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <simdjson.h>
 
 #include <algorithm>
 #include <set>
@@ -104,26 +105,15 @@ bool may_want_get(const HttpResponse& response) {
   return refusal.reason == "unknown_route" || refusal.code == Code::key_reused;
 }
 
-Result<> call(const CallOptions& options) {
-  const std::string route = absl::StrReplaceAll(absl::StripPrefix(options.route, "/"), {{" ", "%20"}, {"#", "%23"}});
-  HttpRequest request{
-      options.method.empty() ? "POST" : options.method,
-      "/services/" + route,
-      {{"content-type", "application/json"}, {"idempotency-key", options.key.empty() ? make_secret() : options.key}},
-      options.body};
-  if (printable(options.route + options.key + options.method) != options.route + options.key + options.method) {
-    return fail(Code::bad_request, "usage", "the route, key and method cannot hold control characters");
-  }
-  // A proxy may decode or tidy such a path, which a node can see only by this header.
-  if (const std::string path = request.target.substr(0, request.target.find('?'));
-      path.contains('%') || path.contains("//") || path.contains("/."))
-    request.headers.emplace_back("tallyhost-path", path.size() <= kLongestRepeatedPath ? path : to_hex(sha256(path)));
+Result<> send_call(const CallOptions& options, HttpRequest request) {
+  request.headers.emplace_back("content-type", "application/json");
+  request.headers.emplace_back("idempotency-key", options.key.empty() ? make_secret() : options.key);
   if (options.explain) request.headers.emplace_back("tallyhost-receipt", "full");
   if (options.deadline_ms != 0)
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
   Client client = TH_TRY(Client::open(options.client));
   HttpResponse response = TH_TRY(call_until_final(client, request));
-  if (options.method.empty() && may_want_get(response)) {
+  if (!options.route.empty() && options.method.empty() && may_want_get(response)) {
     request.method = "GET";
     response = TH_TRY(call_until_final(client, request));
   }
@@ -138,6 +128,26 @@ Result<> call(const CallOptions& options) {
   if (response.status >= 400)
     return fail(Code::failed, "status", "the service answered with status {}", response.status);
   return {};
+}
+
+Result<> call(const CallOptions& options) {
+  const std::string route = absl::StrReplaceAll(absl::StripPrefix(options.route, "/"), {{" ", "%20"}, {"#", "%23"}});
+  HttpRequest request{options.method.empty() ? "POST" : options.method, "/services/" + route, {}, options.body};
+  if (printable(options.route + options.key + options.method) != options.route + options.key + options.method) {
+    return fail(Code::bad_request, "usage", "the route, key and method cannot hold control characters");
+  }
+  // A proxy may decode or tidy such a path, which a node can see only by this header.
+  if (const std::string path = request.target.substr(0, request.target.find('?'));
+      path.contains('%') || path.contains("//") || path.contains("/."))
+    request.headers.emplace_back("tallyhost-path", path.size() <= kLongestRepeatedPath ? path : to_hex(sha256(path)));
+  return send_call(options, std::move(request));
+}
+
+Result<> query(const CallOptions& options) {
+  if (printable(options.key) != options.key)
+    return fail(Code::bad_request, "usage", "the key cannot hold control characters");
+  if (!simdjson::validate_utf8(options.body)) return fail(Code::bad_request, "usage", "the SQL is not UTF-8");
+  return send_call(options, {"POST", "/v1/query", {}, Json{{"sql", options.body}}.dump()});
 }
 
 Result<> receipt(const CallOptions& options) { return print_receipt(options.client, options.id); }
@@ -156,9 +166,13 @@ void add_call_command(CLI::App& app) {
   command.add_option("SERVICE/ROUTE", options->route, "Such as risk/summary")->required();
   command.add_option("BODY", options->body, "The request's body");
   command.add_option("--method", options->method, "Default: POST if the route takes it, or else GET");
-  command.add_option("--key", options->key, "The Idempotency-Key (default: a new one)")->check(not_empty());
-  command.add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
-  command.add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
+  CLI::App& asking = add_action(app, "query", "Ask a question in SQL, and print its answer", options, query);
+  asking.add_option("SQL", options->body, "One SELECT with aggregates over one table")->required();
+  for (CLI::App* const each : {&command, &asking}) {
+    each->add_option("--key", options->key, "The Idempotency-Key (default: a new one)")->check(not_empty());
+    each->add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
+    each->add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
+  }
   add_action(app, "receipt", "Show the slowest partitions of a call that kept its receipt", options, receipt)
       .add_option("ID", options->id, "Its Tallyhost-Call-Id")
       ->required();

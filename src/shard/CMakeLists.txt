@@ -1,4 +1,4 @@
-th_module(shard DEPS th_deploy th_partial TEST_DEPS th_fake)
+th_module(shard DEPS th_deploy th_partial th_query TEST_DEPS th_fake)
 
 set(guest ${CMAKE_CURRENT_BINARY_DIR}/sales)
 th_service(sales testdata/sales.cpp ${CMAKE_CURRENT_BINARY_DIR})

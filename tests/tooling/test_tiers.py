@@ -54,6 +54,7 @@ ROOMS = {
     "shard": ["run", "tree", "host"],
     "os": ["disk", "loop", "net", "http", "store", "process"],
     "cluster": ["routing", "membership", "placement", "status"],
+    "query": ["sql", "run", "plan"],
     "ingest": ["formats", "proposal", "read", "write", "sources"],
 }
 

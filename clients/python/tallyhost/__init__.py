@@ -29,6 +29,7 @@ Row = Mapping[str, Any]
 _WRITE_TIMEOUT_S = 35.0
 _DEPLOY_TIMEOUT_S = 180.0
 _GRACE_S = 1.0  # Beyond a call's deadline, after which its node counts as gone.
+_PATHS_OF_CALLS = ("/services/", "/v1/query")
 _LONGEST_REPEATED_PATH = 4096  # A longer one would count twice towards the limit on the head of a request.
 _LARGE_BODY_BYTES = 1 << 20
 _SENT_AT_ONCE_BYTES = 1 << 16  # A timeout covers one such part, so a slow line is not taken for silence.
@@ -128,6 +129,10 @@ def _encode(value: object) -> bytes:
 
     text = json.dumps(value, default=spell, allow_nan=False, separators=(",", ":"))
     return text.replace(f'"{mark}', "").replace(f'{mark}"', "").encode()
+
+
+def _call_headers(deadline_ms: int, receipt: bool) -> dict[str, str]:
+    return {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
 
 
 def _spell_key(key: object) -> object:
@@ -314,7 +319,7 @@ class Client:
         receipt: bool = False,
     ) -> Answer:
         """Calls a route such as "risk/summary". A body other than bytes is sent as JSON."""
-        headers = {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
+        headers = _call_headers(deadline_ms, receipt)
         route = route.replace("#", "%23")  # A proxy may drop what follows it.
         path = f"/services/{route}".partition("?")[0]
         # A proxy may decode or tidy such a path, which a node can see only by this header.
@@ -323,6 +328,11 @@ class Client:
             headers["Tallyhost-Path"] = path if short else hashlib.sha256(path.encode()).hexdigest()
         timeout_s = deadline_ms / 1000 + _GRACE_S
         return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
+
+    def query(self, sql: str, *, key: str | None = None, deadline_ms: int = 800, receipt: bool = False) -> Answer:
+        """Asks a question in SQL. It is a call, whose `json()["rows"]` has a dictionary for each row."""
+        headers, timeout_s = _call_headers(deadline_ms, receipt), deadline_ms / 1000 + _GRACE_S
+        return self._request("POST", "/v1/query", None, {"sql": sql}, _key_or_new(key), headers, timeout_s)
 
     def result(self, call_id: str, *, deadline_ms: int | None = None) -> Answer:
         """A large result on a slow link may need more than the node's default deadline."""
@@ -476,7 +486,7 @@ class Client:
                 cause = f"{answer.status} {answer.body[:300]!r}"
                 asked_s = _asked_wait_s(answer)
             except Refused as refusal:
-                if not was_open or _settles(answer, method, path.startswith("/services/")):
+                if not was_open or _settles(answer, method, path.startswith(_PATHS_OF_CALLS)):
                     raise
                 cause = repr(refusal)
                 self.close()  # A balancer then picks another node.

@@ -1,25 +1,18 @@
 #include "cli/export/where.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
-
-#include <nlohmann/json.hpp>
-
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cells.h"
 #include "ingest/formats/column_names.h"
+#include "query/sql/syntax.h"
 
 namespace th::exports {
 namespace {
 
-using Tree = nlohmann::json;
 using abi::Compare;
+using query::Literal;
+using query::Syntax;
+using Form = Syntax::Kind;
 using Kind = ConditionStep::Kind;
-
-constexpr std::string_view kOpening = "select where ";
-// The parser's printer recurses once for each operator of a chain such as 1+1+1, with no bound of its own.
-constexpr std::size_t kMostOperatorBytes = 12'000;
-constexpr std::size_t kMostTextBytes = 100_KiB;
 
 template <class... Arguments>
 std::unexpected<Error> refuse(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
@@ -33,109 +26,122 @@ std::unexpected<Error> beyond(std::string_view what) {
       what);
 }
 
-// A node is an object with one field, whose name is its type.
-std::string describe(const Tree& node) {
-  const std::map<std::string, const char*> names{{"FuncCall", "a function"},
-                                                 {"SQLValueFunction", "a function"},
-                                                 {"SubLink", "a subquery"},
-                                                 {"A_Expr", "arithmetic"},
-                                                 {"ColumnRef", "a column in that place"},
-                                                 {"A_Const", "a constant in that place"},
-                                                 {"TypeCast", "this cast"},
-                                                 {"CaseExpr", "CASE"},
-                                                 {"BooleanTest", "IS TRUE or IS FALSE"}};
-  const auto name = names.find(node.begin().key());
-  return name != names.end() ? name->second : node.begin().key();
+std::unexpected<Error> beyond(const Syntax& node) {
+  const std::map<Form, const char*> names{{Form::column, "a column in that place"},
+                                          {Form::literal, "a constant in that place"},
+                                          {Form::word, "a constant in that place"},
+                                          {Form::function, "a function"},
+                                          {Form::cast, "this cast"},
+                                          {Form::sign, "arithmetic"},
+                                          {Form::like, "LIKE"},
+                                          {Form::is_true, "IS TRUE or IS FALSE"},
+                                          {Form::is_distinct, "IS DISTINCT FROM"},
+                                          {Form::choice, "CASE"},
+                                          {Form::choice_by, "CASE"}};
+  return beyond(names.contains(node.kind) ? names.at(node.kind) : "a condition in that place");
 }
 
 class Translator {
  public:
-  Translator(std::string_view statement, const Schema& schema, const ReadOptions& options)
-      : statement_(statement), schema_(schema), names_(schema), cells_(options) {}
+  Translator(const query::Lifted& text, const Schema& schema, const ReadOptions& options)
+      : text_(text), schema_(schema), names_(schema), cells_(options) {}
 
   Condition finish() && { return std::move(steps_); }
 
   // A NOT moves down to the tests, which keeps SQL's meaning for nulls.
-  Result<> add(const Tree& node, bool negated) {
-    if (++visited_ > 4 * kMostConditionTests) return too_long();
-    if (node.contains("BoolExpr")) return add_joined(node.at("BoolExpr"), negated);
-    if (node.contains("A_Expr")) return add_comparison(node.at("A_Expr"), negated);
-    if (node.contains("NullTest")) {
-      const Tree& test = node.at("NullTest");
-      const bool wants_null = (test.at("nulltesttype") == "IS_NULL") != negated;
-      return push({Kind::test, TH_TRY(column(test.at("arg"))), wants_null ? Compare::is_null : Compare::not_null});
+  Result<> add(const Syntax& node, bool negated) {
+    const std::span<const Syntax> args = node.args;
+    switch (node.kind) {
+      case Form::negation:
+        return add(args[0], !negated);
+      case Form::all:
+      case Form::any:
+        return add_joined(args, (node.kind == Form::all) != negated ? Kind::all : Kind::any, negated);
+      case Form::sign:
+        return add_comparison(node.name, args, negated);
+      case Form::in:
+        return add_test(args[0], Compare::in, args.subspan(1), negated);
+      case Form::between:
+        TH_TRY(add_test(args[0], Compare::ge, args.subspan(1, 1), negated));
+        TH_TRY(add_test(args[0], Compare::le, args.last(1), negated));
+        return push({negated ? Kind::any : Kind::all});
+      case Form::is_null:
+        return push({Kind::test, TH_TRY(column(args[0])), negated ? Compare::not_null : Compare::is_null});
+      default: {
+        const std::uint32_t position = TH_TRY(column(node));
+        if (schema_.columns[position].type != ColumnType::boolean) return beyond(node);
+        return push({Kind::test, position, Compare::eq, std::vector<std::int64_t>{1}, negated});
+      }
     }
-    const std::uint32_t position = TH_TRY(column(node));
-    if (schema_.columns[position].type != ColumnType::boolean) return beyond(describe(node));
-    return push({Kind::test, position, Compare::eq, std::vector<std::int64_t>{1}, negated});
   }
 
  private:
-  static std::unexpected<Error> too_long() { return refuse("it may have up to {} comparisons", kMostConditionTests); }
-
   Result<> push(ConditionStep step) {
-    if (steps_.size() + 1 == 2 * kMostConditionTests) return too_long();
+    if (steps_.size() + 1 == 2 * kMostConditionTests)
+      return refuse("it may have up to {} comparisons", kMostConditionTests);
     steps_.push_back(std::move(step));
     return {};
   }
 
-  Result<> add_joined(const Tree& joined, bool negated) {
-    const Tree& terms = joined.at("args");
-    if (joined.at("boolop") == "NOT_EXPR") return add(terms.at(0), !negated);
-    for (const Tree& term : terms) {
+  Result<> add_joined(std::span<const Syntax> terms, Kind joint, bool negated) {
+    for (const Syntax& term : terms) {
       TH_TRY(add(term, negated));
-      if (&term != &terms.front())
-        TH_TRY(push({(joined.at("boolop") == "AND_EXPR") != negated ? Kind::all : Kind::any}));
+      if (&term != &terms.front()) TH_TRY(push({joint}));
     }
     return {};
   }
 
-  Result<> add_comparison(const Tree& comparison, bool negated) {
-    const std::string kind = comparison.at("kind");
-    const std::string sign = comparison.at("name").back().at("String").at("sval");
-    if (!comparison.contains("lexpr")) return beyond("arithmetic");
-    const Tree& left = comparison.at("lexpr");
-    const Tree& right = comparison.at("rexpr");
-    if (kind == "AEXPR_IN" || kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") {
-      const std::span<const Tree> items = right.at("List").at("items").get_ref<const Tree::array_t&>();
-      if (kind == "AEXPR_IN") return add_test(left, Compare::in, items, negated != (sign == "<>"));
-      const bool outside = negated != (kind == "AEXPR_NOT_BETWEEN");
-      TH_TRY(add_test(left, Compare::ge, items.first(1), outside));
-      TH_TRY(add_test(left, Compare::le, items.last(1), outside));
-      return push({outside ? Kind::any : Kind::all});
-    }
-    if (kind != "AEXPR_OP") return beyond(kind.substr(kind.rfind('_') + 1));
+  Result<> add_comparison(const std::string& sign, std::span<const Syntax> sides, bool negated) {
+    if (sides.size() != 2) return beyond("arithmetic");
     using enum Compare;
     // With the column on the left, and on the right.
     const std::map<std::string, std::pair<Compare, Compare>> signs{{"=", {eq, eq}}, {"<>", {ne, ne}}, {"<", {lt, gt}},
                                                                    {">", {gt, lt}}, {"<=", {le, ge}}, {">=", {ge, le}}};
     if (!signs.contains(sign)) return beyond("the operator " + sign);
-    if (right.contains("ColumnRef")) return add_test(right, signs.at(sign).second, {&left, 1}, negated);
-    return add_test(left, signs.at(sign).first, {&right, 1}, negated);
+    if (sides[1].kind == Form::column) return add_test(sides[1], signs.at(sign).second, sides.first(1), negated);
+    return add_test(sides[0], signs.at(sign).first, sides.last(1), negated);
   }
 
-  Result<> add_test(const Tree& subject, Compare compare, std::span<const Tree> constants, bool negated) {
+  Result<> add_test(const Syntax& subject, Compare compare, std::span<const Syntax> constants, bool negated) {
     const std::uint32_t position = TH_TRY(column(subject));
     const Column& tested = schema_.columns[position];
+    std::vector<Literal> literals;
+    for (const Syntax& node : constants) TH_TRY(append_literals(tested, node, literals));
+    if (compare != Compare::in && literals.size() != 1) return beyond("a list in that place");
     abi::Values list =
-        TH_TRY(tested.type == ColumnType::string    ? values<std::string, std::string_view>(tested, constants)
-               : tested.type == ColumnType::float64 ? values<double>(tested, constants)
-                                                    : values<std::int64_t>(tested, constants));
+        TH_TRY(tested.type == ColumnType::string    ? values<std::string, std::string_view>(tested, literals)
+               : tested.type == ColumnType::float64 ? values<double>(tested, literals)
+                                                    : values<std::int64_t>(tested, literals));
     return push({Kind::test, position, compare, std::move(list), negated});
   }
 
+  Result<> append_literals(const Column& tested, const Syntax& node, std::vector<Literal>& literals) const {
+    if (node.kind == Form::word && node.name == "null")
+      return refuse("no row passes a comparison with NULL; use IS NULL");
+    if (node.kind == Form::word) {
+      literals.push_back({false, node.name});
+      return {};
+    }
+    const bool is_negative = node.kind == Form::sign && node.name == "-" && node.args.size() == 1;
+    // As in DATE '2026-01-31'. Any other cast could change the value.
+    const bool is_typed = node.kind == Form::cast && tested.type == ColumnType::timestamp && node.args.size() == 1;
+    const Syntax& bare = is_negative || is_typed ? node.args[0] : node;
+    if (bare.kind != Form::literal) return beyond(is_negative ? node : bare);
+    for (Literal literal : text_.literals_of(bare.number)) {
+      const bool keeps_time =
+          node.name.starts_with("timestamp") || (node.name == "date" && !literal.text.contains(':'));
+      if ((is_typed && !keeps_time) || (is_negative && literal.is_text)) return beyond(node);
+      if (is_negative) literal.text.insert(0, 1, '-');
+      literals.push_back(std::move(literal));
+    }
+    return {};
+  }
+
   template <class Kept, class Read = Kept>
-  Result<abi::Values> values(const Column& tested, std::span<const Tree> constants) {
+  Result<abi::Values> values(const Column& tested, std::span<const Literal> literals) {
     std::vector<Kept> list;
-    for (const Tree& node : constants) {
-      // As in DATE '2026-01-31'. Any other cast could change the value.
-      const bool is_typed = tested.type == ColumnType::timestamp && node.contains("TypeCast");
-      const Tree& bare = is_typed ? node.at("TypeCast").at("arg") : node;
-      if (!bare.contains("A_Const")) return beyond(describe(bare));
-      const Tree& constant = bare.at("A_Const");
-      const std::string text = TH_TRY(text_of(constant));
-      if (is_typed && !keeps_time(node.at("TypeCast").at("typeName"), text)) return beyond(describe(node));
-      if (tested.type == ColumnType::string && !constant.contains("sval"))
+    for (const auto& [is_text, text] : literals) {
+      if (tested.type == ColumnType::string && !is_text)
         return refuse("{} is a string, so put {} in single quotes", tested.name, text);
       const Result<Value> value = cells_.read_number(tested, text);
       if (!value) return refuse("for {}, {}", tested.name, value.error().detail);
@@ -144,61 +150,31 @@ class Translator {
     return list;
   }
 
-  static bool keeps_time(const Tree& type, std::string_view text) {
-    const std::string name = type.at("names").back().at("String").at("sval");
-    return !type.contains("typmods") && (name.starts_with("timestamp") || (name == "date" && !text.contains(':')));
+  Result<std::uint32_t> column(const Syntax& node) const {
+    if (node.kind != Form::column) return beyond(node);
+    if (!node.owner.empty()) return beyond("a name with a dot");
+    if (const std::optional<std::size_t> position = names_.find(node.name))
+      return static_cast<std::uint32_t>(*position);
+    return refuse("the table has no column {}; text goes in single quotes", quoted_text(node.name));
   }
 
-  Result<std::string> text_of(const Tree& constant) const {
-    if (constant.contains("sval")) return constant.at("sval").value("sval", "");
-    if (constant.contains("fval")) return constant.at("fval").value("fval", "");
-    if (constant.contains("boolval")) return constant.at("boolval").value("boolval", false) ? "true" : "false";
-    if (constant.contains("isnull")) return refuse("no row passes a comparison with NULL; use IS NULL");
-    if (!constant.contains("ival")) return beyond("a string of bits");
-    if (constant.at("ival").contains("ival")) return constant.at("ival").at("ival").dump();
-    // This release of the parser prints no integer below 1, so that comes from the statement.
-    std::string_view rest = statement_.substr(constant.at("location").get<std::size_t>());
-    const bool negative = rest.starts_with('-');
-    if (negative) rest = trimmed(rest.substr(1));
-    const std::string_view digits = rest.substr(0, rest.find_first_not_of("0123456789"));
-    if (digits.empty()) return beyond("arithmetic");
-    return fmt::format("{}{}", negative ? "-" : "", digits);
-  }
-
-  Result<std::uint32_t> column(const Tree& node) const {
-    if (!node.contains("ColumnRef")) return beyond(describe(node));
-    const Tree& parts = node.at("ColumnRef").at("fields");
-    if (parts.size() != 1 || !parts[0].contains("String")) return beyond("a name with a dot or a star");
-    const std::string name = parts[0].at("String").at("sval");
-    if (const std::optional<std::size_t> position = names_.find(name)) return static_cast<std::uint32_t>(*position);
-    return refuse("the table has no column {}; text goes in single quotes", quoted_text(name));
-  }
-
-  std::string_view statement_;
+  const query::Lifted& text_;
   const Schema& schema_;
   ColumnNames names_;
   CellReader cells_;
   Condition steps_;
-  std::size_t visited_ = 0;
 };
 
 }  // namespace
 
 Result<Condition> parse_where(const std::string& text, const Schema& schema, const ReadOptions& options) {
-  const auto in_operator = [](char each) { return std::string_view("+-*/<>=~!@#%^&|`?:").contains(each); };
-  if (text.size() > kMostTextBytes || std::cmp_greater(std::ranges::count_if(text, in_operator), kMostOperatorBytes))
-    return refuse("it is too long");
-  const std::string statement = std::string(kOpening) + text;
-  const PgQueryParseResult parsed = pg_query_parse(statement.c_str());
-  const absl::Cleanup free_parsed = [&parsed] { pg_query_free_parse_result(parsed); };
-  if (parsed.error != nullptr) return refuse("{}", parsed.error->message);
-  const Tree tree = Tree::parse(parsed.parse_tree, nullptr, /*allow_exceptions=*/false);
-  if (tree.is_discarded()) return refuse("it is not UTF-8");
-  const Tree& select = tree.at("stmts").at(0).at("stmt").at("SelectStmt");
-  const std::size_t known = select.count("whereClause") + select.count("limitOption") + select.count("op");
-  if (tree.at("stmts").size() != 1 || select.size() != known) return beyond("anything after the condition");
-  Translator translator(statement, schema, options);
-  TH_TRY(translator.add(select.at("whereClause"), false));
+  const query::Statement statement = TH_TRY(query::parse("select where " + text));
+  const query::Select& select = *statement.select;
+  if (!select.where || !select.groups.empty() || select.having || !select.sorts.empty() || select.limit ||
+      select.offset)
+    return beyond("anything after the condition");
+  Translator translator(statement.text, schema, options);
+  TH_TRY(translator.add(*select.where, false));
   return std::move(translator).finish();
 }
 

@@ -10,27 +10,6 @@
 namespace th {
 namespace {
 
-using Digits = std::array<char, 32>;  // The shortest text of any double fits.
-
-template <class... Arguments>
-std::string_view spell(Digits& room, Arguments... arguments) {
-  return {room.data(), std::to_chars(room.begin(), room.end(), arguments...).ptr};
-}
-
-void append_decimal(std::string& out, std::int64_t unscaled, std::size_t scale) {
-  Digits room;
-  std::string_view digits = spell(room, unscaled);
-  if (scale > 0) {
-    if (unscaled < 0) out += '-';
-    digits.remove_prefix(unscaled < 0 ? 1 : 0);
-    const std::size_t whole = digits.size() - std::min(digits.size(), scale);
-    out.append(whole > 0 ? digits.substr(0, whole) : "0").push_back('.');
-    digits.remove_prefix(whole);
-    out.append(scale - digits.size(), '0');
-  }
-  out += digits;
-}
-
 // It has a point or an exponent, so that no reader takes it for an integer.
 void append_double(std::string& out, double number) {
   const std::size_t start = out.size();
@@ -54,6 +33,23 @@ bool needs_guard(std::string_view text) {
 }
 
 }  // namespace
+
+void append_decimal(std::string& out, __int128_t unscaled, std::size_t scale) {
+  std::array<char, 40> room;  // NOLINT(*-member-init): written before it is read
+  std::string_view digits(room.data(),
+                          unscaled == static_cast<std::int64_t>(unscaled)
+                              ? std::to_chars(room.begin(), room.end(), static_cast<std::int64_t>(unscaled)).ptr
+                              : fmt::format_to(room.data(), "{}", unscaled));
+  if (scale > 0) {
+    if (unscaled < 0) out += '-';
+    digits.remove_prefix(unscaled < 0 ? 1 : 0);
+    const std::size_t whole = digits.size() - std::min(digits.size(), scale);
+    out.append(whole > 0 ? digits.substr(0, whole) : "0").push_back('.');
+    digits.remove_prefix(whole);
+    out.append(scale - digits.size(), '0');
+  }
+  out += digits;
+}
 
 void append_json(std::string& out, const Column& column, const Value& value) {
   const auto* text = std::get_if<std::string_view>(&value);

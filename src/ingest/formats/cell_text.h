@@ -5,6 +5,7 @@
 // Values as text that reads back as the same value.
 namespace th {
 
+void append_decimal(std::string& out, __int128_t unscaled, std::size_t scale);
 void append_json(std::string& out, const Column& column, const Value& value);
 std::string cell_to_json(const Column& column, const Value& value);
 

@@ -7,6 +7,8 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/host/composite_run.h"
+#include "shard/run/find_program.h"
 #include "shard/run/stage_run.h"
 
 namespace th {
@@ -129,7 +131,7 @@ void ShardHost::load_program(Accepted accepted) {
   if (!job) return reply(accepted.coordinator, {.id = accepted.order.id, .partial = std::unexpected(job.error())});
   accepted.job = *std::move(job);
   const Digest native = accepted.job.native;
-  if (auto program = artifacts_.find(native)) return run(std::move(accepted), std::move(program));
+  if (auto program = find_program(artifacts_, accepted.job)) return run(std::move(accepted), std::move(program));
 
   TH_PROBE("order_met_cold_artifact");
   const NodeId source = accepted.coordinator;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/metrics.h"
+#include "shard/run/find_program.h"
 
 namespace th::slices {
 namespace {
@@ -78,7 +79,7 @@ std::vector<Recipe> Keeper::recipes() const {
 void Keeper::build(std::vector<Recipe> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done) {
   std::vector<Slicer::Loaded> loaded;
   for (Recipe& recipe : recipes) {
-    if (auto program = artifacts_.find(recipe.job.native)) loaded.push_back({std::move(recipe), std::move(program)});
+    if (auto program = find_program(artifacts_, recipe.job)) loaded.push_back({std::move(recipe), std::move(program)});
   }
   loaded.empty() ? done() : slicer_.build(std::move(loaded), std::move(partitions), pace, std::move(done));
 }
@@ -148,7 +149,7 @@ void Keeper::prepare_successor(const Digest& live, const Digest& next, Task done
 }
 
 void Keeper::start_round() {
-  const auto lacks_artifact = [this](const Recipe& recipe) { return artifacts_.find(recipe.job.native) == nullptr; };
+  const auto lacks_artifact = [this](const Recipe& recipe) { return find_program(artifacts_, recipe.job) == nullptr; };
   shelf_.families.unseat_if(lacks_artifact);
   awaits_artifacts_ =
       env_.loop.now() < started_ + env_.limits.slicing_patience && std::ranges::any_of(inherited_, lacks_artifact);

@@ -1,0 +1,368 @@
+#include "query/plan/binder.h"
+
+#include <absl/strings/match.h>
+
+#include <set>
+
+#include "base/contains.h"
+#include "ingest/formats/bad_input.h"
+#include "ingest/formats/column_names.h"
+#include "query/plan/functions.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using Form = Syntax::Kind;
+using Names = std::initializer_list<std::string_view>;
+
+constexpr std::size_t kMostItems = 256;  // Of each list of a statement.
+constexpr std::size_t kMostDistinct = 16;
+// Each use of an alias reads its expression again, with its lists. This many nodes and literals take about 20 ms.
+constexpr std::size_t kMostVisits = 400'000;
+constexpr std::size_t kVisitsOfANode = 50;
+
+class Binder {
+ public:
+  Binder(const Statement& statement, const Schema& schema, std::int64_t now_us)
+      : text_(statement.text), select_(*statement.select), schema_(schema), names_(schema), now_us_(now_us) {}
+
+  Result<Bound> run() && {
+    if (select_.items.empty() ||
+        std::max({select_.items.size(), select_.groups.size(), select_.sorts.size()}) > kMostItems)
+      return bad_sql("SELECT takes 1 to {0} expressions, and GROUP BY and ORDER BY up to {0}", kMostItems);
+    if (select_.where) bound_.where = TH_TRY(terms_.condition(TH_TRY(bind(*select_.where, of_rows("WHERE"))), "WHERE"));
+    TH_TRY(bind_keys());
+    TH_TRY(bind_outputs());
+    GroupPlan& groups = bound_.groups;
+    const Place after{.aliases = select_.items.size(), .prefers_keys = true};
+    if (select_.having)
+      groups.having = TH_TRY(grouped(TH_TRY(terms_.condition(TH_TRY(bind(*select_.having, after)), "HAVING"))));
+    for (const auto& [value, descending, nulls_first] : select_.sorts) {
+      std::optional<std::size_t> item = TH_TRY(ordinal(value, "ORDER BY"));
+      if (!item && value.kind == Form::column) item = find_alias(value, select_.items.size());
+      const TermId term = item ? groups.outputs[*item].term : TH_TRY(grouped(TH_TRY(bind(value, after))));
+      groups.sorts.push_back({term, descending, nulls_first});
+    }
+    groups.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
+    groups.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
+    if (bound_.keys.empty() && bound_.aggregates.empty()) return lists_rows();
+    return std::move(bound_);
+  }
+
+ private:
+  // Where an expression stands.
+  struct Place {
+    std::string_view clause;    // Set where no aggregate may stand.
+    std::size_t aliases = 0;    // How many items it may name.
+    bool prefers_keys = false;  // Then a name is a column's only if that is a key, or no alias has it.
+  };
+
+  Place of_rows(std::string_view clause) const { return {clause, select_.items.size()}; }
+
+  static std::unexpected<Error> lists_rows() {
+    return unsupported("a SELECT of rows, without an aggregate or GROUP BY (export gives rows),");
+  }
+
+  Result<> bind_keys() {
+    if (select_.distinct && !select_.groups.empty()) return unsupported("DISTINCT together with GROUP BY");
+    const std::size_t count = select_.distinct ? select_.items.size() : select_.groups.size();
+    for (std::size_t at = 0; at < count; ++at) {
+      const std::string_view clause = select_.distinct ? "SELECT DISTINCT" : "GROUP BY";
+      const std::optional<std::size_t> item = select_.distinct ? at : TH_TRY(ordinal(select_.groups[at], clause));
+      const TermId key =
+          TH_TRY(item ? bind(select_.items[*item].value, {clause, *item}) : bind(select_.groups[at], of_rows(clause)));
+      if (!contains(bound_.keys, key)) bound_.keys.push_back(TH_TRY(storable(key)));
+    }
+    return {};
+  }
+
+  Result<> bind_outputs() {
+    std::set<std::string> names;
+    for (std::size_t at = 0; const auto& [value, alias] : select_.items) {
+      const TermId term = TH_TRY(grouped(TH_TRY(bind(value, {.aliases = at++}))));
+      std::string name = alias.empty() ? name_for(value).value_or(fmt::format("column{}", at)) : alias;
+      if (!names.insert(name).second) return bad_sql("two columns are named {}; name one with AS", quoted_text(name));
+      bound_.groups.outputs.push_back({std::move(name), term});
+    }
+    return {};
+  }
+
+  // Such as amount, sum(amount) and count(*).
+  std::optional<std::string> name_for(const Syntax& value) const {
+    if (value.kind == Form::column) {
+      const std::optional<std::size_t> position = names_.find(value.name);
+      return position ? schema_.columns[*position].name : value.name;
+    }
+    if (value.kind != Form::function || value.filtered || value.args.size() > 1) return std::nullopt;
+    const std::optional<std::string> inner =
+        value.args.empty() ? value.name == "count" ? "*" : "" : name_for(value.args[0]);
+    if (!inner) return std::nullopt;
+    return fmt::format("{}({}{})", value.name, value.distinct ? "DISTINCT " : "", *inner);
+  }
+
+  Result<std::optional<std::size_t>> ordinal(const Syntax& value, std::string_view clause) {
+    if (value.kind != Form::literal) return std::nullopt;
+    const Result<std::int64_t> number =
+        whole_number(terms_, TH_TRY(bind(value, {})), std::ssize(select_.items), clause);
+    if (number.value_or(0) > 0) return *number - 1;
+    return bad_sql("a constant in {} must be the number of a column, from 1 to {}", clause, select_.items.size());
+  }
+
+  Result<std::optional<std::uint64_t>> count_at(const std::optional<Syntax>& value, std::string_view clause) {
+    if (!value) return std::nullopt;
+    const TermId count = TH_TRY(bind(*value, {clause}));
+    if (terms_[count].op == Op::null) return std::nullopt;
+    return TH_TRY(whole_number(terms_, count, INT64_MAX, clause));
+  }
+
+  Result<TermId> storable(TermId id) const {
+    if (terms_.type(id).kind == Kind::interval) return unsupported("an interval that is not added to a time");
+    return id;
+  }
+
+  Result<TermId> grouped(TermId id) {
+    if (contains(bound_.keys, id) || grouped_.contains(id)) return id;
+    const Term& term = terms_[id];
+    if (term.op == Op::input && bound_.keys.empty() && bound_.aggregates.empty() && select_.items.size() == 1)
+      return lists_rows();
+    if (term.op == Op::input) {
+      return bad_sql("the column {} must be in GROUP BY or in an aggregate, since a query lists no rows",
+                     schema_.columns[term.low.low].name);
+    }
+    for (const TermId arg : term.args) std::ignore = TH_TRY(grouped(arg));
+    grouped_.insert(id);
+    return storable(id);
+  }
+
+  Result<> visit(std::size_t cost) {
+    return (visits_ += cost) <= kMostVisits ? Result<>()
+                                            : bad_sql("it is too long, with its lists and aliases written out");
+  }
+
+  Result<TermId> bind(const Syntax& value, Place place) {
+    constexpr int kMostDepth = 200;
+    TH_TRY(visit(kVisitsOfANode));
+    if (depth_ == kMostDepth) return bad_sql("with its aliases written out, an expression may be {} deep", kMostDepth);
+    ++depth_;
+    Result<TermId> term = value.kind == Form::column     ? bind_name(value, place)
+                          : value.kind == Form::in       ? bind_in(value, place)
+                          : value.kind == Form::function ? bind_function(value, place)
+                                                         : bind_other(value, place);
+    --depth_;
+    return term;
+  }
+
+  Result<std::vector<TermId>> bind_all(std::span<const Syntax> values, Place place) {
+    std::vector<TermId> terms;
+    for (const Syntax& value : values) terms.push_back(TH_TRY(bind(value, place)));
+    return terms;
+  }
+
+  std::optional<std::size_t> find_alias(const Syntax& name, std::size_t among) const {
+    for (std::size_t at = 0; at < among && name.owner.empty(); ++at) {
+      if (absl::EqualsIgnoreCase(select_.items[at].alias, name.name)) return at;
+    }
+    return std::nullopt;
+  }
+
+  Result<TermId> bind_name(const Syntax& name, Place place) {
+    const std::string& table = select_.table_alias.empty() ? select_.table : select_.table_alias;
+    if (!name.owner.empty() && !absl::EqualsIgnoreCase(name.owner, table))
+      return bad_sql("the table in FROM is not called {}", quoted_text(name.owner));
+    const std::optional<std::size_t> alias = find_alias(name, place.aliases);
+    std::optional<std::size_t> position = names_.find(name.name);
+    // The names of files may differ in their underscores too, but here that is no reason to hide an alias.
+    if (position && alias && !absl::EqualsIgnoreCase(schema_.columns[*position].name, name.name)) position.reset();
+    if (position) {
+      const Column& column = schema_.columns[*position];
+      const TermId input = TH_TRY(terms_.add({.op = Op::input,
+                                              .type = type_of(column.type, column.scale),
+                                              .nullable = column.nullable,
+                                              .low = {static_cast<std::int64_t>(*position)}}));
+      if (!alias || !place.prefers_keys || contains(bound_.keys, input)) return input;
+    }
+    if (alias) return bind(select_.items[*alias].value, {place.clause, *alias});
+    return bad_sql("the table has no column {}; text goes in single quotes", quoted_text(name.name));
+  }
+
+  Result<TermId> bind_in(const Syntax& value, Place place) {
+    const TermId subject = TH_TRY(bind(value.args[0], place));
+    std::vector<Constant> items;
+    std::vector<TermId> others;
+    for (const Syntax& item : std::span(value.args).subspan(1)) {
+      for (const Literal& literal : text_.literals_of(item.kind == Form::literal ? item.number : 0)) {
+        TH_TRY(visit(1 + literal.text.size() / 64));
+        items.push_back(TH_TRY(constant_of(literal)));
+      }
+      if (item.kind == Form::literal) continue;
+      const TermId term = TH_TRY(bind(item, place));
+      std::optional<Constant> constant = terms_.constant_at(term);
+      constant ? items.push_back(*std::move(constant)) : others.push_back(term);
+    }
+    TermId any = TH_TRY(terms_.listed(subject, std::move(items)));
+    for (const TermId other : others)
+      any = TH_TRY(terms_.join(Op::any, any, TH_TRY(terms_.compare("=", subject, other))));
+    return any;
+  }
+
+  Result<TermId> bind_function(const Syntax& call, Place place) {
+    if (contains(Names{"count", "sum", "avg", "min", "max"}, call.name)) return bind_aggregate(call, place);
+    if (call.name == "coalesce" && call.args.size() == 2 && call.args[0].kind == Form::function &&
+        call.args[0].name == "sum" && call.args[1].kind == Form::literal) {
+      // Hosts can rank by a sum that is never null.
+      const Constant otherwise = TH_TRY(literal_at(call.args[1]));
+      if (otherwise.type == Type() && otherwise.value == 0) return bind_aggregate(call.args[0], place, OfNone::zero);
+    }
+    if (call.distinct || call.filtered) return unsupported("the aggregate " + call.name);
+    return call_function(terms_, call.name, TH_TRY(bind_all(call.args, place)), now_us_);
+  }
+
+  enum class OfNone : std::uint8_t { null, zero };
+
+  Result<TermId> bind_aggregate(const Syntax& call, Place place, OfNone sum_of_none = OfNone::null) {
+    if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
+    const std::vector<TermId> args = TH_TRY(bind_all(call.args, {"another aggregate", place.aliases}));
+    const std::size_t given = args.size() - (call.filtered ? 1 : 0);
+    if (given != 1 && (given != 0 || call.name != "count")) return bad_sql("{} takes one argument", call.name);
+    const TermId one = TH_TRY(terms_.integer(1));
+    TermId term = given == 0 ? one : TH_TRY(storable(args[0]));
+    const bool adds = call.name == "sum" || call.name == "avg";
+    if (adds) term = TH_TRY(terms_.number(term, call.name));
+    if (adds && call.distinct && terms_.type(term).kind == Kind::real) return unsupported("a sum of distinct floats");
+    TermId counted = call.distinct || terms_[term].nullable ? term : one;
+    if (call.filtered) {
+      const TermId null = TH_TRY(terms_.null());
+      if (call.name != "count") term = TH_TRY(terms_.choose(args.back(), term, null));
+      counted = TH_TRY(terms_.choose(args.back(), counted, null));
+    }
+    const auto count = [&] { return aggregate({Fold::count, counted, call.distinct}); };
+    if (call.name == "count") return count();
+    // Hosts have minimums and maximums only of integers.
+    if (!adds)
+      return aggregate({call.name == "min" ? Fold::min : Fold::max, term, terms_.type(term).kind == Kind::text});
+    const TermId sum = TH_TRY(aggregate({Fold::sum, term, call.distinct}));
+    const TermId value = call.name == "sum" ? sum : TH_TRY(terms_.arithmetic('/', sum, TH_TRY(count())));
+    if (sum_of_none == OfNone::zero || !may_lack_values(term)) return value;
+    const TermId has_values = TH_TRY(terms_.compare(">=", TH_TRY(count()), one));
+    return terms_.choose(has_values, value, TH_TRY(terms_.null()));
+  }
+
+  bool may_lack_values(TermId term) const { return terms_[term].nullable || bound_.keys.empty(); }
+
+  Result<TermId> aggregate(Bound::Aggregate wanted) {
+    std::vector<Bound::Aggregate>& all = bound_.aggregates;
+    if (!contains(all, wanted)) all.push_back(wanted);
+    if (std::cmp_greater(std::ranges::count(all, true, &Bound::Aggregate::distinct), kMostDistinct))
+      return bad_sql("it may have {} aggregates with DISTINCT, or of strings", kMostDistinct);
+    return terms_.add({.op = Op::aggregate,
+                       .type = wanted.fold == Fold::count ? Type() : terms_.type(wanted.term),
+                       .nullable = wanted.fold > Fold::sum && may_lack_values(wanted.term),
+                       .low = {std::ranges::find(all, wanted) - all.begin()}});
+  }
+
+  Result<Constant> literal_at(const Syntax& value) {
+    const std::span<const Literal> literals = text_.literals_of(value.number);
+    if (literals.size() != 1) return bad_sql("a list can only follow a value and IN");
+    TH_TRY(visit(literals[0].text.size() / 64));
+    return constant_of(literals[0]);
+  }
+
+  Result<TermId> bind_other(const Syntax& value, Place place) {
+    if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
+    if (value.kind == Form::word) return bind_word(value.name);
+    const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+    switch (value.kind) {
+      case Form::cast:
+        return value.owner.empty() ? cast(terms_, value.name, args) : interval_of(args[0], value.owner);
+      case Form::sign:
+        return bind_sign(value.name, args);
+      case Form::all:
+      case Form::any:
+        return join(value.kind == Form::all ? Op::all : Op::any, args);
+      case Form::negation:
+        return terms_.negate(args[0]);
+      case Form::between: {
+        const TermId from = TH_TRY(terms_.compare(">=", args[0], args[1]));
+        return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", args[0], args[2])));
+      }
+      case Form::like:
+        return like(terms_, args[0], args[1]);
+      case Form::is_null:
+        return terms_.is_null(args[0]);
+      case Form::is_true:
+        return is_true(TH_TRY(terms_.condition(args[0], "IS TRUE")));
+      case Form::is_distinct:
+        return is_distinct(args[0], args[1]);
+      case Form::choice:
+        return choose(std::nullopt, args);
+      default:
+        return choose(args[0], std::span(args).subspan(1));
+    }
+  }
+
+  Result<TermId> bind_word(const std::string& word) {
+    if (word == "null") return terms_.null();
+    if (word == "true" || word == "false") return terms_.constant({{Kind::boolean}, word == "true" ? 1 : 0});
+    return terms_.constant({{Kind::text}, 0, word});
+  }
+
+  Result<TermId> bind_sign(const std::string& sign, std::span<const TermId> args) {
+    if (args.size() == 1 && sign == "+") return terms_.number(args[0], sign);
+    if (args.size() == 1 && sign == "-") return terms_.arithmetic('-', TH_TRY(terms_.integer(0)), args[0]);
+    if (args.size() == 2 && contains(Names{"+", "-", "*", "/", "%"}, sign))
+      return terms_.arithmetic(sign[0], args[0], args[1]);
+    if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
+      return terms_.compare(sign, args[0], args[1]);
+    return unsupported("the operator " + sign);
+  }
+
+  // As in INTERVAL '7' DAY.
+  Result<TermId> interval_of(TermId count, const std::string& unit) {
+    const std::int64_t number =
+        TH_TRY(whole_number(terms_, TH_TRY(terms_.number(count, "INTERVAL")), INT32_MAX, "an interval"));
+    return terms_.constant(TH_TRY(read_as({{Kind::text}, 0, fmt::format("{} {}", number, unit)}, Kind::interval)));
+  }
+
+  Result<TermId> join(Op op, std::span<const TermId> args) {
+    TermId joined = args[0];
+    for (const TermId arg : args.subspan(1)) joined = TH_TRY(terms_.join(op, joined, arg));
+    return joined;
+  }
+
+  Result<TermId> is_true(TermId condition) { return terms_.coalesce(condition, TH_TRY(bind_word("false"))); }
+
+  Result<TermId> is_distinct(TermId a, TermId b) {
+    const TermId a_is_null = TH_TRY(terms_.is_null(a));
+    const TermId one_is_null = TH_TRY(terms_.compare("<>", a_is_null, TH_TRY(terms_.is_null(b))));
+    return terms_.coalesce(TH_TRY(terms_.compare("<>", a, b)), one_is_null);
+  }
+
+  Result<TermId> choose(std::optional<TermId> subject, std::span<const TermId> args) {
+    TermId result = args.back();
+    for (std::size_t end = args.size() - 1; end > 0; end -= 2) {
+      const TermId condition = subject ? TH_TRY(terms_.compare("=", *subject, args[end - 2])) : args[end - 2];
+      result = TH_TRY(terms_.choose(condition, args[end - 1], result));
+    }
+    return result;
+  }
+
+  const Lifted& text_;
+  const Select& select_;
+  const Schema& schema_;
+  const ColumnNames names_;
+  const std::int64_t now_us_;
+  Bound bound_;
+  Terms& terms_ = bound_.terms;
+  std::set<TermId> grouped_;
+  std::size_t visits_ = 0;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+Result<Bound> bind(const Statement& statement, const Schema& schema, std::int64_t now_us) {
+  return Binder(statement, schema, now_us).run();
+}
+
+}  // namespace th::query

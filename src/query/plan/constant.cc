@@ -1,0 +1,102 @@
+#include "query/plan/constant.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <map>
+
+#include "ingest/formats/bad_input.h"
+#include "ingest/formats/timestamps.h"
+#include "query/run/calendar.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+std::optional<Constant> read_exact(std::string_view text) {
+  const bool is_negative = text.starts_with('-');
+  text.remove_prefix(is_negative ? 1 : 0);
+  const std::size_t point = text.find('.');
+  const std::size_t digits = text.size() - (point != std::string_view::npos ? 1 : 0);
+  if (digits == 0 || digits > kMostDigits) return std::nullopt;
+  Int128 value = 0;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (at != point && (text[at] < '0' || text[at] > '9')) return std::nullopt;
+    if (at != point) value = 10 * value + (text[at] - '0');
+  }
+  return Constant{{Kind::exact, static_cast<std::uint8_t>(digits - std::min(point, digits))},
+                  is_negative ? -value : value};
+}
+
+Result<Constant> read_number(std::string_view text) {
+  if (std::optional<Constant> exact = read_exact(text)) return *std::move(exact);
+  double number = 0;
+  if (!absl::SimpleAtod({text.data(), text.size()}, &number) || !std::isfinite(number))
+    return bad_sql("{} is not a number that a float64 can hold", quoted_text(text));
+  return Constant{{Kind::real}, ordered(number)};
+}
+
+Result<Constant> read_time(std::string_view text) {
+  const Result<std::int64_t> time_us = parse_timestamp(trimmed(text), {.timezone = absl::UTCTimeZone()});
+  if (time_us) return Constant{{Kind::time}, *time_us};
+  return bad_sql(
+      "{} is not a time such as '2026-01-31' or '2026-01-31T12:00:00Z', with up to six digits after the point",
+      quoted_text(text));
+}
+
+// Such as '1 day 12 hours'.
+Result<Constant> read_interval(const std::string& text) {
+  // Ten thousand years fit, and no sum of them overflows.
+  constexpr std::int64_t kMostMonths = 120'000;
+  constexpr std::int64_t kMostUs = 31 * kMostMonths * kDayUs;
+  struct Unit {
+    std::int64_t us = 0;
+    std::int64_t months = 0;
+  };
+  const std::map<std::string, Unit> units{
+      {"microsecond", {1}}, {"millisecond", {1000}}, {"second", {kSecondUs}}, {"minute", {60 * kSecondUs}},
+      {"hour", {kHourUs}},  {"day", {kDayUs}},       {"week", {7 * kDayUs}},  {"month", {0, 1}},
+      {"quarter", {0, 3}},  {"year", {0, 12}}};
+  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(text), ' ', absl::SkipEmpty());
+  Int128 us = 0;
+  Int128 months = 0;
+  bool is_sound = !words.empty() && words.size() % 2 == 0;
+  for (std::size_t at = 0; is_sound && at < words.size(); at += 2) {
+    const auto unit = units.find(std::string(absl::StripSuffix(words[at + 1], "s")));
+    std::int64_t count = 0;
+    is_sound = unit != units.end() && absl::SimpleAtoi(words[at], &count);
+    if (!is_sound) break;
+    us += Int128{count} * unit->second.us;
+    months += Int128{count} * unit->second.months;
+    is_sound = std::max(us, -us) <= kMostUs && std::max(months, -months) <= kMostMonths;
+  }
+  if (!is_sound) return bad_sql("{} is not an interval of whole units, such as '1 day 12 hours'", quoted_text(text));
+  return Constant{.type = {Kind::interval}, .value = us, .months = static_cast<std::int64_t>(months)};
+}
+
+}  // namespace
+
+std::string_view name_of(Type type) {
+  constexpr std::array kNames{"a decimal", "a float", "a boolean",   "a string",
+                              "a time",    "a date",  "an interval", "NULL"};
+  return type == Type() ? "an integer" : kNames.at(std::to_underlying(type.kind));
+}
+
+Result<Constant> constant_of(const Literal& literal) {
+  return literal.is_text ? Constant{{Kind::text}, 0, literal.text} : read_number(literal.text);
+}
+
+Result<Constant> read_as(Constant constant, Kind kind) {
+  if (constant.type.kind != Kind::text || !constant.value || kind == Kind::text || kind == Kind::unknown)
+    return constant;
+  if (Type{kind}.is_number()) return read_number(constant.text);
+  if (Type{kind}.is_time()) return read_time(constant.text);
+  if (kind == Kind::interval) return read_interval(constant.text);
+  bool truth = false;
+  if (!absl::SimpleAtob(constant.text, &truth)) return bad_sql("{} is not true or false", quoted_text(constant.text));
+  return Constant{{Kind::boolean}, truth ? 1 : 0};
+}
+
+}  // namespace th::query

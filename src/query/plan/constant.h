@@ -1,0 +1,23 @@
+#pragma once
+
+#include "query/run/term.h"
+#include "query/sql/literals.h"
+
+namespace th::query {
+
+struct Constant {
+  Type type{Kind::unknown};
+  std::optional<Int128> value;  // Nothing is null. A text has zero.
+  std::string text;
+  std::int64_t months = 0;  // Of an interval, beside the microseconds.
+};
+
+std::string_view name_of(Type type);
+
+// A number is exact unless it has an exponent or too many digits.
+Result<Constant> constant_of(const Literal& literal);
+// A text stands for the kind of value that its place wants, as '2026-01-31' does beside a time. Any other constant
+// stays as it is. A time without an offset is in UTC.
+Result<Constant> read_as(Constant constant, Kind kind);
+
+}  // namespace th::query

@@ -1,0 +1,103 @@
+#include "query/plan/filters.h"
+
+#include <set>
+
+#include "rows/column/scan_spec.h"
+
+namespace th::query {
+namespace {
+
+using enum abi::Compare;
+using Filters = std::vector<abi::Filter>;
+
+abi::Values values_of(const Column& column, std::vector<std::int64_t> numbers) {
+  if (column.type != ColumnType::float64) return numbers;
+  std::vector<double> reals;
+  std::ranges::transform(numbers, std::back_inserter(reals), real_of);
+  return reals;
+}
+
+Filters range_filters(const Column& column, Int128 low, Int128 high) {
+  // A table has no infinity and no NaN.
+  const std::int64_t most =
+      column.type == ColumnType::float64 ? ordered(std::numeric_limits<double>::max()) : INT64_MAX;
+  const std::int64_t least = column.type == ColumnType::float64 ? -most : INT64_MIN;
+  const auto filter = [&](abi::Compare compare, Int128 value) {
+    return abi::Filter{column.name, compare, values_of(column, {static_cast<std::int64_t>(value)})};
+  };
+  if (std::max<Int128>(low, least) > std::min<Int128>(high, most)) return {{column.name, in}};
+  if (low == high) return {filter(eq, low)};
+  Filters filters;
+  if (low > least) filters.push_back(filter(ge, low));
+  if (high < most) filters.push_back(filter(le, high));
+  if (filters.empty()) filters.push_back({column.name, not_null});
+  return filters;
+}
+
+// Those that together say the same as the condition, or none.
+Filters filters_for(const Terms& terms, TermId condition, const Schema& schema) {
+  const bool is_negated = terms[condition].op == Op::negation;
+  const Term& test = terms[is_negated ? terms[condition].args[0] : condition];
+  const bool is_flipped = test.op == Op::less && terms[test.args[0]].op == Op::constant;
+  const Term& subject = test.args.empty() ? test : terms[test.args[is_flipped ? 1 : 0]];
+  if (subject.op != Op::input) return {};
+  const Column& column = schema.columns[subject.low.low];
+  if (test.op == Op::input) return range_filters(column, is_negated ? 0 : 1, is_negated ? 0 : 1);
+  if (test.op == Op::is_null) return {{column.name, is_negated ? not_null : is_null}};
+  if (test.op == Op::less) {
+    const Term& other = terms[test.args[is_flipped ? 0 : 1]];
+    if (other.op != Op::constant || other.type.kind != Kind::text) return {};
+    return {{column.name, is_flipped ? (is_negated ? le : gt) : (is_negated ? ge : lt), other.texts}};
+  }
+  Filters filters;
+  if (test.op == Op::within) filters = range_filters(column, test.low.value(), test.high.value());
+  if (test.op == Op::listed) {
+    filters.push_back({column.name, test.list.size() + test.texts.size() == 1 ? eq : in,
+                       test.texts.empty() ? values_of(column, test.list) : test.texts});
+  }
+  if (!is_negated) return filters;
+  if (filters.size() != 1 || filters[0].compare != eq) return {};
+  filters[0].compare = ne;
+  return filters;
+}
+
+}  // namespace
+
+std::vector<TermId> conjuncts_of(const Terms& terms, std::optional<TermId> condition) {
+  std::vector<TermId> conjuncts;
+  std::vector<TermId> unread;
+  if (condition) unread.push_back(*condition);
+  for (std::set<TermId> seen; !unread.empty();) {
+    const TermId id = unread.back();
+    unread.pop_back();
+    if (!seen.insert(id).second) continue;
+    const Term& term = terms[id];
+    term.op == Op::all ? void(unread.insert(unread.end(), term.args.rbegin(), term.args.rend()))
+                       : conjuncts.push_back(id);
+  }
+  return conjuncts;
+}
+
+Result<> push_filters(Bound& bound, const Schema& schema, abi::Plan& plan) {
+  const Column& key = *schema.find(schema.partition_by);
+  Filters& pushed = plan.filters.emplace_back();
+  for (const TermId condition : conjuncts_of(bound.terms, std::exchange(bound.where, {}))) {
+    const std::optional<Constant> constant = bound.terms.constant_at(condition);
+    if (constant && constant->value == 1) continue;
+    Filters filters = constant ? Filters{{key.name, in}} : filters_for(bound.terms, condition, schema);
+    if (filters.empty() || pushed.size() + filters.size() > kMaxFilters) {
+      bound.where = bound.where ? TH_TRY(bound.terms.join(Op::all, *bound.where, condition)) : condition;
+    } else if (abi::Filter& first = filters[0];
+               !plan.keys && first.column == key.name && (first.compare == eq || first.compare == in)) {
+      plan.keys = std::move(first.values);
+      if (key.type == ColumnType::string && plan.keys->index() == 0) plan.keys = std::vector<std::string>();
+    } else {
+      std::ranges::move(filters, std::back_inserter(pushed));
+    }
+  }
+  // So that the order in which they were written makes no other family of slices.
+  std::ranges::stable_sort(pushed, {}, &abi::Filter::column);
+  return {};
+}
+
+}  // namespace th::query

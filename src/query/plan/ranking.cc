@@ -1,0 +1,129 @@
+#include "query/plan/ranking.h"
+
+#include "base/contains.h"
+#include "query/plan/filters.h"
+
+namespace th::query {
+namespace {
+
+class Finder {
+ public:
+  explicit Finder(Bound& bound) : bound_(bound), terms_(bound.terms) {}
+
+  std::optional<abi::Ordering> run() {
+    if (bound_.keys.empty()) return std::nullopt;
+    const GroupPlan& groups = bound_.groups;
+    bool has_all_conditions = true;
+    for (const TermId condition : conjuncts_of(terms_, groups.having)) has_all_conditions &= add_condition(condition);
+    const bool is_limited = groups.limit < abi::kKeepAll && groups.limit + groups.offset < abi::kKeepAll / 2;
+    if (has_all_conditions && is_limited && !groups.sorts.empty() && set_score(groups.sorts[0]) &&
+        put_tie_breakers_first()) {
+      ordering_.keep = std::max(static_cast<std::uint32_t>(groups.limit + groups.offset), 1U);
+      return ordering_;
+    }
+    if (ordering_.conditions.empty()) return std::nullopt;
+    const std::uint32_t any = ordering_.conditions[0].column;
+    return abi::Ordering{.first = any, .second = any, .conditions = ordering_.conditions};
+  }
+
+ private:
+  // The aggregate, if the term is one that hosts keep as one integer for each group.
+  std::optional<std::uint32_t> column_of(TermId id) const {
+    const Term& term = terms_[id];
+    if (term.op != Op::aggregate) return std::nullopt;
+    const Bound::Aggregate& aggregate = bound_.aggregates[term.low.low];
+    if (aggregate.distinct || (aggregate.fold == Fold::sum && term.type.kind == Kind::real)) return std::nullopt;
+    return static_cast<std::uint32_t>(term.low.low);
+  }
+
+  bool add_condition(TermId id) {
+    constexpr std::size_t kMostConditions = 16;
+    const Term& test = terms_[id];
+    const std::optional<std::uint32_t> column = test.op == Op::within ? column_of(test.args[0]) : std::nullopt;
+    const bool has_low = test.low.value() > -kUnbounded;
+    const bool has_high = test.high.value() < kUnbounded;
+    if (!column || (has_low && test.low.carry != 0) || (has_high && test.high.carry != 0) || (!has_low && !has_high) ||
+        ordering_.conditions.size() >= kMostConditions)
+      return false;
+    if (has_low) ordering_.conditions.push_back({*column, abi::Compare::ge, test.low.low});
+    if (has_high) ordering_.conditions.push_back({*column, abi::Compare::le, test.high.low});
+    return true;
+  }
+
+  // Without the exact factors that keep its order, as in 100.0 * x.
+  TermId unscaled(TermId id) const {
+    const Term& term = terms_[id];
+    for (std::size_t side = 0; side < 2 && term.op == Op::multiply && term.type.kind == Kind::exact; ++side) {
+      if (const Term& factor = terms_[term.args[side]]; factor.op == Op::constant && factor.low.value() > 0)
+        return unscaled(term.args[1 - side]);
+    }
+    return id;
+  }
+
+  // Of values that may be null: a fraction if its divisor, a count, is at least 1, and else null.
+  bool is_average(const Term& term) const {
+    if (term.op != Op::choose) return false;
+    const Term& test = terms_[term.args[0]];
+    const Term& fraction = terms_[term.args[1]];
+    if (test.op != Op::within || fraction.op != Op::divide || terms_[term.args[2]].op != Op::null) return false;
+    const std::optional<std::uint32_t> divisor = column_of(fraction.args[1]);
+    return divisor && bound_.aggregates[*divisor].fold == Fold::count && test.args[0] == fraction.args[1] &&
+           test.low.value() == 1 && test.high.value() >= kUnbounded;
+  }
+
+  bool set_score(GroupPlan::Sort sort) {
+    // Hosts put a group without a score last.
+    if (sort.nulls_first && terms_[sort.term].nullable) return false;
+    ordering_.ascending = !sort.descending;
+    if (const std::optional<std::uint32_t> column = column_of(unscaled(sort.term))) {
+      ordering_.first = ordering_.second = *column;
+      return true;
+    }
+    const Term& term = terms_[sort.term];
+    if (term.op == Op::subtract) return set_formula(abi::Formula::difference, term.args[0], term.args[1]);
+    if (is_average(term))
+      return set_formula(abi::Formula::ratio, terms_[term.args[1]].args[0], terms_[term.args[1]].args[1]);
+    if (term.op != Op::divide) return false;
+    // A division by zero gives an infinity, which is not last. Every group has a row.
+    const auto operand = [&](TermId id) { return unscaled(terms_[id].op == Op::to_real ? terms_[id].args[0] : id); };
+    const std::optional<std::uint32_t> divisor = column_of(operand(term.args[1]));
+    return divisor && bound_.aggregates[*divisor].fold == Fold::count &&
+           !terms_[bound_.aggregates[*divisor].term].nullable &&
+           (terms_.type(term.args[0]).kind == Kind::exact || terms_.type(operand(term.args[0])) == Type()) &&
+           set_formula(abi::Formula::ratio, operand(term.args[0]), operand(term.args[1]));
+  }
+
+  bool set_formula(abi::Formula formula, TermId a, TermId b) {
+    const std::optional<std::uint32_t> first = column_of(a);
+    const std::optional<std::uint32_t> second = column_of(b);
+    if (!first || !second || std::max(bound_.aggregates[*first].fold, bound_.aggregates[*second].fold) > Fold::sum)
+      return false;
+    std::tie(ordering_.formula, ordering_.first, ordering_.second) = std::tuple(formula, *first, *second);
+    return true;
+  }
+
+  // Hosts give a tie to the smaller key, so the rest of ORDER BY must say just that.
+  bool put_tie_breakers_first() {
+    std::vector<TermId> keys;
+    for (const GroupPlan::Sort& sort : std::span(bound_.groups.sorts).subspan(1)) {
+      if (!contains(bound_.keys, sort.term) || sort.descending || (sort.nulls_first && terms_[sort.term].nullable))
+        return false;
+      if (!contains(keys, sort.term)) keys.push_back(sort.term);
+    }
+    for (const TermId key : bound_.keys) {
+      if (!contains(keys, key)) keys.push_back(key);
+    }
+    bound_.keys = std::move(keys);
+    return true;
+  }
+
+  Bound& bound_;
+  const Terms& terms_;
+  abi::Ordering ordering_;
+};
+
+}  // namespace
+
+std::optional<abi::Ordering> find_ordering(Bound& bound) { return Finder(bound).run(); }
+
+}  // namespace th::query

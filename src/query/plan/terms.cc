@@ -1,0 +1,288 @@
+#include "query/plan/terms.h"
+
+#include "query/run/calendar.h"
+#include "query/run/evaluator.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using abi::Wide;
+
+constexpr Type kBoolean{Kind::boolean};
+constexpr Type kReal{Kind::real};
+// For one operation on constants, of which the dearest is a LIKE.
+constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
+
+std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
+  return bad_sql("{} cannot take {} and {}", what, name_of(a), name_of(b));
+}
+
+Term term_of(Constant constant) {
+  if (!constant.value) return {Op::null, constant.type, /*nullable=*/true};
+  Term term{.op = Op::constant, .type = constant.type, .low = Wide::of(*constant.value), .high = {constant.months}};
+  if (constant.type.kind == Kind::text) term.texts = {std::move(constant.text)};
+  return term;
+}
+
+// Whether one is compared with a constant of the other's type without being converted.
+bool has_place_for(Type type, Type constant) {
+  return (type.is_time() && constant.is_time()) || (type.kind == Kind::real && constant.is_number()) ||
+         (type.kind == constant.kind && type.kind <= Kind::boolean);
+}
+
+// The least integer of the type that is not below a constant, and the greatest that is not above it.
+std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
+  Int128 value = constant.value.value_or(0);
+  if (type == kReal && constant.type != kReal) {
+    value =
+        ordered(quotient(static_cast<long double>(value), static_cast<long double>(power_of_ten(constant.type.scale))));
+  } else if (constant.type.scale > type.scale) {
+    const Int128 unit = power_of_ten(constant.type.scale - type.scale);
+    return {-floor_divide(-value, unit), floor_divide(value, unit)};
+  } else if (constant.type.scale < type.scale) {
+    const Int128 factor = power_of_ten(type.scale - constant.type.scale);
+    value = std::max(value, -value) > kUnbounded / factor ? (value < 0 ? -kUnbounded : kUnbounded) : value * factor;
+  }
+  return {value, value};
+}
+
+}  // namespace
+
+std::optional<Constant> Terms::constant_at(TermId id) const {
+  const Term& term = terms_[id];
+  if (term.op == Op::null) return Constant{term.type};
+  if (term.op != Op::constant) return std::nullopt;
+  return Constant{term.type, term.low.value(), term.texts.empty() ? "" : term.texts[0], term.high.low};
+}
+
+Result<TermId> Terms::add(Term term) {
+  const auto is_nullable = [this](TermId arg) { return terms_[arg].nullable; };
+  const auto is_constant = [this](TermId arg) { return terms_[arg].op == Op::constant || terms_[arg].op == Op::null; };
+  if (std::ranges::any_of(term.args, [this](TermId arg) { return type(arg).kind == Kind::interval; }))
+    return unsupported("an interval that is not added to a time");
+  const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
+  term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
+  if (!term.args.empty() && std::ranges::all_of(term.args, is_constant)) term = TH_TRY(fold(std::move(term)));
+  if (const auto found = std::ranges::find(terms_, term); found != terms_.end())
+    return static_cast<TermId>(found - terms_.begin());
+  if (terms_.size() == kMostTerms) return bad_sql("it is too long: it may have {} different terms", kMostTerms);
+  terms_.push_back(std::move(term));
+  return static_cast<TermId>(terms_.size() - 1);
+}
+
+Result<Term> Terms::fold(Term term) const {
+  std::vector<Term> list;
+  std::map<TermId, TermId> copied;
+  for (TermId& arg : term.args) arg = copy(arg, list, copied);
+  list.push_back(std::move(term));
+  Meter meter(kFoldingAllowance);
+  Evaluator<Int128> evaluator(list, meter);
+  Dictionaries dictionaries;
+  TH_TRY(evaluator.run({}, 1, dictionaries));
+  const Cells<Int128> cell = evaluator[static_cast<TermId>(list.size() - 1)];
+  const Type result = list.back().type;
+  if ((*cell.flags & kOverflow) != 0) return overflow();
+  if (*cell.flags != 0) return term_of({result});
+  if (result.kind != Kind::text) return term_of({result, *cell.values});
+  return term_of({result, 0, std::string(dictionaries.texts()[static_cast<std::int64_t>(*cell.values)])});
+}
+
+TermId Terms::copy(TermId id, std::vector<Term>& list, std::map<TermId, TermId>& copied) const {
+  if (const auto found = copied.find(id); found != copied.end()) return found->second;
+  std::vector<TermId> args = terms_[id].args;
+  for (TermId& arg : args) arg = copy(arg, list, copied);
+  list.emplace_back(terms_[id]).args = std::move(args);
+  return copied[id] = static_cast<TermId>(list.size() - 1);
+}
+
+Result<TermId> Terms::constant(Constant constant) {
+  if (constant.text.size() > abi::kMaxStringBytes) return bad_sql("a string may have {} bytes", abi::kMaxStringBytes);
+  return add(term_of(std::move(constant)));
+}
+
+Result<TermId> Terms::reread(TermId id, Kind kind) {
+  if (terms_[id].op != Op::constant || type(id).kind != Kind::text) return id;
+  return constant(TH_TRY(read_as(constant_at(id).value_or(Constant()), kind)));
+}
+
+Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
+  id = TH_TRY(reread(id, type.kind));
+  const Type from = this->type(id);
+  if (from == type) return id;
+  if (from.kind == Kind::unknown) return constant({type});
+  if (from.kind == Kind::exact && type == kReal) return add({.op = Op::to_real, .type = type, .args = {id}});
+  const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
+  if (!rescales && (from.kind != Kind::date || type.kind != Kind::time))
+    return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
+  const TermId factor = TH_TRY(integer(power_of_ten(type.scale - from.scale)));
+  return add({.op = Op::multiply, .type = type, .args = {id, factor}});
+}
+
+Result<TermId> Terms::number(TermId id, std::string_view what) {
+  id = TH_TRY(reread(id, Kind::exact));
+  if (type(id).is_number()) return id;
+  if (type(id).kind == Kind::unknown) return constant({Type()});
+  return bad_sql("{} takes a number, and not {}", what, name_of(type(id)));
+}
+
+Result<TermId> Terms::time(TermId id, std::string_view what) {
+  return type(id).is_time() ? id : convert(id, {Kind::time}, what);
+}
+
+Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_view what) {
+  a = TH_TRY(reread(a, type(b).kind));
+  b = TH_TRY(reread(b, type(a).kind));
+  const Type one = type(a);
+  const Type other = type(b);
+  Type common = one.kind == Kind::unknown ? other : one;
+  if (one.is_number() && other.is_number()) {
+    common = one == kReal || other == kReal ? kReal : Type{Kind::exact, std::max(one.scale, other.scale)};
+  } else if (one.is_time() && other.is_time()) {
+    common = one == other ? one : Type{Kind::time};
+  } else if (one != other && one.kind != Kind::unknown && other.kind != Kind::unknown) {
+    return mismatch(what, one, other);
+  }
+  a = TH_TRY(convert(a, common, what));
+  return std::pair(a, TH_TRY(convert(b, common, what)));
+}
+
+Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
+  const std::string_view what(&sign, 1);
+  if (sign == '+' && (type(b).is_time() || type(a).kind == Kind::interval)) std::swap(a, b);
+  if ((sign == '+' || sign == '-') && (type(a).is_time() || type(b).kind == Kind::interval))
+    return shift(TH_TRY(time(a, what)), TH_TRY(reread(b, Kind::interval)), sign == '+' ? 1 : -1);
+  a = TH_TRY(number(a, what));
+  b = TH_TRY(number(b, what));
+  if (type(a).kind == Kind::exact && type(b).kind == Kind::exact && (sign == '*' || sign == '/')) {
+    if (sign == '/') return add({.op = Op::divide, .type = kReal, .args = {a, b}});
+    const int scale = type(a).scale + type(b).scale;
+    if (scale > kMostDigits) return bad_sql("a product may have {} digits after the point", kMostDigits);
+    return add({.op = Op::multiply, .type = {Kind::exact, static_cast<std::uint8_t>(scale)}, .args = {a, b}});
+  }
+  std::tie(a, b) = TH_TRY(unify(a, b, what));
+  const auto op = static_cast<Op>(std::to_underlying(Op::add) + std::string_view("+-*/%").find(sign));
+  const bool is_never_zero = terms_[b].op == Op::constant && terms_[b].low != Wide();
+  return add({op, type(a), /*nullable=*/op == Op::remainder && !is_never_zero, {a, b}});
+}
+
+Result<TermId> Terms::shift(TermId time, TermId interval, int sign) {
+  if (type(time).kind == Kind::date && type(interval) == Type()) {
+    const TermId length = TH_TRY(arithmetic('*', interval, TH_TRY(integer(Int128{sign} * kDayUs))));
+    return add({.op = Op::add, .type = type(time), .args = {time, length}});
+  }
+  const Constant by = constant_at(interval).value_or(Constant());
+  if (by.type.kind != Kind::interval || !by.value) return mismatch(sign > 0 ? "+" : "-", type(time), type(interval));
+  if (by.months != 0) {
+    const std::optional<Int128> start = constant_at(time).value_or(Constant()).value;
+    if (!start) return unsupported("adding months or years to a time that is not constant");
+    time = TH_TRY(constant({{Kind::time}, add_months(static_cast<std::int64_t>(*start), sign * by.months)}));
+  }
+  const TermId length = TH_TRY(integer(sign * *by.value));
+  return add({.op = Op::add, .type = {Kind::time}, .args = {time, length}});
+}
+
+Result<TermId> Terms::round(TermId id, Rounding rounding, int digits) {
+  Type rounded = type(id);
+  if (rounded.kind == Kind::exact && rounded.scale <= digits) return id;
+  if (rounded.kind == Kind::exact) rounded.scale = static_cast<std::uint8_t>(digits);
+  return add({.op = Op::round, .type = rounded, .args = {id}, .low = {std::to_underlying(rounding)}, .high = {digits}});
+}
+
+Result<TermId> Terms::within(TermId id, Int128 low, Int128 high) {
+  // So `ts::date = '2026-01-31'` becomes a window.
+  if (const Term& term = terms_[id]; term.op == Op::bucket) {
+    const Int128 step = term.low.low;
+    const auto next_start = [&](Int128 time) {
+      return term.high.low + (floor_divide(time - term.high.low, step) + 1) * step;
+    };
+    return within(term.args[0], low <= -kUnbounded ? low : next_start(low - 1),
+                  high >= kUnbounded ? high : next_start(high) - 1);
+  }
+  return add({.op = Op::within, .type = kBoolean, .args = {id}, .low = Wide::of(low), .high = Wide::of(high)});
+}
+
+Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
+  if (sign == "<>") return negate(TH_TRY(compare("=", a, b)));
+  if (sign == "<=" || sign == ">=") return negate(TH_TRY(compare(sign == "<=" ? ">" : "<", a, b)));
+  const bool is_flipped = constant_at(a) && !constant_at(b);
+  if (is_flipped) std::swap(a, b);
+  const bool is_less = (sign == "<") != is_flipped;
+  b = TH_TRY(reread(b, type(a).kind));
+  const Constant fixed = constant_at(b).value_or(Constant());
+  if (fixed.value && has_place_for(type(a), fixed.type)) {
+    const auto [low, high] = place_of(fixed, type(a));
+    return sign == "=" ? within(a, low, high)
+           : is_less   ? within(a, -kUnbounded, low - 1)
+                       : within(a, high + 1, kUnbounded);
+  }
+  std::tie(a, b) = TH_TRY(unify(a, b, "a comparison"));
+  if (sign != "=") return add({.op = Op::less, .type = kBoolean, .args = {is_less ? a : b, is_less ? b : a}});
+  if (fixed.value && type(a).kind == Kind::text) return listed(a, {fixed});
+  return add({.op = Op::equal, .type = kBoolean, .args = {a, b}});
+}
+
+// An item that the list cannot hold is compared by itself.
+Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
+  const Type subject = type(id);
+  Term list{.op = Op::listed, .type = kBoolean, .args = {id}};
+  std::vector<TermId> others;
+  for (Constant& written : items) {
+    Constant item = TH_TRY(read_as(std::move(written), subject.kind));
+    const bool has_place = item.value && has_place_for(subject, item.type);
+    const auto [low, high] = has_place ? place_of(item, subject) : std::pair(kUnbounded, kUnbounded);
+    if (item.value && subject.kind == Kind::text && item.type == subject) {
+      list.texts.push_back(std::move(item.text));
+    } else if (low != static_cast<std::int64_t>(low)) {
+      others.push_back(TH_TRY(compare("=", id, TH_TRY(constant(std::move(item))))));
+    } else if (low == high) {
+      list.list.push_back(static_cast<std::int64_t>(low));
+    }
+  }
+  const auto tidy = [](auto& values) {
+    std::ranges::sort(values);
+    values.erase(std::ranges::unique(values).begin(), values.end());
+  };
+  tidy(list.list);
+  tidy(list.texts);
+  TermId any = TH_TRY(add(std::move(list)));
+  for (const TermId other : others) any = TH_TRY(join(Op::any, any, other));
+  return any;
+}
+
+Result<TermId> Terms::is_null(TermId id) {
+  return terms_[id].nullable ? add({.op = Op::is_null, .type = kBoolean, .args = {id}}) : constant({kBoolean, 0});
+}
+
+Result<TermId> Terms::negate(TermId id) {
+  id = TH_TRY(condition(id, "NOT"));
+  const Term& term = terms_[id];
+  if (term.op == Op::negation) return term.args[0];
+  if (term.op == Op::within && term.low.value() <= -kUnbounded)
+    return within(term.args[0], term.high.value() + 1, kUnbounded);
+  if (term.op == Op::within && term.high.value() >= kUnbounded)
+    return within(term.args[0], -kUnbounded, term.low.value() - 1);
+  return add({.op = Op::negation, .type = kBoolean, .args = {id}});
+}
+
+Result<TermId> Terms::join(Op op, TermId a, TermId b) {
+  a = TH_TRY(condition(a, op == Op::all ? "AND" : "OR"));
+  b = TH_TRY(condition(b, op == Op::all ? "AND" : "OR"));
+  return add({.op = op, .type = kBoolean, .args = {a, b}});
+}
+
+Result<TermId> Terms::choose(TermId condition, TermId then, TermId otherwise) {
+  condition = TH_TRY(this->condition(condition, "WHEN or FILTER"));
+  std::tie(then, otherwise) = TH_TRY(unify(then, otherwise, "CASE"));
+  if (const std::optional<Constant> fixed = constant_at(condition))
+    return fixed->value.value_or(0) != 0 ? then : otherwise;
+  return add({.op = Op::choose, .type = type(then), .args = {condition, then, otherwise}});
+}
+
+Result<TermId> Terms::coalesce(TermId first, TermId otherwise) {
+  std::tie(first, otherwise) = TH_TRY(unify(first, otherwise, "coalesce"));
+  if (!terms_[first].nullable) return first;
+  return add({.op = Op::coalesce, .type = type(first), .args = {first, otherwise}});
+}
+
+}  // namespace th::query

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "query/plan/constant.h"
+
+namespace th::query {
+
+// The terms of one query, made by SQL's rules for types. Equal terms have one id, which is how an expression is found
+// in GROUP BY. Those of constants are computed at once. A comparison with a constant becomes a range of the other
+// side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
+class Terms {
+ public:
+  // Until the next is made.
+  const Term& operator[](TermId id) const { return terms_[id]; }
+  Type type(TermId id) const { return terms_[id].type; }
+  std::optional<Constant> constant_at(TermId id) const;
+
+  Result<TermId> add(Term term);
+  Result<TermId> constant(Constant constant);
+  Result<TermId> integer(Int128 value) { return constant({Type(), value}); }
+  Result<TermId> null() { return constant({}); }
+
+  // To a type that holds every value. `what` is for the error.
+  Result<TermId> convert(TermId id, Type type, std::string_view what);
+  Result<TermId> condition(TermId id, std::string_view what) { return convert(id, {Kind::boolean}, what); }
+  // A text becomes a number or a time, and NULL an integer or a time.
+  Result<TermId> number(TermId id, std::string_view what);
+  Result<TermId> time(TermId id, std::string_view what);
+
+  Result<TermId> arithmetic(char sign, TermId a, TermId b);
+  Result<TermId> round(TermId id, Rounding rounding, int digits);
+  Result<TermId> compare(std::string_view sign, TermId a, TermId b);
+  Result<TermId> listed(TermId id, std::vector<Constant> items);
+  Result<TermId> is_null(TermId id);
+  Result<TermId> negate(TermId id);
+  Result<TermId> join(Op op, TermId a, TermId b);
+  Result<TermId> choose(TermId condition, TermId then, TermId otherwise);
+  Result<TermId> coalesce(TermId first, TermId otherwise);
+
+  // Copies a term with all that it needs to the end of `list`, and gives its place there. `copied` has the places of
+  // those that are there already.
+  TermId copy(TermId id, std::vector<Term>& list, std::map<TermId, TermId>& copied) const;
+
+ private:
+  Result<Term> fold(Term term) const;
+  Result<TermId> reread(TermId id, Kind kind);
+  Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
+  Result<TermId> shift(TermId time, TermId interval, int sign);
+  Result<TermId> within(TermId id, Int128 low, Int128 high);
+
+  std::vector<Term> terms_;
+};
+
+}  // namespace th::query

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "query/run/meter.h"
+#include "query/run/term.h"
+#include "tallyhost/abi/chunk.h"
+
+namespace th::query {
+
+// The flags of a cell. An overflow is carried along like a null, so one that CASE or WHERE passes over is no error.
+inline constexpr std::uint8_t kNull = 1;
+inline constexpr std::uint8_t kOverflow = 2;
+inline constexpr std::array<std::uint8_t, abi::kChunkRows> kNoFlags{};
+
+std::unexpected<Error> overflow();
+
+// A column of up to abi::kChunkRows values. One with a flag has no meaning. A view.
+template <class Number>
+struct Cells {
+  const Number* values = nullptr;
+  const std::uint8_t* flags = kNoFlags.data();
+
+  bool may_have_flags() const { return flags != kNoFlags.data(); }
+};
+
+// Strings that are numbered as they are appended.
+class TextList {
+ public:
+  std::uint32_t size() const { return static_cast<std::uint32_t>(bounds_.size() - 1); }
+  std::uint32_t append(std::string_view text) {
+    bytes_ += text;
+    return end_text();
+  }
+  // For a string that is made in place.
+  std::string& bytes() { return bytes_; }
+  std::uint32_t end_text() {
+    bounds_.push_back(static_cast<std::uint32_t>(bytes_.size()));
+    return size() - 1;
+  }
+  void clear() {
+    bytes_.clear();
+    bounds_.resize(1);
+  }
+  EmittedTexts::Dictionary from(std::uint32_t first_code) const { return {first_code, bounds_.data(), bytes_.data()}; }
+
+ private:
+  std::string bytes_;
+  std::vector<std::uint32_t> bounds_{0};
+};
+
+// The strings that the codes of a batch stand for.
+struct Dictionaries {
+  std::vector<EmittedTexts::Dictionary> parts;
+  std::uint32_t codes = 0;
+
+  // Gives its first code. The list stays as it is while this is used.
+  std::uint32_t add(const TextList& list) {
+    parts.push_back(list.from(codes));
+    return std::exchange(codes, codes + list.size());
+  }
+  EmittedTexts texts() const { return {parts, codes}; }
+};
+
+// Whether an Evaluator can take these terms, which may come from a peer.
+bool are_sound(std::span<const Term> terms, std::span<const Type> inputs);
+
+// Computes terms a column at a time: for rows in 64 bits, and for groups and constants in 128. One thread.
+template <class Number>
+class Evaluator {
+ public:
+  // The terms and the meter outlive it.
+  Evaluator(std::span<const Term> terms, Meter& meter);
+
+  // It adds the strings of its constants to `dictionaries`, which have those of the inputs.
+  Result<> run(std::span<const Cells<Number>> inputs, std::size_t rows, Dictionaries& dictionaries);
+  // Until the next run, and as long as its inputs.
+  Cells<Number> operator[](TermId term) const { return cells_[term]; }
+
+ private:
+  std::span<const Term> terms_;
+  Meter& meter_;
+  TextList constants_;
+  std::vector<Cells<Number>> cells_;
+  std::size_t room_ = 0;  // The rows that each computed term has in the next two.
+  std::unique_ptr<Number[]> values_;
+  std::unique_ptr<std::uint8_t[]> flags_;
+};
+
+}  // namespace th::query

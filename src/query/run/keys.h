@@ -1,0 +1,48 @@
+#pragma once
+
+#include <bit>
+#include <cstring>
+
+#include "query/run/term.h"
+
+// The keys of groups as bytes that sort as ORDER BY does, with nulls last, since rankings break ties by those bytes.
+//
+// A sole text is its own key, so that a chunk's strings are looked up once each. In a composite key, a term that may
+// be null starts with 00 or is only ff. A number is eight big-endian bytes with the sign flipped. A text has 1 added
+// to each byte, and ends with 00. No text has the byte ff, as they are all UTF-8.
+namespace th::query {
+
+inline constexpr std::string_view kNullKey = "\xff";
+
+inline void append_key_number(std::string& key, std::int64_t number) {
+  const auto bytes = std::bit_cast<std::array<char, sizeof number>>(std::byteswap(number ^ INT64_MIN));
+  key.append(bytes.data(), bytes.size());
+}
+
+inline void append_key_text(std::string& key, std::string_view text) {
+  const std::size_t start = key.size();
+  key += text;
+  for (char& each : std::span(key).subspan(start)) each = static_cast<char>(static_cast<unsigned char>(each) + 1);
+  key += '\0';
+}
+
+// These take a part off the front of a key. One that is cut short gives some value.
+inline bool take_key_null(std::string_view& key) {
+  const bool is_null = key.starts_with(kNullKey);
+  key.remove_prefix(key.empty() ? 0 : 1);
+  return is_null;
+}
+
+inline std::int64_t take_key_number(std::string_view& key) {
+  std::array<char, sizeof(std::int64_t)> bytes{};
+  key.remove_prefix(key.copy(bytes.data(), bytes.size()));
+  return std::byteswap(std::bit_cast<std::int64_t>(bytes)) ^ INT64_MIN;
+}
+
+inline void take_key_text(std::string_view& key, std::string& out) {
+  const std::string_view text = key.substr(0, key.find('\0'));
+  for (const char each : text) out += static_cast<char>(static_cast<unsigned char>(each) - 1);
+  key.remove_prefix(std::min(key.size(), text.size() + 1));
+}
+
+}  // namespace th::query

@@ -1,0 +1,301 @@
+#include "query/run/row_stage.h"
+
+#include <numeric>
+
+#include "base/memory_account.h"
+#include "query/run/evaluator.h"
+#include "query/run/keys.h"
+#include "tallyhost/abi/real_sum.h"
+
+namespace th::query {
+namespace {
+
+using Column = Cells<std::int64_t>;
+using Places = std::span<const std::uint16_t>;
+
+constexpr auto kOnes = [] {
+  std::array<std::int64_t, abi::kChunkRows> ones{};
+  ones.fill(1);
+  return ones;
+}();
+constexpr auto kEveryPlace = [] {
+  std::array<std::uint16_t, abi::kChunkRows> places{};
+  std::iota(places.begin(), places.end(), 0);
+  return places;
+}();
+
+constexpr std::uint64_t kUnitsOfAnEmit = 8;
+constexpr std::uint64_t kUnleasedBytes = 1_MiB;  // As for a worker's other small buffers.
+
+bool is_real_sum(const RowPlan& plan, RowPlan::Measure measure) {
+  return measure.fold == Fold::sum && plan.terms[measure.term].type.kind == Kind::real;
+}
+
+// Arrays that last for one batch, and whose memory is used again for the next.
+template <class T>
+class Arrays {
+ public:
+  T* take() {
+    if (used_ == arrays_.size()) arrays_.push_back(std::make_unique_for_overwrite<T[]>(abi::kChunkRows));
+    return arrays_[used_++].get();
+  }
+  void free_all() { used_ = 0; }
+
+ private:
+  std::vector<std::unique_ptr<T[]>> arrays_;
+  std::size_t used_ = 0;
+};
+
+class RowRun {
+ public:
+  RowRun(const RowPlan& plan, EmitSink& sink, const Allowance& allowance)
+      : plan_(plan),
+        sink_(sink),
+        budget_(allowance.budget),
+        meter_(allowance),
+        evaluator_(plan.terms, meter_),
+        cells_(plan.columns.size()),
+        inputs_(plan.columns.size()) {
+    // A real has two limbs, and a column of Emitted has room for one a row.
+    if (std::ranges::any_of(plan.tallies[0].measures, [&](auto each) { return is_real_sum(plan, each); }))
+      batch_rows_ /= 2;
+    arrays_bytes_ = (plan.terms.size() + plan.tallies[0].measures.size() + plan.tallies.size()) * 12 * abi::kChunkRows;
+  }
+
+  Result<> run(ColumnSource& source) {
+    TH_TRY(hold(0));
+    while (TH_TRY(source.next_partition())) {
+      meter_.restart_cpu_limit();
+      std::uint64_t partition_rows = 0;
+      while (const std::uint32_t rows = TH_TRY(source.next_columns(0, cells_))) {
+        if ((partition_rows += rows) > budget_.rows)
+          return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
+        for (std::uint32_t first = 0; first < rows; first += batch_rows_)
+          TH_TRY(run_batch(first, std::min(rows - first, batch_rows_)));
+      }
+    }
+    return {};
+  }
+
+ private:
+  Result<> hold(std::uint64_t key_bytes) {
+    const std::uint64_t size_bytes = arrays_bytes_ + key_bytes;
+    if (size_bytes > budget_.memory_bytes)
+      return fail(Code::budget, "memory", "the query needs more than its {} bytes of memory", budget_.memory_bytes);
+    return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
+  }
+
+  Result<> run_batch(std::uint32_t first, std::uint32_t rows) {
+    numbers_.free_all();
+    places_.free_all();
+    indexes_.free_all();
+    keys_.clear();
+    measures_.clear();
+    open_inputs(first, rows);
+    TH_TRY(evaluator_.run(inputs_, rows, dictionaries_));
+    Places selected = std::span(kEveryPlace).first(rows);
+    if (plan_.where) selected = TH_TRY(keep(selected, evaluator_[*plan_.where], /*only_true=*/true));
+    if (selected.empty()) return {};
+    made_keys_.clear();
+    made_keys_.append(kNullKey);
+    for (const RowPlan::Tally& tally : plan_.tallies) {
+      const Places own = &tally == plan_.tallies.data()
+                             ? selected
+                             : TH_TRY(keep(selected, evaluator_[tally.keys.back()], /*only_true=*/false));
+      keys_.push_back(TH_TRY(tally.composite ? composite_keys(tally, own) : simple_keys(tally, own)));
+      for (const RowPlan::Measure measure : tally.measures) {
+        measures_.push_back(TH_TRY(values_of(measure, own)));
+        if (tally.keys.empty()) measures_.back().entries = {};
+      }
+    }
+    dictionaries_.add(made_keys_);
+    TH_TRY(meter_.spend(rows * (keys_.size() + measures_.size()) * kUnitsOfAnEmit));
+    return sink_.add({keys_, measures_, dictionaries_.texts()});
+  }
+
+  // The strings that are lent come first, as EmittedTexts wants.
+  void open_inputs(std::uint32_t first, std::uint32_t rows) {
+    dictionaries_.parts.clear();
+    dictionaries_.codes = 0;
+    for (const bool lent : {true, false}) {
+      for (std::size_t at = 0; at < cells_.size(); ++at) {
+        const CellColumn& cells = cells_[at];
+        if ((cells.edition != 0) != lent) continue;
+        inputs_[at] = {widen(cells, plan_.columns[at].type, first, rows),
+                       cells.nulls != nullptr ? cells.nulls + first : kNoFlags.data()};
+      }
+    }
+  }
+
+  const std::int64_t* widen(const CellColumn& cells, abi::ColumnType type, std::uint32_t first, std::uint32_t rows) {
+    const auto convert = [&]<class Stored>(Stored /*kind*/, auto widened) {
+      std::int64_t* const out = numbers_.take();
+      std::ranges::transform(std::span(static_cast<const Stored*>(cells.values) + first, rows), out, widened);
+      return out;
+    };
+    switch (type) {
+      case abi::ColumnType::int32:
+        return convert(std::int32_t(), std::identity());
+      case abi::ColumnType::boolean:
+        return convert(std::uint8_t(), std::identity());
+      case abi::ColumnType::float64:
+        return convert(double(), ordered);
+      case abi::ColumnType::string: {
+        const std::uint32_t base = std::exchange(dictionaries_.codes, dictionaries_.codes + cells.codes);
+        dictionaries_.parts.push_back({base, cells.bounds, cells.text, cells.edition});
+        return convert(std::uint16_t(), [base](std::uint32_t code) { return base + code; });
+      }
+      default:
+        return static_cast<const std::int64_t*>(cells.values) + first;
+    }
+  }
+
+  // Those of the rows whose cell is not null, or is true.
+  Result<Places> keep(Places rows, Column column, bool only_true) {
+    if (!only_true && !column.may_have_flags()) return rows;
+    std::uint16_t* const kept = places_.take();
+    std::size_t count = 0;
+    std::uint8_t flags = 0;
+    for (const std::uint16_t row : rows) {
+      kept[count] = row;
+      count += column.flags[row] == 0 && (!only_true || column.values[row] != 0) ? 1 : 0;
+      flags |= column.flags[row];
+    }
+    if ((flags & kOverflow) != 0) return overflow();
+    return Places(kept, count);
+  }
+
+  std::span<const std::int64_t> gather(const std::int64_t* values, Places rows) {
+    if (rows.data() == kEveryPlace.data()) return {values, rows.size()};
+    std::int64_t* const out = numbers_.take();
+    std::ranges::transform(rows, out, [values](std::uint16_t row) { return values[row]; });
+    return {out, rows.size()};
+  }
+
+  Result<std::span<const std::int64_t>> simple_keys(const RowPlan::Tally& tally, Places rows) {
+    if (tally.keys.empty()) return {};
+    const Column column = evaluator_[tally.keys[0]];
+    if (TH_TRY(keep(rows, column, /*only_true=*/false)).size() == rows.size()) return gather(column.values, rows);
+    const std::int64_t null_code = dictionaries_.codes;
+    std::int64_t* const out = numbers_.take();
+    std::ranges::transform(rows, out,
+                           [&](auto row) { return column.flags[row] != 0 ? null_code : column.values[row]; });
+    return std::span(out, rows.size());
+  }
+
+  Result<std::span<const std::int64_t>> composite_keys(const RowPlan::Tally& tally, Places rows) {
+    const EmittedTexts texts = dictionaries_.texts();
+    std::int64_t* const out = numbers_.take();
+    std::string& bytes = made_keys_.bytes();
+    for (std::size_t at = 0; const std::uint16_t row : rows) {
+      const std::size_t start = bytes.size();
+      for (const TermId id : tally.keys) {
+        const Term& term = plan_.terms[id];
+        const std::uint8_t flags = evaluator_[id].flags[row];
+        const std::int64_t value = evaluator_[id].values[row];
+        if ((flags & kOverflow) != 0) return overflow();
+        if (term.nullable) bytes += flags != 0 ? kNullKey[0] : '\0';
+        if (flags != 0) continue;
+        term.type.kind == Kind::text ? append_key_text(bytes, texts[value]) : append_key_number(bytes, value);
+      }
+      out[at++] = texts.size() + made_keys_.end_text();
+      if (bytes.capacity() > kUnleasedBytes) TH_TRY(hold(bytes.capacity()));
+      TH_TRY(meter_.spend(bytes.size() - start));
+    }
+    return std::span(out, rows.size());
+  }
+
+  Result<EmittedValues> values_of(RowPlan::Measure measure, Places rows) {
+    const Column column = evaluator_[measure.term];
+    const Places valued = TH_TRY(keep(rows, column, /*only_true=*/false));
+    const Places entries = places_among(rows, valued);
+    if (measure.fold == Fold::count) return EmittedValues{std::span(kOnes).first(valued.size()), entries};
+    if (!is_real_sum(plan_, measure)) return EmittedValues{gather(column.values, valued), entries};
+    std::int64_t* const values = numbers_.take();
+    std::uint16_t* const places = places_.take();
+    std::int32_t* const indexes = indexes_.take();
+    std::size_t count = 0;
+    for (std::size_t at = 0; at < valued.size(); ++at) {
+      abi::RealSum::split(real_of(column.values[valued[at]]), [&](std::int32_t limb, std::int64_t value) {
+        values[count] = value;
+        places[count] = entries[at];
+        indexes[count++] = limb;
+      });
+    }
+    return EmittedValues{{values, count}, {places, count}, {indexes, count}};
+  }
+
+  // Where each of `some` stands in `all`.
+  Places places_among(Places all, Places some) {
+    if (some.size() == all.size()) return std::span(kEveryPlace).first(all.size());
+    if (all.data() == kEveryPlace.data()) return some;
+    std::uint16_t* const places = places_.take();
+    for (std::size_t at = 0, found = 0; found < some.size(); ++at) {
+      places[found] = static_cast<std::uint16_t>(at);
+      found += all[at] == some[found] ? 1 : 0;
+    }
+    return {places, some.size()};
+  }
+
+  const RowPlan& plan_;
+  EmitSink& sink_;
+  const abi::Budget& budget_;
+  Meter meter_;
+  Evaluator<std::int64_t> evaluator_;
+  std::uint32_t batch_rows_ = abi::kChunkRows;
+  std::uint64_t arrays_bytes_ = 0;
+  MemoryAccount::Lease lease_;
+  std::vector<CellColumn> cells_;
+
+  // Of the current batch.
+  std::vector<Column> inputs_;
+  Dictionaries dictionaries_;
+  TextList made_keys_;  // Their codes follow all others, and the first is the key of a null.
+  Arrays<std::int64_t> numbers_;
+  Arrays<std::uint16_t> places_;
+  Arrays<std::int32_t> indexes_;
+  std::vector<std::span<const std::int64_t>> keys_;
+  std::vector<EmittedValues> measures_;
+};
+
+bool is_sound(const RowPlan& plan) {
+  std::vector<Type> inputs;
+  for (const abi::ColumnUse& column : plan.columns) inputs.push_back(type_of(column.type, column.scale));
+  const auto is_term = [&](TermId id) { return id < plan.terms.size(); };
+  const auto is_tally = [&](const RowPlan::Tally& tally) {
+    const bool may_be_scalar = &tally == plan.tallies.data() && !tally.composite && tally.ranking == abi::Ranking::none;
+    return std::ranges::all_of(tally.keys, is_term) && (may_be_scalar || !tally.keys.empty()) &&
+           (tally.composite || tally.keys.size() <= 1) && !tally.measures.empty() &&
+           tally.measures.size() <= abi::kMaxTallyColumns &&
+           std::ranges::all_of(tally.measures, is_term, &RowPlan::Measure::term) &&
+           (&tally == plan.tallies.data() || (tally.measures.size() == 1 && tally.measures[0].fold == Fold::count));
+  };
+  return are_sound(plan.terms, inputs) && (!plan.where || is_term(*plan.where)) && !plan.tallies.empty() &&
+         plan.tallies.size() <= abi::kMaxTallies && std::ranges::all_of(plan.tallies, is_tally);
+}
+
+}  // namespace
+
+Result<abi::Stage> describe(const RowPlan& plan) {
+  if (!is_sound(plan)) return fail(Code::failed, "bad_plan", "the plan of a query is malformed");
+  abi::Stage stage{.name = "query", .inputs = {{plan.table, plan.columns}}, .shape = abi::Shape::row, .functions = {0}};
+  for (const RowPlan::Tally& tally : plan.tallies) {
+    const bool by_bytes = tally.composite || (!tally.keys.empty() && plan.terms[tally.keys[0]].type.kind == Kind::text);
+    abi::TallyLayout layout{stage.tallies.empty() ? "groups" : "distinct",
+                            by_bytes ? abi::KeyKind::bytes : abi::KeyKind::integer, tally.ranking, tally.keys.empty()};
+    for (const RowPlan::Measure measure : tally.measures) {
+      const abi::Merge merge = measure.fold == Fold::min   ? abi::Merge::min
+                               : measure.fold == Fold::max ? abi::Merge::max
+                                                           : abi::Merge::sum;
+      layout.columns.push_back({merge, is_real_sum(plan, measure)});
+    }
+    stage.tallies.push_back(std::move(layout));
+  }
+  return stage;
+}
+
+Result<> run_rows(const RowPlan& plan, ColumnSource& source, EmitSink& sink, const Allowance& allowance) {
+  return RowRun(plan, sink, allowance).run(source);
+}
+
+}  // namespace th::query

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <bit>
+#include <cmath>
+
+#include "base/result.h"
+#include "tallyhost/abi/partial.h"
+
+namespace th::query {
+
+using abi::Int128;
+
+// Every value is one integer.
+enum class Kind : std::uint8_t {
+  exact,  // An integer or a decimal, without its point.
+  real,   // See ordered().
+  boolean,
+  text,      // A code of a dictionary.
+  time,      // Microseconds since 1970.
+  date,      // The time at which it begins.
+  interval,  // Only a constant: microseconds in `low`, and months in `high`.
+  unknown,   // Only the word NULL.
+};
+
+struct Type {
+  Kind kind = Kind::exact;
+  std::uint8_t scale = 0;
+
+  bool is_number() const { return kind == Kind::exact || kind == Kind::real; }
+  bool is_time() const { return kind == Kind::time || kind == Kind::date; }
+  bool operator==(const Type&) const = default;
+};
+
+inline constexpr int kMostDigits = 36;
+// Beyond every value. Arithmetic on rows must also fit 64 bits.
+inline constexpr Int128 kUnbounded = Int128{1} << 120;
+
+constexpr Int128 power_of_ten(int digits) {
+  Int128 power = 1;
+  while (digits-- > 0) power *= 10;
+  return power;
+}
+
+// An integer that compares as the number does in SQL: both zeros are one, and NaN is equal to itself and above all.
+inline std::int64_t ordered(double number) {
+  if (std::isnan(number)) return INT64_MAX;
+  const auto magnitude = std::bit_cast<std::int64_t>(std::fabs(number));
+  return number < 0 ? -magnitude : magnitude;
+}
+inline double real_of(Int128 value) {
+  const auto magnitude = std::bit_cast<double>(static_cast<std::uint64_t>(value < 0 ? -value : value));
+  return value < 0 ? -magnitude : magnitude;
+}
+
+// Rounded once where both fit a double, so that equal fractions give equal results.
+inline double quotient(long double numerator, long double denominator) {
+  constexpr long double kExactBelow = 0x1p53L;
+  if (std::fabs(numerator) < kExactBelow && std::fabs(denominator) < kExactBelow)
+    return static_cast<double>(numerator) / static_cast<double>(denominator);
+  return static_cast<double>(numerator / denominator);
+}
+
+// Unless it says otherwise, an operation is null if one of its arguments is.
+enum class Op : std::uint8_t {
+  // Without arguments.
+  input,      // The one numbered `low`.
+  aggregate,  // Likewise. Only while a query is planned.
+  constant,   // `low`, or its one text.
+  null,
+  // With one.
+  to_real,
+  round,         // To `high` digits after the point, in the Rounding `low`.
+  within,        // From `low` to `high`, both included.
+  listed,        // In `list` or `texts`, which ascend.
+  like,          // Matches its one text.
+  is_null,       // Never null.
+  negation,      //
+  bucket,        // The start of its period. Those are `low` microseconds long, and one starts at `high`.
+  month_bucket,  // The same for periods of `low` months, of which one starts with the year 2000.
+  part_of_time,  // The TimePart `low`.
+  // With two. Both have one type, but for the scales of `multiply` and `divide`.
+  add,
+  subtract,
+  multiply,
+  divide,     // Gives a real.
+  remainder,  // Null if the second is zero.
+  less,
+  equal,
+  all,       // False if either is, whatever the other.
+  any,       // Likewise true.
+  coalesce,  // The second if the first is null.
+  // With three.
+  choose,  // The second if the first is true, and else the third.
+};
+
+constexpr std::size_t arity_of(Op op) { return op <= Op::null ? 0 : op < Op::add ? 1 : op < Op::choose ? 2 : 3; }
+
+enum class Rounding : std::uint8_t { nearest, down, up };  // A half goes away from zero.
+
+using TermId = std::uint32_t;
+
+// One operation of an expression. It lies in a list, in which its arguments come before it. Sent between nodes, and
+// stored with the recipes of slices.
+struct Term {
+  Op op = Op::null;
+  Type type;
+  bool nullable = false;
+  std::vector<TermId> args;
+  abi::Wide low;
+  abi::Wide high;
+  std::vector<std::int64_t> list;
+  std::vector<std::string> texts;
+
+  bool operator==(const Term&) const = default;
+};
+
+// Of one query. Each takes 18 KiB while rows are read.
+inline constexpr std::size_t kMostTerms = 1024;
+
+}  // namespace th::query

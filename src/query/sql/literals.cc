@@ -1,0 +1,163 @@
+#include "query/sql/literals.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <simdjson.h>
+
+#include <algorithm>
+
+#include "ingest/formats/bad_input.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+bool is_digit(char each) { return absl::ascii_isdigit(static_cast<unsigned char>(each)); }
+
+bool is_in_word(char each) {
+  const auto byte = static_cast<unsigned char>(each);
+  return absl::ascii_isalnum(byte) || each == '_' || byte >= 0x80;
+}
+
+std::string_view take(std::string_view& rest, std::size_t size) {
+  const std::string_view taken = rest.substr(0, size);
+  rest.remove_prefix(taken.size());
+  return taken;
+}
+
+template <class Test>
+std::size_t end_of_run(std::string_view text, std::size_t at, Test test) {
+  while (at < text.size() && test(text[at])) ++at;
+  return at;
+}
+
+void skip_spaces(std::string_view& rest) {
+  take(rest, end_of_run(rest, 0, [](char each) { return absl::ascii_isspace(static_cast<unsigned char>(each)); }));
+}
+
+bool takes(std::string_view& rest, char sign) {
+  skip_spaces(rest);
+  return rest.starts_with(sign) && !take(rest, 1).empty();
+}
+
+// With both quotes. Zero if it does not close.
+std::size_t quoted_size(std::string_view text) {
+  for (std::size_t at = text.find(text[0], 1); at != std::string_view::npos; at = text.find(text[0], at + 2)) {
+    if (at + 1 == text.size() || text[at + 1] != text[0]) return at + 1;
+  }
+  return 0;
+}
+
+// Comments nest. Zero if it does not close.
+std::size_t comment_size(std::string_view text) {
+  for (std::size_t at = 0, depth = 0; at < text.size();) {
+    const std::string_view pair = text.substr(at, 2);
+    at += pair == "/*" || pair == "*/" ? 2 : 1;
+    if (pair == "/*") ++depth;
+    if (pair == "*/" && --depth == 0) return at;
+  }
+  return 0;
+}
+
+// Zero if the text starts with no number.
+std::size_t number_size(std::string_view text) {
+  std::size_t end = end_of_run(text, 0, is_digit);
+  if (end < text.size() && text[end] == '.') end = end_of_run(text, end + 1, is_digit);
+  if (end == 0 || (end == 1 && text[0] == '.')) return 0;
+  if (end + 1 >= text.size() || (text[end] != 'e' && text[end] != 'E')) return end;
+  const std::size_t exponent = end + (text[end + 1] == '+' || text[end + 1] == '-' ? 2 : 1);
+  const std::size_t after = end_of_run(text, exponent, is_digit);
+  return after > exponent ? after : end;
+}
+
+std::optional<Literal> take_literal(std::string_view& rest) {
+  if (!rest.starts_with('\'')) {
+    const std::size_t size = number_size(rest);
+    if (size == 0 || (size < rest.size() && is_in_word(rest[size]))) return std::nullopt;
+    return Literal{false, std::string(take(rest, size))};
+  }
+  const std::string_view quoted = take(rest, quoted_size(rest));
+  if (quoted.empty()) return std::nullopt;
+  Literal literal{true};
+  for (std::size_t at = 1; at + 1 < quoted.size(); at += quoted[at] == '\'' ? 2 : 1) literal.text += quoted[at];
+  return literal;
+}
+
+}  // namespace
+
+Result<Lifted> Lifted::from(std::string_view sql) {
+  if (!simdjson::validate_utf8(sql)) return bad_sql("it is not UTF-8");
+  Lifted lifted;
+  while (!sql.empty()) {
+    TH_TRY(lifted.take_token(sql));
+    if (lifted.shape_.size() > kMostShapeBytes)
+      return bad_sql("it is too long: without its constants, it may have {} bytes", kMostShapeBytes);
+  }
+  if (lifted.shape_.contains('\0')) return bad_sql("it has a zero byte outside a string");
+  return lifted;
+}
+
+std::span<const Literal> Lifted::literals_of(std::uint32_t parameter) const {
+  if (parameter == 0 || parameter >= ends_.size()) return {};
+  return std::span(literals_).subspan(ends_[parameter - 1], ends_[parameter] - ends_[parameter - 1]);
+}
+
+Result<> Lifted::take_token(std::string_view& rest) {
+  const std::size_t before = rest.size();
+  skip_spaces(rest);
+  if (rest.starts_with("--")) take(rest, rest.find_first_of("\r\n"));
+  if (rest.starts_with("/*") && take(rest, comment_size(rest)).empty()) return bad_sql("a comment does not close");
+  if (rest.size() != before) {
+    if (!shape_.ends_with(' ')) shape_ += ' ';
+    return {};
+  }
+  const bool may_open_list = std::exchange(follows_in_, false);
+  if (rest[0] == '\'' || number_size(rest) != 0) {
+    if (rest[0] == '\'' && (absl::EndsWithIgnoreCase(shape_, " e") || absl::EndsWithIgnoreCase(shape_, "u&")))
+      return unsupported("a string with escapes");
+    std::optional<Literal> literal = take_literal(rest);
+    if (!literal)
+      return bad_sql("{} at {}", rest[0] == '\'' ? "a string does not close" : "no number", quoted_text(rest));
+    literals_.push_back(*std::move(literal));
+    end_parameter();
+  } else if (rest[0] == '"') {
+    if (quoted_size(rest) == 0) return bad_sql("a name in double quotes does not close");
+    shape_ += take(rest, quoted_size(rest));
+  } else if (rest[0] == '$' || rest[0] == '?') {
+    return unsupported(fmt::format("a parameter or a quote with {}", rest[0]));
+  } else if (is_in_word(rest[0])) {
+    const std::string_view word = take(rest, end_of_run(rest, 0, is_in_word));
+    follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
+    shape_ += word;
+  } else {
+    shape_ += take(rest, 1);
+    if (may_open_list && shape_.back() == '(' && take_list(rest)) shape_ += ')';
+  }
+  return {};
+}
+
+// If only literals follow up to the closing bracket, it takes them and that.
+bool Lifted::take_list(std::string_view& rest) {
+  std::string_view ahead = rest;
+  for (bool has_more = true; has_more;) {
+    const bool is_negative = takes(ahead, '-');
+    std::optional<Literal> literal = take_literal(ahead);
+    if (!literal || (is_negative && literal->is_text)) break;
+    if (is_negative) literal->text.insert(0, 1, '-');
+    literals_.push_back(*std::move(literal));
+    has_more = takes(ahead, ',');
+    if (has_more || !takes(ahead, ')')) continue;
+    rest = ahead;
+    end_parameter();
+    return true;
+  }
+  literals_.resize(ends_.back());
+  return false;
+}
+
+void Lifted::end_parameter() {
+  fmt::format_to(std::back_inserter(shape_), " ${} ", ends_.size());
+  ends_.push_back(literals_.size());
+}
+
+}  // namespace th::query

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+
+namespace th::query {
+
+struct Literal {
+  bool is_text = false;
+  std::string text;  // A string's content, or a number as it was written.
+};
+
+// A statement with its constants taken out, and its comments dropped. `a > 5 and b in (1, -2)` has the shape
+// `a > $1 and b in ( $2 )`, and its second parameter stands for two literals.
+//
+// So statements that differ only in constants are parsed once, a list of any length is one node, and a bound on the
+// shape's size bounds the parser's time and stack.
+class Lifted {
+ public:
+  static constexpr std::size_t kMostShapeBytes = 8192;
+
+  // Safe on any bytes.
+  static Result<Lifted> from(std::string_view sql);
+
+  const std::string& shape() const { return shape_; }
+  // Parameters count from 1. It has at least one literal, unless there is no such parameter.
+  std::span<const Literal> literals_of(std::uint32_t parameter) const;
+
+ private:
+  Result<> take_token(std::string_view& rest);
+  bool take_list(std::string_view& rest);
+  void end_parameter();
+
+  std::string shape_;
+  std::vector<Literal> literals_;
+  std::vector<std::size_t> ends_{0};
+  bool follows_in_ = false;
+};
+
+}  // namespace th::query

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "query/query.h"
+#include "shard/run/adder.h"
+
+namespace th::query {
+
+// A table `t` with a column of each type, a to g, in which only `a` is never null.
+inline Catalog test_catalog() {
+  Catalog catalog;
+  Schema& schema = catalog.tables["t"].schema;
+  schema = {.partition_by = ColumnId(1), .order_by = ColumnId(5), .primary_key = {ColumnId(1)}};
+  using enum ColumnType;
+  for (char name = 'a'; const ColumnType type : {int64, string, float64, boolean, timestamp, decimal, int32}) {
+    schema.columns.push_back({ColumnId(schema.columns.size() + 1),
+                              {name},
+                              type,
+                              18,
+                              static_cast<std::uint8_t>(type == decimal ? 2 : 0),
+                              name != 'a'});
+    ++name;
+  }
+  return catalog;
+}
+
+inline Result<Prepared> prepare_sql(const std::string& sql) {
+  static const auto* const catalog = new Catalog(test_catalog());
+  const nlohmann::json body{{"sql", sql}};
+  return prepare({.body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                  .caller = spell_readable({.admin = true})},
+                 *catalog);
+}
+
+// One partition whose chunks each have the same five rows, with values at the ends of their types.
+class TestRows final : public ColumnSource {
+ public:
+  TestRows(const abi::Input& input, std::uint64_t chunks) : input_(input), chunks_(chunks) {}
+
+  Result<bool> next_partition() override { return !std::exchange(is_open_, true); }
+
+  Result<std::uint32_t> next_columns(std::uint32_t /*input*/, std::span<CellColumn> columns) override {
+    static constexpr std::array<std::int64_t, kRows> kWide{0, -1, 250, INT64_MAX, INT64_MIN};
+    static constexpr std::array<std::int32_t, kRows> kNarrow{0, -1, 7, INT32_MAX, INT32_MIN};
+    static constexpr std::array<double, kRows> kReals{0, -0.0, 0.1, 1.7e308, -5e-324};
+    static constexpr std::array<std::uint8_t, kRows> kFirstIsSet{1};
+    static constexpr std::array<std::uint8_t, kRows> kFlags{0, 1, 0, 1, 1};
+    static constexpr std::array<std::uint16_t, kRows> kCodes{0, 0, 1, 2, 1};
+    static constexpr std::array<std::uint32_t, 4> kBounds{0, 0, 2, 5};
+    for (std::size_t at = 0; const abi::ColumnUse& column : input_.columns) {
+      CellColumn& cells = columns[at++] = {kWide.data(), column.nullable ? kFirstIsSet.data() : nullptr};
+      if (column.type == ColumnType::int32) cells.values = kNarrow.data();
+      if (column.type == ColumnType::float64) cells.values = kReals.data();
+      if (column.type == ColumnType::boolean) cells.values = kFlags.data();
+      if (column.type == ColumnType::string) cells = {kCodes.data(), cells.nulls, 3, kBounds.data(), "ab\xc3\xa9z"};
+    }
+    return chunks_-- > 0 ? kRows : 0;
+  }
+
+ private:
+  static constexpr std::uint32_t kRows = 5;
+
+  const abi::Input& input_;
+  std::uint64_t chunks_;
+  bool is_open_ = false;
+};
+
+inline constexpr Allowance kTestAllowance{{1'000'000, 10'000, 256_MiB, 1'000'000, 64_MiB, 16_MiB}, 1h};
+
+// Without the filters that a scan would apply.
+inline Result<std::string> answer(const Program& program, const abi::Plan& plan, std::uint64_t chunks = 2,
+                                  const Allowance& allowance = kTestAllowance) {
+  const abi::Stage& stage = program.manifest().stages[0];
+  TestRows rows(stage.inputs[0], chunks);
+  Adder adder(stage, plan.ranks, allowance.budget);
+  TH_TRY(program.run_shaped(0, plan.args, rows, adder, allowance));
+  return std::get<abi::Response>(TH_TRY(program.reduce(0, {plan.state, adder.finish()}, allowance))).body;
+}
+
+}  // namespace th::query

@@ -1,0 +1,61 @@
+"""Random queries give DuckDB's answers: from scans and from slices, after writes, and through a failover."""
+
+import os
+import random
+from collections import Counter
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster
+from sql_questions import Questions, Twins, ask
+
+# For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
+FIRST, LAST = map(int, os.environ.get("TALLYHOST_QUERY_SEEDS", "1-2").split("-"))
+SEEDS = pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+LIMITS = {"slice_rows": 1024, "block_rows": 1024, "memory_table_rows": 512, "compare_reuse_one_in": 1}
+
+
+@SEEDS
+def test_random_queries(cluster: Cluster, seed: int) -> None:
+    twins = Twins(cluster, f"t{seed}", seed, rows=3000)
+    questions = Questions(random.Random(seed), twins.table)
+    outcomes = Counter(twins.compare(questions.query()) for _ in range(400))
+    assert outcomes["rows"] > 200
+    assert outcomes["empty"] > 0
+    assert 0 < outcomes["overflow"] < 40
+
+
+@SEEDS
+def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> None:
+    cluster = start_cluster(partitions=4, limits=LIMITS)
+    twins = Twins(cluster, "t", seed, rows=20_000)
+    questions = Questions(random.Random(-seed), twins.table)
+    queries = [questions.query() for _ in range(30)]
+    leader = cluster.status()["partitions"][0]["leader"]
+    for step in (None, None, None, cluster.kill, None, cluster.start):
+        if step:
+            step(leader)
+        for sql in queries:
+            twins.compare(sql)
+        twins.change(added=200, touched=30)
+    others = [node for node in cluster.ids if node != leader]
+    assert sum(cluster.metric("slice_orders_total", node) for node in others) > 0
+    assert sum(cluster.metric("reuse_differences_total", node) for node in cluster.ids) == 0
+
+
+def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(limits={"default_budget.call_bytes": "128KiB"})
+    twins = Twins(cluster, "t", seed=1, rows=40_000)
+    grouped = "select id, sum(amount) from t group by id"
+    assert ask(cluster, grouped).json()["code"] == "budget"
+    for rest in (
+        "order by 2 desc, id limit 5",
+        "order by 2, id limit 5 offset 5",
+        "order by max(ratio) desc, id limit 5",
+        "order by avg(amount) desc, id limit 5",
+        "order by avg(price), id limit 5",
+        "order by sum(amount) - coalesce(sum(score), 0) desc, id limit 5",
+        "having sum(shop) > 1000 order by 100.0 * sum(amount) / count(*) desc, id limit 5",
+        "having sum(amount) > 1000 order by id desc",
+    ):
+        assert twins.compare(f"{grouped} {rest}") == "rows"
