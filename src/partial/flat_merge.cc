@@ -89,6 +89,9 @@ void FlatTally::write(TallyWriter& out, std::span<const std::uint32_t> numbers, 
   for (const Measure& measure : measures_) {
     if (measure.pairs) {
       write_sparse(out, measure, numbers);
+    } else if (measure.cells.merge() == abi::Merge::sum && !measure.cells.has_carries()) {
+      out.column(abi::Merge::sum, numbers.size(),
+                 [numbers, lows = measure.cells.lows().data()](std::size_t row) { return lows[numbers[row]]; });
     } else {
       out.column(measure.cells.merge(), numbers.size(), [&](std::size_t row) { return measure.cells[numbers[row]]; });
     }

@@ -71,11 +71,32 @@ void FlatTally::add(std::size_t measure, std::span<const std::int64_t> values, s
   Measure& target = measures_[measure];
   if (!target.pairs) target.cells.grow_to(size());
   if (values.empty()) return;
-  if (scalar_) return target.pairs ? add_sparse(target, {}, values, indexes) : target.cells.add(0, values);
+  if (scalar_)
+    return target.pairs ? target.cells.add(sparse_cells(target, {}, indexes), values) : target.cells.add(0, values);
   const bool one_each = entries.size() == (few_.empty() ? by_entry_.size() : few_.size()) && count_up(entries);
-  if (target.pairs) return add_sparse(target, numbers_of(entries, one_each), values, indexes);
+  if (target.pairs) return target.cells.add(sparse_cells(target, numbers_of(entries, one_each), indexes), values);
   if (one_each && !few_.empty()) return target.cells.add({few_, base_, by_code_}, values);
   target.cells.add(numbers_of(entries, one_each), values);
+}
+
+bool FlatTally::holds_any(std::size_t measure, std::span<const std::int64_t> values,
+                          std::span<const std::uint16_t> entries, std::span<const std::int32_t> indexes) {
+  Measure& target = measures_[measure];
+  if (!target.pairs) target.cells.grow_to(size());
+  if (values.empty()) return false;
+  if (scalar_ && !target.pairs) {
+    const auto [lowest, highest] = extremes_of(values);
+    return target.cells[0] == abi::Wide{target.cells.merge() == abi::Merge::min ? lowest : highest};
+  }
+  std::span<const std::uint32_t> cells = numbers_of(entries, false);
+  if (target.pairs) cells = sparse_cells(target, cells, indexes);
+  return !std::ranges::equal(cells, values,
+                             [&](auto cell, auto value) { return target.cells[cell] != abi::Wide{value}; });
+}
+
+void FlatTally::reserve(std::size_t keys) {
+  keys_.reserve(keys);
+  for (Measure& measure : measures_) measure.cells.reserve(keys);
 }
 
 std::span<const std::uint32_t> FlatTally::numbers_of(std::span<const std::uint16_t> entries, bool one_each) {
@@ -91,14 +112,14 @@ std::span<const std::uint32_t> FlatTally::numbers_of(std::span<const std::uint16
 }
 
 // `numbers` is empty for a scalar tally.
-void FlatTally::add_sparse(Measure& measure, std::span<const std::uint32_t> numbers,
-                           std::span<const std::int64_t> values, std::span<const std::int32_t> indexes) {
-  absl::FixedArray<std::int64_t> pairs(values.size());
+std::span<const std::uint32_t> FlatTally::sparse_cells(Measure& measure, std::span<const std::uint32_t> numbers,
+                                                       std::span<const std::int32_t> indexes) {
+  absl::FixedArray<std::int64_t> pairs(indexes.size());
   for (std::size_t i = 0; i < pairs.size(); ++i) pairs[i] = pair_of(scalar_ ? 0 : numbers[i], indexes[i]);
-  by_value_.resize(values.size());
+  by_value_.resize(pairs.size());
   measure.pairs->insert(pairs, by_value_);
   measure.cells.grow_to(measure.pairs->size());
-  measure.cells.add(by_value_, values);
+  return by_value_;
 }
 
 void FlatTally::keep_best(std::size_t count, Latest latest) {

@@ -25,6 +25,12 @@ class FlatTally {
   // `entries` is empty for a scalar tally, and `indexes` for a dense measure.
   void add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
            std::span<const std::int32_t> indexes);
+  // In place of add(), for a minimum or maximum: whether some cell holds the very value that it would get.
+  bool holds_any(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
+                 std::span<const std::int32_t> indexes);
+
+  // Before the first batch, if about this many keys are to come.
+  void reserve(std::size_t keys);
 
   // Between batches. The first takes in the keys of an encoded tally, and returns their numbers. One of the others may
   // follow, if that tally starts with these measures. See FlatColumn for what cannot be subtracted.
@@ -73,8 +79,8 @@ class FlatTally {
   template <class Insert>
   bool enter_if_few(std::span<const std::int64_t> keys, Insert insert);
   std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
-  void add_sparse(Measure& measure, std::span<const std::uint32_t> numbers, std::span<const std::int64_t> values,
-                  std::span<const std::int32_t> indexes);
+  std::span<const std::uint32_t> sparse_cells(Measure& measure, std::span<const std::uint32_t> numbers,
+                                              std::span<const std::int32_t> indexes);
   void retain(std::span<const std::uint32_t> numbers);
   std::span<const std::uint32_t> cells_for(Measure& measure, const abi::ColumnView& column);
   void write_sparse(TallyWriter& out, const Measure& measure, std::span<const std::uint32_t> numbers) const;

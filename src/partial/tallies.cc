@@ -115,6 +115,12 @@ TallyRows select_best(const abi::TallyView& tally, std::size_t count, Score scor
   return rows;
 }
 
+// Calls `write` with a function that gives the value of the i-th of the rows, and has no test of the width.
+template <class Write>
+void with_values_at(const abi::Ints& values, std::span<const std::uint32_t> rows, Write write) {
+  values.visit([&](auto value) { write([value, rows](std::size_t i) { return abi::Wide::of(value(rows[i])); }); });
+}
+
 void write_sparse(TallyWriter& out, const abi::ColumnView& column, std::span<const std::uint32_t> rows) {
   out.sparse_column(column.header.merge, rows.size(), [&](std::size_t i, auto emit) {
     for (auto [entry, end] = column.ends.extent(rows[i]); entry < end; ++entry) {
@@ -225,7 +231,7 @@ TallyRows highest(TallyRows rows, std::span<const Int128> values, std::size_t co
 void write_keys(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns, const abi::TallyView& from,
                 std::span<const std::uint32_t> rows) {
   if (header.key_kind == abi::KeyKind::integer) {
-    return out.tally(header, columns, rows.size(), [&](std::size_t i) { return from.keys.narrow(rows[i]); }, {});
+    return with_values_at(from.keys, rows, [&](auto key) { out.tally(header, columns, rows.size(), key, {}); });
   }
   write_byte_keys(out, header, columns, rows.size(), [&](std::size_t i) { return from.bytes_key(rows[i]); });
 }
@@ -243,7 +249,7 @@ void write_rows(TallyWriter& out, const abi::TallyView& tally, std::span<const s
   for (const abi::ColumnView& column : tally.columns) {
     column.header.sparse
         ? write_sparse(out, column, rows)
-        : out.column(column.header.merge, rows.size(), [&](std::size_t i) { return column.values.wide(rows[i]); });
+        : with_values_at(column.values, rows, [&](auto value) { out.column(column.header.merge, rows.size(), value); });
   }
 }
 

@@ -33,6 +33,8 @@ class TableScan {
   void open_memory(const TableVersion& version, Range within);
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);
+  // In place of next(), for a scan without keys: whether it has any row.
+  Result<bool> has_rows() { return TH_TRY(selector_.next(kMaskRows)).selected > 0; }
   void prefetch(std::span<const TableVersion* const> targets) { prefetcher_.run(targets); }
   std::size_t locate(std::span<const KeyScan::Target> targets) { return key_scan_.locate(targets); }
 

@@ -276,7 +276,7 @@ Result<Shared> SheetSum::slice_of(const Piece& piece, rows::Run run, std::uint32
   add_rows(wider_.input(), Sheet::stretch(piece.sheet, unsliced), terms.added);
   terms.unsliced_rows = unsliced.size();
   Total total(wider_.form(), work_.budget());
-  TH_TRY(work_.add(terms, total));
+  std::ignore = TH_TRY(work_.add_up(terms, total));
   return shelf_.store.put(key, {work_.cut(total, wider_, Family::kSheets, 0, wanted, old.get()), piece.sheet->serial()},
                           run.size(), use_by(wider_));
 }

@@ -42,14 +42,31 @@ Int128 bar_of(std::vector<Int128>& scores, std::uint32_t keep, int percent) {
 }
 
 bool is_clear(const abi::TallyView& tally, std::int64_t floor, std::uint32_t keep, int percent) {
-  const Listing listing(tally, floor);
-  Int128 ceiling = floor;
-  for (std::size_t row = 0; row < tally.size(); ++row)
-    ceiling = std::max(ceiling, listing.doubt(row) != 0 ? listing.upper(row) : 0);
-  const Int128 bar = ceiling * 100 / percent;
-  std::uint32_t above = 0;
-  for (std::size_t row = 0; row < tally.size(); ++row) above += listing.score(row) > bar ? 1 : 0;
-  return above >= keep;
+  const Int128 bar = Listing(tally, floor).ceiling() * 100 / percent;
+  return tally.columns[0].values.visit([&, size = tally.size()](auto score) {
+    std::uint32_t above = 0;
+    for (std::size_t row = 0; row < size; ++row) above += score(row) > bar ? 1 : 0;
+    return above >= keep;
+  });
+}
+
+// Those of an abridged tally that have entries.
+Result<TallyRows> exact_rows(const abi::TallyView& tally) {
+  TallyRows rows(tally.size());
+  std::size_t found = 0;
+  tally.columns.back().values.visit([&, size = tally.size(), out = rows.data()](auto doubt) {
+    for (std::uint32_t row = 0; row < size; ++row) {
+      out[found] = row;
+      found += doubt(row) == 0 ? 1 : 0;
+    }
+  });
+  rows.resize(found);
+  bool is_sound = true;
+  tally.columns[tally.columns.size() - 2].values.visit([&](auto count) {
+    std::erase_if(rows, [&](std::uint32_t row) { return is_sound &= count(row) >= 0, count(row) == 0; });
+  });
+  TH_ENSURE(is_sound, "a key has the entries that are taken from it");
+  return rows;
 }
 
 // None if the tally is flat.
@@ -67,6 +84,17 @@ TallyRows contenders_in(const abi::TallyView& tally, std::int64_t floor, std::ui
 }
 
 }  // namespace
+
+Int128 Listing::ceiling() const {
+  Int128 ceiling = floor_;
+  scores_.visit([&, size = scores_.size()](auto score) {
+    doubts_->visit([&](auto doubt) {
+      for (std::size_t row = 0; row < size; ++row)
+        ceiling = std::max(ceiling, (Int128{score(row)} + doubt(row)) * (doubt(row) != 0));
+    });
+  });
+  return ceiling;
+}
 
 Form::Form(std::span<const abi::TallyLayout> stage_tallies, std::vector<std::uint32_t> listed_keys)
     : tallies(stage_tallies.begin(), stage_tallies.end()), listed(std::move(listed_keys)) {
@@ -134,16 +162,11 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
   for (std::size_t at = 0; at < views.size(); ++at) {
     const abi::TallyLayout& layout = form.tallies[at];
     abi::TallyView& tally = views[at];
-    TallyRows rows = slice.floor(at) != 0 ? all_rows(tally) : TallyRows();
-    if (Int128 ceiling = slice.floor(at); ceiling != 0) {
-      const Listing listing(tally, slice.floor(at));
-      std::erase_if(rows, [&](std::uint32_t row) {
-        if (listing.doubt(row) == 0) return listing.count(row) == 0;
-        ceiling = std::max(ceiling, listing.upper(row));
-        return true;
-      });
+    TallyRows rows;
+    if (slice.floor(at) != 0) {
+      rows = TH_TRY(exact_rows(tally));
       abridgement.unlisted.resize(at + 1);
-      abridgement.unlisted[at] = {ceiling, slice.rows};
+      abridgement.unlisted[at] = {Listing(tally, slice.floor(at)).ceiling(), slice.rows};
     }
     const std::uint32_t keep = rank_at(ranks, at).keep;
     tally.header = {layout.name, layout.key_kind, keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, keep};

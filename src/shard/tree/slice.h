@@ -56,17 +56,22 @@ Result<> read_slice(const Slice& slice, const Form& form, std::vector<abi::Tally
 class Listing {
  public:
   Listing(const abi::TallyView& tally, std::int64_t floor)
-      : scores_(tally.columns.front().values),
+      : floor_(floor),
+        scores_(tally.columns.front().values),
         counts_(tally.columns[tally.columns.size() - (floor != 0 ? 2 : 1)].values),
         doubts_(floor != 0 ? &tally.columns.back().values : nullptr) {}
 
   Int128 score(std::size_t row) const { return scores_.wide(row).value(); }
-  // Exact if the key is, and otherwise at most the truth. An exact key without entries is known to be absent.
+  // Exact if the key is. Otherwise it is at most the truth, but in the sum of a window, which may have spilt the rows
+  // that it took out. An exact key without entries is known to be absent.
   std::int64_t count(std::size_t row) const { return counts_.narrow(row); }
   std::int64_t doubt(std::size_t row) const { return doubts_ != nullptr ? doubts_->narrow(row) : 0; }
   Int128 upper(std::size_t row) const { return score(row) + doubt(row); }
+  // Of an abridged tally: the highest upper() of a key that is not exact, or its floor.
+  Int128 ceiling() const;
 
  private:
+  std::int64_t floor_;
   const abi::Ints& scores_;
   const abi::Ints& counts_;
   const abi::Ints* doubts_;

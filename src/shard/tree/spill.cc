@@ -24,11 +24,10 @@ std::size_t part_rows(Spill::Rows rows, const Spill::Sieve& __restrict sieve, Sp
   const std::uint64_t* const bits = sieve.bits.data();
   std::int64_t* const spilt = parted.spilt.data();
   const std::size_t size = rows.keys.size();
-  const std::int64_t flip = sieve.sign == Spill::Sign::added ? 0 : -1;
   const std::int64_t most_gain = sieve.most_gain;
   for (std::size_t row = 0; row < size; ++row) {
     const std::uint64_t bit = Spill::Sieve::bit_of(keys[row]);
-    const std::int64_t gain = (std::max(values[row], -INT64_MAX) ^ flip) - flip;
+    const std::int64_t gain = values[row];
     const auto kept = static_cast<std::int64_t>(bits[bit / 64] >> (bit % 64) & 1) | std::int64_t{gain > most_gain};
     spilt[row] =
         static_cast<std::int64_t>(std::max<std::int64_t>(gain, 0) * Spill::kBuckets + bit % Spill::kBuckets) | -kept;
@@ -68,12 +67,7 @@ constexpr std::uint64_t kMostSpiltRows = std::uint64_t{1} << 24;
 
 }  // namespace
 
-Spill::Spill(const KeySet& kept, Sign sign, std::int64_t most_gain) : sieve_{sign, std::min(most_gain, kMostGain)} {
-  for (const std::int64_t key : kept.integers()) {
-    const std::uint64_t bit = Sieve::bit_of(key);
-    sieve_.bits[bit / 64] |= std::uint64_t{1} << (bit % 64);
-  }
-}
+Spill::Spill(std::int64_t most_gain) : sieve_{std::min(most_gain, kMostGain)} {}
 
 Spill::Rows Spill::sift(Rows rows) {
   TH_CHECK(rows.keys.size() == rows.values.size() && rows.keys.size() <= Emitted::kMostRows);

@@ -1,20 +1,20 @@
 #pragma once
 
-#include "partial/key_set.h"
+#include <array>
+
 #include "sandbox/columns.h"
 #include "tallyhost/detail/key_index.h"
 
 namespace th::slices {
 
-// Spares a top that is abridged already the rows of keys that it does not have, which could not become exact anyway.
-// It bounds them instead, by the sums of their gains in buckets by hash. That takes a fifth of the time of tallying
-// them and dropping them again. Keys that are chosen to collide only raise the bound. One thread.
+// Spares a top that is abridged already the rows of keys that cannot be exact anyway. It bounds them instead, by the
+// sums of their gains in buckets by hash. That takes a fifth of the time of tallying them and dropping them again. Keys
+// that are chosen to collide only raise the bound. One thread.
 class Spill {
  public:
-  enum class Sign : std::uint8_t { added, removed };
-
-  // The rows of these integer keys are kept, and so are those that gain more than `most_gain`.
-  Spill(const KeySet& kept, Sign sign, std::int64_t most_gain);
+  // The rows that gain more than `most_gain` are kept, and so are those of the keys that keep() is given first.
+  explicit Spill(std::int64_t most_gain);
+  void keep(std::int64_t key) { sieve_.bits[Sieve::bit_of(key) / 64] |= std::uint64_t{1} << (Sieve::bit_of(key) % 64); }
 
   struct Rows {
     std::span<const std::int64_t> keys;
@@ -32,13 +32,12 @@ class Spill {
   static constexpr std::size_t kBuckets = 2048;
 
   struct Sieve {
-    // With the 2,000 keys of a window's slices, one other key in 30 is kept as well.
-    static constexpr int kBits = 16;
+    // With 250 exact keys, one other key in 60 is kept as well.
+    static constexpr int kBits = 14;
     static std::uint64_t bit_of(std::int64_t key) {
       return static_cast<std::uint64_t>(key) * tallyhost::detail::QuickHash::kOdd >> (64 - kBits);
     }
 
-    Sign sign;
     std::int64_t most_gain;
     std::array<std::uint64_t, (1 << kBits) / 64> bits{};
   };

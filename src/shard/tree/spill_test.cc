@@ -13,11 +13,9 @@ TEST(Spill, KeepsTheRowsOfItsKeysAndBoundsAllOthers) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    KeySet listed(abi::KeyKind::integer);
-    for (std::int64_t key = 0; key < 300; key += 3) listed.insert(key);
-    const Int128 sign = seed % 2 == 0 ? 1 : -1;
-    Spill spill(listed, sign > 0 ? Spill::Sign::added : Spill::Sign::removed, kMostGain);
-    std::map<std::int64_t, Int128> gains;
+    Spill spill(kMostGain);
+    for (std::int64_t key = 0; key < 300; key += 3) spill.keep(key);
+    std::map<std::int64_t, std::int64_t> gains;
     for (int chunk = 0; chunk < 3; ++chunk) {
       std::vector<std::int64_t> keys(chunk == 2 ? Emitted::kMostRows : random() % 100);
       std::vector<std::int64_t> values(keys.size());
@@ -34,12 +32,12 @@ TEST(Spill, KeepsTheRowsOfItsKeysAndBoundsAllOthers) {
           ++next;
           continue;
         }
-        ASSERT_TRUE(keys[row] % 3 != 0 && sign * values[row] <= kMostGain);
-        gains[keys[row]] += std::max<Int128>(sign * values[row], 0);
+        ASSERT_TRUE(keys[row] % 3 != 0 && values[row] <= kMostGain);
+        gains[keys[row]] += std::max<std::int64_t>(values[row], 0);
       }
       ASSERT_EQ(next, kept.keys.size());
       std::int64_t most = gains.empty() ? 0 : 1;
-      for (const auto& [key, gain] : gains) most = std::max(most, static_cast<std::int64_t>(gain));
+      for (const auto& [key, gain] : gains) most = std::max(most, gain);
       ASSERT_GE(spill.bound(), most);
       ASSERT_LE(spill.bound(), 3 * most) << "few keys share a bucket";
     }

@@ -22,10 +22,11 @@ constexpr std::int64_t kFloorOverASpiltGain = 8;
 // Merits that differ by less than one part in 500 may count as equal.
 constexpr std::int32_t kFinestMerit = 1 << 14;
 
-constexpr auto kOnes = [] {
-  std::array<std::int64_t, Emitted::kMostRows> ones{};
-  ones.fill(1);
-  return ones;
+template <std::int64_t kValue>
+constexpr auto kAll = [] {
+  std::array<std::int64_t, Emitted::kMostRows> all{};
+  all.fill(kValue);
+  return all;
 }();
 constexpr auto kEachEntry = [] {
   std::array<std::uint16_t, Emitted::kMostRows> entries{};
@@ -113,9 +114,35 @@ std::span<const std::int64_t> Total::counts_of(std::size_t tally) const {
   return tallies_[tally].flat.cells(form_.tallies[tally].columns.size() - 1).lows();
 }
 
+void Total::reserve(std::size_t slice_bytes) {
+  // A key takes about 16 bytes in a slice, and is in about five of a window's.
+  constexpr std::size_t kBytesForAKey = 80;
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    if (form_.listed[at] != 0 && slice_bytes > kBytesForAKey * form_.listed[at])
+      tallies_[at].flat.reserve(std::min<std::size_t>(slice_bytes / kBytesForAKey, 16 * form_.listed[at]));
+  }
+}
+
+void Total::negate_sums(std::span<EmittedValues> measures) {
+  std::size_t count = 0;
+  for (const EmittedValues& measure : measures) count += measure.values.size();
+  negated_.resize(std::max(negated_.size(), count));
+  std::int64_t* out = negated_.data();
+  for (auto measure = measures.begin(); const abi::TallyLayout& layout : form_.tallies) {
+    for (const abi::ColumnHeader column : std::span(layout.columns).first(layout.columns.size() - !layout.scalar)) {
+      std::span<const std::int64_t>& values = measure++->values;
+      if (column.merge != abi::Merge::sum || values.empty()) continue;
+      is_spoilt_ = is_spoilt_ || extremes_of(values).lowest == INT64_MIN;
+      std::ranges::transform(values, out, [](std::uint64_t value) { return static_cast<std::int64_t>(-value); });
+      values = {std::exchange(out, out + values.size()), values.size()};
+    }
+  }
+}
+
 Result<> Total::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
   absl::InlinedVector<EmittedValues, 8> all_values(emitted.measures.begin(), emitted.measures.end());
+  if (removes_) negate_sums({all_values.data(), all_values.size()});
   absl::InlinedVector<std::span<const std::uint16_t>, 8> new_entries;
   for (std::size_t at = 0, measure = 0; at < tallies_.size(); ++at) {
     const abi::TallyLayout& layout = form_.tallies[at];
@@ -139,13 +166,17 @@ Result<> Total::add(const Emitted& emitted) {
     const abi::TallyLayout& layout = form_.tallies[at];
     const std::size_t measures = layout.columns.size() - (layout.scalar ? 0 : 1);
     for (std::size_t measure = 0; measure < measures; ++measure, ++values) {
-      tallies_[at].flat.add(measure, values->values, values->entries, values->indexes);
+      if (removes_ && layout.columns[measure].merge != abi::Merge::sum) {
+        is_spoilt_ |= tallies_[at].flat.holds_any(measure, values->values, values->entries, values->indexes);
+      } else {
+        tallies_[at].flat.add(measure, values->values, values->entries, values->indexes);
+      }
       if ((indexes += values->indexes.size()) <= kMostUncheckedIndexes) continue;
       indexes = 0;
       TH_TRY(check_caps());
     }
-    if (!layout.scalar)
-      tallies_[at].flat.add(measures, std::span(kOnes).first(new_entries[at].size()), new_entries[at], {});
+    const auto counts = std::span(removes_ ? kAll<-1> : kAll<1>).first(new_entries[at].size());
+    if (!layout.scalar) tallies_[at].flat.add(measures, counts, new_entries[at], {});
   }
   return {};
 }
@@ -170,49 +201,46 @@ Result<> Total::add(const Slice& slice) {
   return check_caps();
 }
 
-Result<bool> Total::subtract(const Slice& slice) {
-  TH_ENSURE(!slice.abridged() && slice.rows <= rows_, "a slice has the rows that are taken from it");
-  std::vector<abi::TallyView>& views = scratch_views();
-  TH_TRY(read_slice(slice, form_, views));
-  for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    Tally& tally = tallies_[at];
-    const std::span<const std::uint32_t> keys = tally.flat.locate(views[at]);
-    if (!tally.flat.subtract_located(views[at])) {
-      TH_PROBE("slices.cannot_subtract");
-      return false;
-    }
-    const auto had_them = [&](std::uint32_t key) { return counts_of(at)[key] >= 0 || tally.doubt(key) != 0; };
-    TH_ENSURE(form_.tallies[at].scalar || std::ranges::all_of(keys, had_them),
-              "a key has the entries that are taken from it");
+Result<bool> Total::end_removing() {
+  removes_ = false;
+  if (is_spoilt_) {
+    TH_PROBE("slices.cannot_subtract");
+    return false;
   }
   TH_PROBE("slices.subtracted");
-  rows_ -= slice.rows;
+  TH_ENSURE(rows_ <= INT64_MAX, "a slice has the rows that are taken from it");
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    const bool is_exact = !form_.tallies[at].scalar && tallies_[at].floor == 0 && tallies_[at].homes.empty();
+    TH_ENSURE(!is_exact || counts_of(at).empty() || extremes_of(counts_of(at)).lowest >= 0,
+              "a key has the entries that are taken from it");
+  }
   return true;
 }
 
-void Total::begin_spills(const Total& target) {
+void Total::begin_spills() {
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    const Tally& theirs = target.tallies_[at];
+    Tally& tally = tallies_[at];
     const abi::TallyLayout& layout = form_.tallies[at];
-    if (theirs.floor == 0 || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2) continue;
+    if (tally.floor == 0 || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2) continue;
     TH_PROBE("slices.spilt");
-    tallies_[at].spill =
-        std::make_unique<Spill>(theirs.flat.keys(), &target == this ? Spill::Sign::added : Spill::Sign::removed,
-                                theirs.floor / kFloorOverASpiltGain);
-    tallies_[at].unspilt_keys = theirs.flat.size();
+    tally.spill = std::make_unique<Spill>(tally.floor / kFloorOverASpiltGain);
+    tally.unspilt.clear();
+    for (std::uint32_t key = 0; key < tally.listed_by.size(); ++key) {
+      if (tally.listed_by[key] != tally.floor) continue;
+      tally.spill->keep(tally.flat.keys().integer(key));
+      tally.unspilt.push_back(key);
+    }
   }
 }
 
-// The rows that were spilt are like a slice that lists the other keys, as absent.
-Result<> Total::end_spills(Total& target) {
-  for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    const std::unique_ptr<Spill> spill = std::move(tallies_[at].spill);
+// The rows that were spilt are like a slice that lists the exact keys, as absent.
+Result<> Total::end_spills() {
+  for (Tally& tally : tallies_) {
+    const std::unique_ptr<Spill> spill = std::move(tally.spill);
     if (!spill) continue;
     const std::int64_t bound = spill->bound();
-    Tally& theirs = target.tallies_[at];
-    if (__builtin_add_overflow(theirs.floor, bound, &theirs.floor)) return out_of_range();
-    theirs.listed_by.resize(theirs.flat.size());
-    for (std::int64_t& listed : std::span(theirs.listed_by).first(tallies_[at].unspilt_keys)) listed += bound;
+    if (__builtin_add_overflow(tally.floor, bound, &tally.floor)) return out_of_range();
+    for (const std::uint32_t key : tally.unspilt) tally.listed_by[key] += bound;
   }
   return {};
 }

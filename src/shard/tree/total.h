@@ -21,18 +21,22 @@ class Total final : public EmitSink {
   // Starts afresh, but with tables as large as they have grown. No partition has ended.
   void clear();
 
-  Result<> add(const Emitted& emitted) override;
-  void count_rows(std::uint64_t rows) { rows_ += rows; }
-  Result<> add(const Slice& slice);
-  // The slice is whole, and its rows have been added. False if one of them may have held a minimum or a maximum, and
-  // then this is of no more use.
-  Result<bool> subtract(const Slice& slice);
+  // First of all, if slices of this size in all are to be added.
+  void reserve(std::size_t slice_bytes);
 
-  // Between these two, what is emitted goes through a Spill for each top of `target` that allows it. That is this total
-  // if the rows are added, or the one from which this is to be subtracted. The second raises its floors by their
-  // bounds.
-  void begin_spills(const Total& target);
-  Result<> end_spills(Total& target);
+  Result<> add(const Emitted& emitted) override;
+  void count_rows(std::uint64_t rows) { rows_ += removes_ ? -rows : rows; }
+  Result<> add(const Slice& slice);
+
+  // Between these two, what is emitted and counted is of rows that have been added, and is taken out again. The second
+  // is false if one of them may have held a minimum or a maximum, and then this is of no more use.
+  void begin_removing() { removes_ = true; }
+  Result<bool> end_removing();
+
+  // Between these two, what is emitted goes through a Spill for each top that allows it. The second raises the floors
+  // by their bounds.
+  void begin_spills();
+  Result<> end_spills();
 
   // A key of a local top lies in one partition, so the floors of the others need not add to its doubt. The first says
   // that what was added since the last call is of this partition, or of some that do not come again. The second follows
@@ -58,7 +62,7 @@ class Total final : public EmitSink {
     std::vector<std::int64_t> listed_by;  // By key: the part of the floor that is no doubt of it. It may end early.
 
     std::unique_ptr<Spill> spill;
-    std::size_t unspilt_keys = 0;  // The target's first, whose rows it keeps.
+    TallyRows unspilt;  // The keys whose rows it keeps.
 
     // Of a local top, for the partitions that have ended.
     std::int64_t highest_floor = 0;
@@ -67,6 +71,7 @@ class Total final : public EmitSink {
     TallyRows homeless;
   };
 
+  void negate_sums(std::span<EmittedValues> measures);
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;
   Slice cut(std::span<const std::string_view> also, Cut how, std::size_t abridged_keys);
@@ -76,6 +81,9 @@ class Total final : public EmitSink {
   const abi::Budget& budget_;
   std::vector<Tally> tallies_;
   std::uint64_t rows_ = 0;
+  bool removes_ = false;
+  bool is_spoilt_ = false;
+  std::vector<std::int64_t> negated_;
   MemoryAccount::Lease lease_;
 };
 

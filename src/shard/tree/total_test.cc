@@ -36,6 +36,12 @@ void emit(Total& total, const Sales& sales) {
   }
 }
 
+bool remove(Total& total, const Sales& sales) {
+  total.begin_removing();
+  emit(total, sales);
+  return total.end_removing().value();
+}
+
 Slice slice_of(const Form& form, const Sales& sales, std::span<const std::string_view> also = {}) {
   Total total(form, kBudget);
   emit(total, sales);
@@ -52,7 +58,7 @@ Sales draw(fake::Random& random, std::int64_t first_key, std::uint64_t count) {
 }
 
 // Returns how many keys are exact.
-int expect_true_of(const Slice& slice, const Sales& sales) {
+int expect_true_of(const Slice& slice, const Sales& sales, bool has_spilt_removed) {
   std::map<std::int64_t, std::vector<std::int64_t>> amounts;
   for (const Sale& sale : sales) amounts[sale.key].push_back(sale.amount);
   const auto sum_of = [](const auto& all) { return std::accumulate(all.begin(), all.end(), std::int64_t{0}); };
@@ -61,7 +67,7 @@ int expect_true_of(const Slice& slice, const Sales& sales) {
   int exact = 0;
   for (std::uint32_t row = 0; row < views[0].size(); ++row) {
     const std::vector<std::int64_t> own = std::exchange(amounts[views[0].keys.narrow(row)], {});
-    EXPECT_LE(listing.count(row), std::ssize(own));
+    EXPECT_TRUE(has_spilt_removed || listing.count(row) <= std::ssize(own));
     EXPECT_TRUE(sum_of(own) <= listing.upper(row));
     if (listing.doubt(row) != 0) continue;
     ++exact;
@@ -93,9 +99,9 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
         last = slice_of(form, some,
                         std::array<std::string_view, 1>{random.chance(0.3) ? last.tallies : std::string_view()});
         if (random.chance(0.2)) {
-          total.begin_spills(total);
+          total.begin_spills();
           emit(total, some);
-          ASSERT_TRUE(total.end_spills(total));
+          ASSERT_TRUE(total.end_spills());
         } else {
           ASSERT_TRUE(total.add(last));
         }
@@ -104,16 +110,18 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
     }
     total.end_partitions();
     Slice sum = total.abridged();
+    bool has_spilt_removed = false;
     for (int step = 0; step < 5 && !all.empty(); ++step) {
-      exact += expect_true_of(sum, all);
+      exact += expect_true_of(sum, all, has_spilt_removed);
       std::swap(all[random.below(all.size())], all.back());
       Total next(form, kBudget);
       ASSERT_TRUE(next.add(sum));
-      Total removed(form, kBudget);
-      if (random.chance(0.5)) removed.begin_spills(next);
-      emit(removed, {all.back()});
-      ASSERT_TRUE(removed.end_spills(next));
-      if (!next.subtract(removed.unabridged()).value()) break;
+      const bool spills = random.chance(0.5);
+      has_spilt_removed = has_spilt_removed || spills;
+      if (spills) next.begin_spills();
+      const bool removed = remove(next, {all.back()});
+      ASSERT_TRUE(next.end_spills());
+      if (!removed) break;
       ++subtractions;
       all.pop_back();
       sum = next.abridged();
@@ -127,15 +135,16 @@ TEST(Total, AKeyGoesWithItsLastRowAndAMaximumCannotBeSubtracted) {
   const std::array<abi::TallyLayout, 1> sums{{{.columns = {{abi::Merge::sum}}}}};
   const Form form(sums, {0});
   Total total(form, kBudget);
-  emit(total, {{1, INT64_MIN}, {2, 5}, {2, 0}});
-  ASSERT_TRUE(total.subtract(slice_of(form, {{1, INT64_MIN}, {2, 5}})).value());
-  EXPECT_EQ(total.unabridged().tallies, slice_of(form, {{2, 0}}).tallies);
+  emit(total, {{1, -INT64_MAX}, {2, 5}, {2, INT64_MIN}});
+  ASSERT_TRUE(remove(total, {{1, -INT64_MAX}, {2, 5}}));
+  EXPECT_EQ(total.unabridged().tallies, slice_of(form, {{2, INT64_MIN}}).tallies);
+  EXPECT_FALSE(remove(total, {{2, INT64_MIN}})) << "it has no negative";
 
   const Form with_maximum = form_of(abi::Ranking::none, 0);
   Total highest(with_maximum, kBudget);
   emit(highest, {{1, 3}, {1, 7}, {1, 5}});
-  EXPECT_TRUE(highest.subtract(slice_of(with_maximum, {{1, 5}})).value());
-  EXPECT_FALSE(highest.subtract(slice_of(with_maximum, {{1, 7}})).value());
+  EXPECT_TRUE(remove(highest, {{1, 5}}));
+  EXPECT_FALSE(remove(highest, {{1, 7}}));
 }
 
 TEST(Total, AnEntryThatIsMadeAgainCountsOnce) {

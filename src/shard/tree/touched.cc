@@ -14,12 +14,11 @@ std::vector<abi::TallyView> tallies_of(const Slice& slice) {
 
 }  // namespace
 
-Touched::Touched(const Slice& whole, const Slice& entering, const Slice& leaving)
-    : whole_(whole), tallies_(tallies_of(whole)) {
-  const std::array changes{tallies_of(entering), tallies_of(leaving)};
+Touched::Touched(const Slice& whole, const Slice& some) : whole_(whole), tallies_(tallies_of(whole)) {
+  const std::vector<abi::TallyView> changes = tallies_of(some);
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
     KeySet keys(tallies_[at].header.key_kind);
-    for (const auto& change : changes) keys.insert(change[at]);
+    keys.insert(changes[at]);
     rows_.push_back(keys.find(tallies_[at]).rows);
   }
 }

@@ -4,11 +4,11 @@
 
 namespace th::slices {
 
-// The keys of a large whole slice that some entering and leaving rows have. All slices here are whole, and of one form.
+// The keys of a large whole slice that a small one has too. All slices here are whole, and of one form.
 class Touched {
  public:
   // `whole` outlives it.
-  Touched(const Slice& whole, const Slice& entering, const Slice& leaving);
+  Touched(const Slice& whole, const Slice& some);
 
   // Those keys alone, with the whole's count of rows.
   Slice before() const;

@@ -18,6 +18,8 @@ constexpr double kNearerOnSheets = 4;
 constexpr std::uint64_t kJustCrossedOneIn = 3;
 // Step sums add a window up for the price of reading about this many steps.
 constexpr double kStepsWorthMoving = 2;
+// A kept sum stays where it is while up to this share of a step's rows lie in between, and none of them passes.
+constexpr double kPassedOverOneIn = 4;
 // Amending a whole sum takes its rows through one more tally. That pays once it has about two keys for each.
 constexpr double kBytesWorthAmending = 32;
 
@@ -205,6 +207,11 @@ Result<Shared> WindowSum::move_kept(const Shared& old, double most_changes) {
   if (!patch->removed.empty()) terms.removed.push_back(reading_of(patch->removed));
   const double moved_rows = std::exchange(terms.unsliced_rows, terms.unsliced_rows + changed_rows);
   if (moved_rows > shelf_.sizes.turn) return nullptr;
+  // Under a filter, most of the few rows that a window passes between two calls change nothing.
+  if (terms.unsliced_rows <= shelf_.sizes.step / kPassedOverOneIn && patch->lasts && !has_crossed_) {
+    TH_TRY(work_.drop_empty(terms.added));
+    TH_TRY(work_.drop_empty(terms.removed));
+  }
   if (terms.added.empty() && terms.removed.empty()) return is_clear(old->slice) ? old : nullptr;
 
   const double worth_amending_bytes = kBytesWorthAmending * terms.unsliced_rows + shelf_.sizes.leaf;
@@ -282,6 +289,9 @@ Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_pt
     sheets_.avoid_subtracting();
     return add_up(TH_TRY(this->plan(family, slices)), family, slices);
   };
+  std::size_t slice_bytes = 0;
+  for (const Terms& terms : plan.of_members) slice_bytes += terms.slice_bytes();
+  total->reserve(slice_bytes);
   Terms together;
   bool any_apart = false;
   for (std::uint32_t member = 0; member < plan.of_members.size(); ++member) {

@@ -1,5 +1,7 @@
 #include "shard/tree/work.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/check.h"
 #include "shard/tree/touched.h"
 
@@ -20,6 +22,12 @@ void Terms::append(Terms more) {
   std::ranges::move(more.added, std::back_inserter(added));
   std::ranges::move(more.removed, std::back_inserter(removed));
   unsliced_rows += more.unsliced_rows;
+}
+
+std::size_t Terms::slice_bytes() const {
+  std::size_t size_bytes = 0;
+  for (const Shared& kept : slices) size_bytes += kept->slice.tallies.size();
+  return size_bytes;
 }
 
 bool Terms::has_abridged() const {
@@ -44,32 +52,57 @@ Result<std::uint64_t> Work::run(std::span<const Reading> readings, EmitSink& sin
   return read_rows_ - rows_before;
 }
 
-Result<> Work::add(const Terms& terms, Total& total) {
-  for (const Shared& kept : terms.slices) TH_TRY(total.add(kept->slice));
-  if (!terms.added.empty() && terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills(total);
-  TH_TRY(read(terms.added, total));
-  return total.end_spills(total);
+// Slices lie anywhere in memory, so each is fetched while the one before it is added.
+Result<bool> Work::add_up(const Terms& terms, Total& total) {
+  constexpr std::size_t kFetchedBytes = 6_KiB;
+  for (std::size_t at = 0; at < terms.slices.size(); ++at) {
+    const std::string_view next =
+        at + 1 < terms.slices.size() ? terms.slices[at + 1]->slice.tallies : std::string_view();
+    rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
+    TH_TRY(total.add(terms.slices[at]->slice));
+  }
+  if (terms.added.empty() && terms.removed.empty()) return true;
+  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills();
+  const absl::Cleanup forget = [this] { then_removed_ = {}; };
+  removing_from_ = &total;
+  if (terms.added.empty()) {
+    total.begin_removing();
+  } else {
+    then_removed_ = terms.removed;
+  }
+  counted_rows_ = read_rows_;
+  std::ignore = TH_TRY(run(terms.added.empty() ? terms.removed : terms.added, total));
+  total.count_rows(read_rows_ - counted_rows_);
+  TH_TRY(total.end_spills());
+  return terms.removed.empty() ? true : total.end_removing();
 }
 
-Result<bool> Work::add_up(const Terms& terms, Total& total) {
-  TH_TRY(add(terms, total));
-  if (terms.removed.empty()) return true;
-  Total removed(total.form(), job_.budget);
-  if (terms.unsliced_rows >= shelf_.sizes.spilt) removed.begin_spills(total);
-  TH_TRY(read(terms.removed, removed));
-  TH_TRY(removed.end_spills(total));
-  return removed.rows() == 0 ? true : total.subtract(removed.unabridged());
+Result<bool> Work::next_partition() {
+  if (!std::exchange(opened_, true)) return true;
+  if (then_removed_.empty()) return false;
+  TH_ENSURE(unopened_.empty() && scan_ == nullptr, "a `row` function has had all its rows");
+  removing_from_->count_rows(read_rows_ - std::exchange(counted_rows_, read_rows_));
+  removing_from_->begin_removing();
+  unopened_ = std::exchange(then_removed_, {});
+  return true;
+}
+
+Result<> Work::drop_empty(std::vector<Reading>& readings) {
+  for (std::size_t at = readings.size(); at-- > 0;) {
+    TH_TRY(open(readings[at]));
+    if (!TH_TRY(scan_->has_rows())) readings.erase(readings.begin() + std::ptrdiff_t(at));
+  }
+  return {};
 }
 
 Result<std::optional<Slice>> Work::amend(const Slice& whole, const Terms& terms, const Form& form) {
   Total total(form, job_.budget);
-  Total leaving(form, job_.budget);
   TH_TRY(read(terms.added, total));
-  TH_TRY(read(terms.removed, leaving));
-  const Slice removed = leaving.unabridged();
-  const Touched touched(whole, total.unabridged(), removed);
+  TH_TRY(read(terms.removed, total));
+  const Touched touched(whole, total.unabridged());
+  total.clear();
   TH_TRY(total.add(touched.before()));
-  if (removed.rows != 0 && !TH_TRY(total.subtract(removed))) return std::nullopt;
+  if (!TH_TRY(add_up(terms, total))) return std::nullopt;
   TH_PROBE("slices.amended");
   return touched.replaced_by(total.unabridged());
 }

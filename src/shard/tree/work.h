@@ -25,6 +25,7 @@ struct Reading {
 struct Terms {
   void append(Terms more);
   bool has_abridged() const;
+  std::size_t slice_bytes() const;
 
   std::vector<Shared> slices;
   std::vector<Reading> added;
@@ -48,10 +49,11 @@ class Work final : RowSource {
   // Returns how many rows the function got.
   Result<std::uint64_t> run(std::span<const Reading> readings, EmitSink& sink);
   Result<> read(std::span<const Reading> readings, Total& total);
-  // But for the removed rows.
-  Result<> add(const Terms& terms, Total& total);
-  // False as from Total::subtract().
+  // False as from Total::end_removing().
   Result<bool> add_up(const Terms& terms, Total& total);
+  // Leaves out the readings in which no row passes. For a few rows, that takes far less time than starting the
+  // function.
+  Result<> drop_empty(std::vector<Reading>& readings);
   // The same for a large whole slice and the terms' readings. Only the keys of those rows are added up, and the others
   // are copied. Nothing if the rows cannot be subtracted.
   Result<std::optional<Slice>> amend(const Slice& whole, const Terms& terms, const Form& form);
@@ -69,7 +71,7 @@ class Work final : RowSource {
     std::unique_ptr<rows::TableScan> scan;
   };
 
-  Result<bool> next_partition() override { return !std::exchange(opened_, true); }
+  Result<bool> next_partition() override;
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
   Result<> open(const Reading& reading);
 
@@ -85,6 +87,9 @@ class Work final : RowSource {
   std::span<const Reading> unopened_;
   rows::TableScan* scan_ = nullptr;
   bool opened_ = false;
+  std::span<const Reading> then_removed_;  // From the next, as the function's second partition.
+  Total* removing_from_ = nullptr;
+  std::uint64_t counted_rows_ = 0;  // Of read_rows_, in that total.
 };
 
 inline SliceStore::Use use_by(const Family& family) {
