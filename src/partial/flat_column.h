@@ -28,8 +28,6 @@ class FlatColumn {
   // New cells have no value yet.
   void grow_to(std::size_t cells);
 
-  void reserve(std::size_t cells) { lows_.reserve(cells); }
-
   // Each merges values into cells that exist.
   void add(std::span<const std::uint32_t> cells, std::span<const std::int64_t> values);
   void add(std::uint32_t cell, std::span<const std::int64_t> values);

@@ -94,11 +94,6 @@ bool FlatTally::holds_any(std::size_t measure, std::span<const std::int64_t> val
                              [&](auto cell, auto value) { return target.cells[cell] != abi::Wide{value}; });
 }
 
-void FlatTally::reserve(std::size_t keys) {
-  keys_.reserve(keys);
-  for (Measure& measure : measures_) measure.cells.reserve(keys);
-}
-
 std::span<const std::uint32_t> FlatTally::numbers_of(std::span<const std::uint16_t> entries, bool one_each) {
   if (one_each && few_.empty()) return by_entry_;
   by_value_.resize(entries.size());

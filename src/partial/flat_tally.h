@@ -29,14 +29,14 @@ class FlatTally {
   bool holds_any(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
                  std::span<const std::int32_t> indexes);
 
-  // Before the first batch, if about this many keys are to come.
-  void reserve(std::size_t keys);
-
   // Between batches. The first takes in the keys of an encoded tally, and returns their numbers. One of the others may
   // follow, if that tally starts with these measures. See FlatColumn for what cannot be subtracted.
   std::span<const std::uint32_t> locate(const abi::TallyView& tally);
   void add_located(const abi::TallyView& tally);
   bool subtract_located(const abi::TallyView& tally);
+  // The same for integer keys, and one value for each of them in a dense measure.
+  std::span<const std::uint32_t> locate(std::span<const std::int64_t> keys);
+  void add_located(std::size_t measure, std::span<const std::int64_t> values);
 
   const KeySet& keys() const { return keys_; }
   const FlatColumn& cells(std::size_t measure) const { return measures_[measure].cells; }

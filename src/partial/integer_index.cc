@@ -82,12 +82,6 @@ constexpr std::size_t kCachedSlots = 1 << 19;  // These fill a second-level cach
 // Small tables stay sparse, as a collision costs more than their memory.
 std::size_t keys_that_fit(std::size_t slots) { return slots / (slots <= kCachedSlots / 4 ? 8 : 4); }
 
-IntegerIndex::Layout hashed_layout(std::size_t keys) {
-  std::size_t slots = 32;
-  while (keys_that_fit(slots) < keys) slots *= 2;
-  return {absl::Hash<std::size_t>{}(slots), slots, std::countl_zero(slots) + 1};
-}
-
 }  // namespace
 
 // The slot that holds `key`, or the empty one where it belongs.
@@ -176,13 +170,14 @@ void IntegerIndex::make_room(std::span<const std::int64_t> coming, std::size_t n
     highest = std::max(highest, held.highest);
   }
   const std::uint64_t spread = static_cast<std::uint64_t>(highest) - static_cast<std::uint64_t>(lowest);
-  const Layout hashed = hashed_layout(size_ + new_keys);
-  if (spread < std::max(hashed.slots * 3 / 2, std::min(4 * hashed.slots, kCachedSlots))) {
+  std::size_t hashed = 32;
+  while (keys_that_fit(hashed) < size_ + new_keys) hashed *= 2;
+  if (spread < std::max(hashed * 3 / 2, std::min(4 * hashed, kCachedSlots))) {
     // With a margin, so that keys that creep outwards cause few new tables.
     const std::uint64_t margin = spread / (layout_.shift == 0 && layout_.slots > spread / 2 ? 4 : 32) + 8;
     layout_ = {static_cast<std::uint64_t>(lowest) - margin, spread + 1 + 2 * margin};
   } else {
-    layout_ = hashed;
+    layout_ = {absl::Hash<std::size_t>{}(hashed), hashed, std::countl_zero(hashed) + 1};
   }
   slots_ = std::vector<std::uint32_t>();  // Freed first, for the new table to reuse.
   slots_.resize(layout_.slots + 1);
@@ -193,13 +188,6 @@ void IntegerIndex::make_room(std::span<const std::int64_t> coming, std::size_t n
     while (slots[slot] != 0) slot = (slot + 1) & (layout.slots - 1);
     slots[slot] = ++entry;
   }
-}
-
-void IntegerIndex::reserve(std::size_t keys) {
-  if (!slots_.empty()) return;
-  layout_ = hashed_layout(keys);
-  slots_.resize(layout_.slots + 1);
-  keys_.resize(keys_that_fit(layout_.slots) + 1);
 }
 
 void IntegerIndex::clear() {

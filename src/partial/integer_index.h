@@ -28,8 +28,6 @@ class IntegerIndex {
   std::uint32_t insert(std::int64_t key);
   void insert(std::span<const std::int64_t> keys, std::uint32_t* numbers);
   std::optional<std::uint32_t> find(std::int64_t key) const;
-  // While it is empty: spares a table that is to get about this many keys from growing step by step.
-  void reserve(std::size_t keys);
   // Keeps the table, unless it is far larger than the last use needed.
   void clear();
 

@@ -24,8 +24,6 @@ class KeySet {
   std::int64_t integer(std::uint32_t number) const { return integers_.key(number); }
   std::string_view text(std::uint32_t number) const { return strings_.key(number); }
 
-  // As IntegerIndex::reserve().
-  void reserve(std::size_t keys) { integer_ ? integers_.reserve(keys) : void(); }
   // The number of each of the tally's keys.
   TallyRows insert(const abi::TallyView& tally);
   void insert(const abi::TallyView& tally, std::span<std::uint32_t> rows);

@@ -59,13 +59,8 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   const std::uint32_t after = first_reaching(firsts, {0, static_cast<std::uint32_t>(firsts.size())}, order);
   if (after == 0) return 0;
   const PartId id{PartKind::strip, position, after - 1};
-  Page strip = passing_ == nullptr ? block_.find<OwnedColumn>(id) : nullptr;
-  if (!strip) {
-    OwnedColumn decoded = TH_TRY(read_strip(position, after - 1));
-    const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-    strip = passing_ == nullptr ? block_.keep(id, std::move(decoded), size_bytes)
-                                : std::make_shared<const OwnedColumn>(std::move(decoded));
-  }
+  Page strip = find(id);
+  if (!strip) strip = keep(id, TH_TRY(read_strip(position, after - 1)));
   const Run rows = rows_of({after - 1, after});
   const Range bounds{firsts[after - 1], after < firsts.size() ? firsts[after] : block_.summary().order.max};
   const Packed& orders = strip->view().values;
@@ -73,11 +68,6 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   if (first > 0)
     block_.note_cut({orders[first - 1] + 1, first < rows.size() ? orders[first] : bounds.max}, rows.begin + first);
   return rows.begin + first;
-}
-
-Page BlockReader::find_page(std::uint32_t position, std::uint32_t page) const {
-  Page found = passing_ != nullptr ? passing_->find(block_, position, page) : nullptr;
-  return found ? found : block_.find<OwnedColumn>({PartKind::page, position, page}, use_);
 }
 
 Result<const BlockReader::Opened*> BlockReader::open_column(std::uint32_t position) {
@@ -112,10 +102,10 @@ Result<OwnedColumn> BlockReader::decode(const StoredStrips& stored, Run rows) {
   return blamed(decode_page(encoded(stored, rows), block_.shape().type(stored.position)));
 }
 
-Page BlockReader::keep_page(std::uint32_t position, std::uint32_t page, OwnedColumn decoded) {
-  if (passing_ != nullptr) return passing_->take(block_, position, page, std::move(decoded));
+Page BlockReader::keep(PartId id, OwnedColumn decoded) const {
+  if (caching_ == Caching::off) return std::make_shared<const OwnedColumn>(std::move(decoded));
   const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-  return block_.keep({PartKind::page, position, page}, std::move(decoded), size_bytes);
+  return block_.keep(id, std::move(decoded), size_bytes);
 }
 
 Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<const std::uint32_t> rows) {

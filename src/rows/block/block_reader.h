@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "rows/block/block.h"
-#include "rows/block/passing_pages.h"
 #include "rows/column/column_codec.h"
 
 namespace th::rows {
@@ -31,6 +30,11 @@ struct StoredStrips {
   Buffer null_storage;
 };
 
+using Page = std::shared_ptr<const OwnedColumn>;
+
+// Rows that are read once and dropped never leave the CPU's cache, and push nothing out of the node's.
+enum class Caching : std::uint8_t { on, off };
+
 // Scans decode and cache *pages*. This is the rows of each page of a block but the last.
 std::uint32_t page_rows_of(std::uint32_t block_rows);
 
@@ -38,8 +42,7 @@ std::uint32_t page_rows_of(std::uint32_t block_rows);
 // outlives it. One thread.
 class BlockReader {
  public:
-  // With `passing`, which outlives it too, the pages that it decodes go there and not into the cache.
-  explicit BlockReader(const Block& block, PassingPages* passing = nullptr) : block_(block), passing_(passing) {}
+  explicit BlockReader(const Block& block, Caching caching = Caching::on) : block_(block), caching_(caching) {}
 
   // The rows whose order is in the window. It looks into one strip for each end that lies inside the block.
   Result<Run> rows_within(Range window);
@@ -49,9 +52,9 @@ class BlockReader {
   Result<> read_stored(std::uint32_t position, Run rows, StoredStrips& into);
   // Some of those rows, which start with a frame.
   Result<OwnedColumn> decode(const StoredStrips& stored, Run rows);
-  // Null if it is neither passing nor in the cache.
-  Page find_page(std::uint32_t position, std::uint32_t page) const;
-  Page keep_page(std::uint32_t position, std::uint32_t page, OwnedColumn decoded);
+  // Null unless it is in the cache.
+  Page find(PartId id) const { return caching_ == Caching::on ? block_.find<OwnedColumn>(id, use_) : nullptr; }
+  Page keep(PartId id, OwnedColumn decoded) const;
 
   // The rest put no rows into the cache. This one reads only the strips that hold the rows, which ascend.
   Result<ColumnValues> read_rows(std::uint32_t position, std::span<const std::uint32_t> rows);
@@ -89,7 +92,7 @@ class BlockReader {
   std::unexpected<Error> damaged(std::string_view what) const;
 
   const Block& block_;
-  PassingPages* passing_;
+  Caching caching_;
   Use use_ = Use::marking;
   Block::Source source_;
   std::vector<Section> sections_;

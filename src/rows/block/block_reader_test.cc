@@ -85,10 +85,10 @@ class PagedBlock : public testing::Test {
   }
 
   // Calls `visit` with each row of the run and a view of it.
-  static Result<> walk(const Block& block, std::uint32_t position, rows::Run rows, PassingPages* passing = nullptr,
+  static Result<> walk(const Block& block, std::uint32_t position, rows::Run rows, Caching caching = Caching::on,
                        const std::function<void(std::uint32_t, const Value&)>& visit = {}) {
     PageWalk pages;
-    TH_TRY(pages.open(block, rows, Range::all(), passing));
+    TH_TRY(pages.open(block, rows, Range::all(), caching));
     while (pages.has_more()) {
       const rows::Run run = pages.next();
       const ColumnView* view = TH_TRY(pages.column(position, rows.end % 2 == 0));
@@ -124,13 +124,12 @@ class PagedBlock : public testing::Test {
         ASSERT_EQ(whole.view().value_at(row, type), sample.at(position, row));
 
       // The first walk through the cache leaves a gap between the pages that are still to be read.
-      PassingPages cut(PassingPages::Holding::none);
       const auto begin = static_cast<std::uint32_t>(random.below(rows));
       const rows::Run part{begin, begin + 1 + static_cast<std::uint32_t>(random.below(rows - begin))};
       for (const rows::Run run : {part, rows::Run{0, rows}}) {
-        for (PassingPages* passing : std::initializer_list<PassingPages*>{&cut, nullptr}) {
+        for (const Caching caching : {Caching::off, Caching::on}) {
           std::set<std::uint32_t> right;
-          ASSERT_TRUE(walk(*sample.block, position, run, passing, [&](std::uint32_t row, const Value& value) {
+          ASSERT_TRUE(walk(*sample.block, position, run, caching, [&](std::uint32_t row, const Value& value) {
             if (value == sample.at(position, row)) right.insert(row);
           }));
           ASSERT_TRUE(right.size() == run.size() && *right.begin() == run.begin && *right.rbegin() == run.end - 1);

@@ -12,13 +12,12 @@ constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 
 }  // namespace
 
-Result<> PageWalk::open(const Block& block, Run rows, Range window, PassingPages* passing) {
+Result<> PageWalk::open(const Block& block, Run rows, Range window, Caching caching) {
   close();
   summary_ = &block.summary();
-  rest_ = TH_TRY(reader_.emplace(block, passing).rows_within(window)) & rows;
-  is_cut_ = passing != nullptr && !passing->holds();
-  if (rest_.size() > kMostPagesOfAnEdge * page_rows_of(summary_->rows) || (passing != nullptr && !is_cut_))
-    reader_->pass_by();
+  rest_ = TH_TRY(reader_.emplace(block, caching).rows_within(window)) & rows;
+  is_cut_ = caching == Caching::off;
+  if (rest_.size() > kMostPagesOfAnEdge * page_rows_of(summary_->rows)) reader_->pass_by();
   return {};
 }
 
@@ -53,13 +52,14 @@ Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead) {
   if (slot == slots_.end()) slot = &slots_.emplace_back(Slot{.stored = {.position = position}});
   auto& [page, stored] = *slot;
   const std::uint32_t page_rows = is_cut_ ? kFrameRows : page_rows_of(summary_->rows);
-  if (!page && !is_cut_) page = reader_->find_page(position, page_.begin / page_rows);
+  const PartId id{PartKind::page, position, page_.begin / page_rows};
+  if (!page) page = reader_->find(id);
   if (page) return &page->view();
   if (!stored.has(page_)) {
     const std::uint32_t from = std::max(rest_.begin, page_.begin - std::min(page_.begin, ahead ? kMostRowsAhead : 0));
     TH_TRY(reader_->read_stored(position, {from / page_rows * page_rows, page_.end}, stored));
   }
-  page = reader_->keep_page(position, page_.begin / page_rows, TH_TRY(reader_->decode(stored, page_)));
+  page = reader_->keep(id, TH_TRY(reader_->decode(stored, page_)));
   return &page->view();
 }
 

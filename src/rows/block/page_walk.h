@@ -5,11 +5,11 @@
 namespace th::rows {
 
 // Goes through the pages of one block that hold the rows of a window, from the last to the first. A column of a page is
-// loaded only when it is asked for. Pages that nothing will hold are cut to those rows. One thread.
+// loaded only when it is asked for. Pages that are not cached are cut to those rows. One thread.
 class PageWalk {
  public:
-  // The block outlives the walk, and `passing` is as for a BlockReader. Only `rows` of the window are walked.
-  Result<> open(const Block& block, Run rows, Range window, PassingPages* passing);
+  // The block outlives the walk. Only `rows` of the window are walked.
+  Result<> open(const Block& block, Run rows, Range window, Caching caching);
   void close();
 
   bool is_open() const { return reader_.has_value(); }

@@ -148,6 +148,8 @@ std::unexpected<Error> bad_column() {
 // Replaces the page's codes, which are in `storage`.
 Packed values_of_codes(const EncodedPage& page, const Packed& codes, Buffer& storage) {
   const Packed& distinct = page.dictionary->view().values;
+  // It is seldom in the CPU's cache, and comes faster in order.
+  if (page.rows > page.codes / 8) distinct.prefetch({0, page.codes});
   if (distinct.width != 1 || codes.width != 1 || page.codes > 256) return look_up(distinct, codes, page.rows, storage);
   translate_bytes(std::span(distinct.as<std::uint8_t>(), page.codes).subspan(codes.base),
                   {reinterpret_cast<std::uint8_t*>(storage.data()), page.rows});

@@ -86,7 +86,7 @@ Result<> RowSelector::open(const Segment& segment, Run rows) {
   open(std::span<const Stretch>());
   leave();
   dead_ = segment.dead.get();
-  return pages_.open(*segment.block, rows, whole_window_, passing_);
+  return pages_.open(*segment.block, rows, whole_window_, caching_);
 }
 
 void RowSelector::open(std::span<const Stretch> stretches) {
@@ -198,7 +198,7 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
   dead_ = segment.dead.get();
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
-    return pages_.open(*segment.block, {0, segment.rows}, window_, passing_);
+    return pages_.open(*segment.block, {0, segment.rows}, window_, caching_);
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();
 

@@ -45,8 +45,8 @@ class RowSelector {
   RowSelector(std::shared_ptr<const Shape> shape, std::span<const std::uint32_t> positions,
               std::span<const BoundFilter> filters);
 
-  // For all later scans; see BlockReader.
-  void pass_pages_to(PassingPages* passing) { passing_ = passing; }
+  // Of the pages of all later scans.
+  void set_caching(Caching caching) { caching_ = caching; }
   // For all later scans by key or by index. The taker may be null.
   void offer_spans_to(SpanTaker* taker) { taker_ = taker; }
   bool offers_spans() const { return taker_ != nullptr; }
@@ -109,7 +109,7 @@ class RowSelector {
   std::span<const Stretch> stretches_due_;
 
   std::shared_ptr<CachedBlock> pinned_;
-  PassingPages* passing_ = nullptr;
+  Caching caching_ = Caching::on;
   PageWalk pages_;
   bool outputs_due_ = false;          // No row of the current page was selected yet, so only its filters are loaded.
   std::uint32_t fruitful_pages_ = 0;  // How many pages in a row had a selected row.

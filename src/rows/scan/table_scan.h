@@ -19,7 +19,7 @@ class TableScan {
                                                  std::uint64_t most_grouped_rows);
 
   const Shape& shape() const { return *shape_; }
-  void pass_pages_to(PassingPages* passing) { selector_.pass_pages_to(passing); }
+  void set_caching(Caching caching) { selector_.set_caching(caching); }
   // For chunks that go to Program::run_shaped() with a `row` stage. See LentTexts.
   void lend_texts() { lends_ = !grouped_; }
   void offer_spans_to(SpanTaker* taker) { selector_.offer_spans_to(taker); }

@@ -17,8 +17,8 @@ Moment::Member member_of(const OrderRun::Setup& setup, std::size_t shard) {
 }
 
 // The pages of a table that is too large for the row cache would only push others out of it.
-rows::PassingPages* passing_for(const Shelf& shelf, const Moment& moment, rows::PassingPages& pages) {
-  return static_cast<double>(moment.rows()) > shelf.sizes.cached ? &pages : nullptr;
+rows::Caching caching_for(const Shelf& shelf, const Moment& moment) {
+  return static_cast<double>(moment.rows()) > shelf.sizes.cached ? rows::Caching::off : rows::Caching::on;
 }
 
 // For a top-K question that the listed keys cannot answer: the same moment again, with whole tallies.
@@ -28,8 +28,7 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
           job = Job{.stage = job.stage, .args = job.args, .budget = job.budget, .ranks = job.ranks},
           deadline = order.setup.deadline]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
-    rows::PassingPages pages(rows::PassingPages::Holding::none);
-    Work work(*shelf, *program, job, deadline, passing_for(*shelf, *scope.moment, pages));
+    Work work(*shelf, *program, job, deadline, caching_for(*shelf, *scope.moment));
     const Result<Shared> whole = WindowSum(work, {question.family, scope, question.window, job.ranks}).whole();
     if (whole) return TH_TRY(as_partial((*whole)->slice, question.family->form(), job.ranks, job.budget)).first;
     // The coordinator then orders the partitions again, and that order does not abridge.
@@ -130,8 +129,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
   const Proof proof = setup.order.sources <= 1    ? Proof::alone
                       : rows <= shelf->sizes.turn ? Proof::spanning_only
                                                   : Proof::among_hosts;
-  rows::PassingPages pages(rows::PassingPages::Holding::none);
-  Work work(*shelf, *setup.program, job, setup.deadline, passing_for(*shelf, *scope.moment, pages));
+  Work work(*shelf, *setup.program, job, setup.deadline, caching_for(*shelf, *scope.moment));
   WindowSum sums(work, {family, scope, window, job.ranks, proof, is_new});
   const Result<Shared> sum = family->keeps_whole(window) ? sums.whole() : sums.sum();
   if (std::optional<Lack>& lack = sums.lack()) return *std::move(lack);

@@ -122,7 +122,7 @@ Following::Found Following::find_nearest() {
 Result<std::shared_ptr<const Followed>> Following::move(const Followed& old) {
   const Moment& moment = *scope_.moment;
   const bool is_current = old.position == moment.position() || planted(PlantedFault::stale_slice);
-  Work work(*shelf_, *asked_.program, asked_.job, asked_.deadline, nullptr);
+  Work work(*shelf_, *asked_.program, asked_.job, asked_.deadline, rows::Caching::on);
   std::vector<std::shared_ptr<const Tallies>> added;
   std::vector<std::shared_ptr<const Tallies>> removed;
   std::uint64_t rows = old.rows;

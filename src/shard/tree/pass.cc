@@ -17,11 +17,11 @@ constexpr Duration kLeastStep = 5us;
 constexpr std::size_t kMostOfABlock = 128;
 
 struct Walk {
-  Walk(Shelf& shelf, const Moment::Member& member, const Errand& its_errand, Progress& its_progress,
-       rows::PassingPages& pages)
+  Walk(Shelf& shelf, const Moment::Member& member, const Errand& its_errand, Progress& its_progress)
       : errand(its_errand),
         progress(its_progress),
-        work(shelf, *errand.program, errand.job, shelf.env.loop.now() + shelf.env.limits.longest_deadline, &pages),
+        work(shelf, *errand.program, errand.job, shelf.env.loop.now() + shelf.env.limits.longest_deadline,
+             rows::Caching::off),
         tree(work, *errand.family, member.partition, *member.table, errand.wanted) {}
 
   bool lacks(const Outline::Part& block) const {
@@ -84,10 +84,8 @@ void make_block(std::deque<Walk>& walks, Walk& leader) {
 void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
                std::span<Progress> progress, bool lead) {
   const Loop& loop = shelf.env.loop;
-  rows::PassingPages pages(rows::PassingPages::Holding::none);
   std::deque<Walk> walks;
-  for (std::size_t at = 0; at < errands.size(); ++at)
-    walks.emplace_back(shelf, member, *errands[at], progress[at], pages);
+  for (std::size_t at = 0; at < errands.size(); ++at) walks.emplace_back(shelf, member, *errands[at], progress[at]);
   const Instant end = loop.now() + kTurn;
   for (double rows = 0; rows == 0 || (rows < shelf.sizes.turn && loop.now() < end);) {
     Walk* leader = nullptr;

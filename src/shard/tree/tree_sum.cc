@@ -8,8 +8,8 @@
 namespace th::slices {
 namespace {
 
-// Reading one row decodes a page of each column, which costs as much as tallying this share of a full block.
-constexpr double kShareOfADeadRow = 1.0 / 64;
+// Reading one row takes a read for each column, which costs as much as tallying this share of a full block.
+constexpr double kShareOfADeadRow = 1.0 / 256;
 
 }  // namespace
 
@@ -149,7 +149,7 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   const std::uint32_t leaf_rows = outline_->leaf_rows(block);
   const bool is_small = leaf_rows == 0;
   const rows::Run run =
-      TH_TRY(rows::BlockReader(*segment.block, is_small ? nullptr : work_.passing()).rows_within(window));
+      TH_TRY(rows::BlockReader(*segment.block, is_small ? rows::Caching::on : work_.caching()).rows_within(window));
   if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
 
   const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});

@@ -289,9 +289,6 @@ Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_pt
     sheets_.avoid_subtracting();
     return add_up(TH_TRY(this->plan(family, slices)), family, slices);
   };
-  std::size_t slice_bytes = 0;
-  for (const Terms& terms : plan.of_members) slice_bytes += terms.slice_bytes();
-  total->reserve(slice_bytes);
   Terms together;
   bool any_apart = false;
   for (std::uint32_t member = 0; member < plan.of_members.size(); ++member) {

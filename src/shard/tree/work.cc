@@ -14,6 +14,8 @@ namespace {
 // whole at up to eight times the usual keys, if each of them spares reading this many rows.
 constexpr std::uint64_t kRowsForAWholeKey = 32;
 constexpr std::uint64_t kLongerIfWhole = 8;
+// So few are added in the time that it takes to set up a Spill.
+constexpr std::size_t kMostUnspiltSlices = 3;
 
 }  // namespace
 
@@ -22,12 +24,6 @@ void Terms::append(Terms more) {
   std::ranges::move(more.added, std::back_inserter(added));
   std::ranges::move(more.removed, std::back_inserter(removed));
   unsliced_rows += more.unsliced_rows;
-}
-
-std::size_t Terms::slice_bytes() const {
-  std::size_t size_bytes = 0;
-  for (const Shared& kept : slices) size_bytes += kept->slice.tallies.size();
-  return size_bytes;
 }
 
 bool Terms::has_abridged() const {
@@ -52,17 +48,26 @@ Result<std::uint64_t> Work::run(std::span<const Reading> readings, EmitSink& sin
   return read_rows_ - rows_before;
 }
 
-// Slices lie anywhere in memory, so each is fetched while the one before it is added.
-Result<bool> Work::add_up(const Terms& terms, Total& total) {
+// No key can be exact that the largest slice leaves out, so the others are spilt beside its keys. Slices lie anywhere
+// in memory, so each is fetched while the one before it is added.
+Result<> Work::add(std::span<const Shared> slices, Total& total) const {
   constexpr std::size_t kFetchedBytes = 6_KiB;
-  for (std::size_t at = 0; at < terms.slices.size(); ++at) {
-    const std::string_view next =
-        at + 1 < terms.slices.size() ? terms.slices[at + 1]->slice.tallies : std::string_view();
+  if (slices.empty()) return {};
+  const auto largest = std::ranges::max_element(slices, {}, [](const Shared& kept) { return kept->slice.rows; });
+  TH_TRY(total.add((*largest)->slice));
+  if (slices.size() > kMostUnspiltSlices) total.begin_spills(Total::Spared::listed_keys);
+  for (auto each = slices.begin(); each != slices.end(); ++each) {
+    const std::string_view next = each + 1 != slices.end() ? each[1]->slice.tallies : std::string_view();
     rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
-    TH_TRY(total.add(terms.slices[at]->slice));
+    if (each != largest) TH_TRY(total.add((*each)->slice));
   }
+  return total.end_spills();
+}
+
+Result<bool> Work::add_up(const Terms& terms, Total& total) {
+  TH_TRY(add(terms.slices, total));
   if (terms.added.empty() && terms.removed.empty()) return true;
-  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills();
+  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills(Total::Spared::exact_keys);
   const absl::Cleanup forget = [this] { then_removed_ = {}; };
   removing_from_ = &total;
   if (terms.added.empty()) {
@@ -136,7 +141,7 @@ Result<> Work::open(const Reading& reading) {
   scan_ = bound->scan.get();
   scan_->lend_texts();
   const auto* of_block = std::get_if<Reading::OfBlock>(&reading.source);
-  scan_->pass_pages_to(of_block != nullptr ? passing_ : nullptr);
+  scan_->set_caching(of_block != nullptr ? caching_ : rows::Caching::on);
   if (of_block != nullptr) return scan_->open(of_block->segment, of_block->run);
   if (const auto* orders = std::get_if<Range>(&reading.source)) return scan_->open(*reading.table, nullptr, *orders);
   const auto* of_memory = std::get_if<Reading::OfMemory>(&reading.source);

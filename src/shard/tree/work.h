@@ -25,7 +25,6 @@ struct Reading {
 struct Terms {
   void append(Terms more);
   bool has_abridged() const;
-  std::size_t slice_bytes() const;
 
   std::vector<Shared> slices;
   std::vector<Reading> added;
@@ -36,13 +35,13 @@ struct Terms {
 // One worker's turn with one job's function. One thread.
 class Work final : RowSource {
  public:
-  // All outlive it, and so do the inputs of its readings. `passing` may be null, and takes the pages of runs of blocks.
-  Work(Shelf& shelf, const Program& program, const Job& job, Instant deadline, rows::PassingPages* passing)
-      : shelf_(shelf), program_(program), job_(job), deadline_(deadline), passing_(passing) {}
+  // All outlive it, and so do the inputs of its readings. `caching` is for the runs of blocks.
+  Work(Shelf& shelf, const Program& program, const Job& job, Instant deadline, rows::Caching caching)
+      : shelf_(shelf), program_(program), job_(job), deadline_(deadline), caching_(caching) {}
 
   Shelf& shelf() const { return shelf_; }
   const abi::Budget& budget() const { return job_.budget; }
-  rows::PassingPages* passing() const { return passing_; }
+  rows::Caching caching() const { return caching_; }
   // That the function has got.
   std::uint64_t read_rows() const { return read_rows_; }
 
@@ -73,13 +72,14 @@ class Work final : RowSource {
 
   Result<bool> next_partition() override;
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
+  Result<> add(std::span<const Shared> slices, Total& total) const;
   Result<> open(const Reading& reading);
 
   Shelf& shelf_;
   const Program& program_;
   const Job& job_;
   const Instant deadline_;
-  rows::PassingPages* const passing_;
+  const rows::Caching caching_;
   absl::InlinedVector<Bound, 2> scans_;  // One for each input and shape.
   std::uint64_t read_rows_ = 0;
 
