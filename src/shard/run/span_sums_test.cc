@@ -76,6 +76,7 @@ class Trial {
     ASSERT_TRUE(got == run(plain_, job, std::nullopt)) << path << " by column " << chosen.column.value;
   }
 
+  bool counted = false;
   std::uint64_t matched_rows = 0;
   std::uint64_t spared_rows = 0;
 
@@ -100,7 +101,8 @@ class Trial {
                           .program = sales(),
                           .shards = {{0, version.get()}},
                           .deadline = env_.loop.now() + 1min,
-                          .worth_a_worker = 1min};
+                          .worth_a_worker = 1min,
+                          .counted = counted};
     setup.order.targets = {{PartitionId(0)}, keys, {2}};
     const auto outcome =
         world_.await<OrderRun::Outcome>([&](auto done) { OrderRun::start(env_, scheduler_, setup, done); });
@@ -141,6 +143,17 @@ TEST(SpanSums, AnswerAsPlainRunsDoWhateverHappensToTheRows) {
   }
   for (const char* probe : {"rows_key_page", "rows_dead_keys_read"})
     EXPECT_GT(probe_counts()[probe], before[probe]) << probe;
+}
+
+TEST(SpanSums, LeaveTheCountsOfEntriesTrue) {
+  Trial trial(1);
+  for (int step = 0; step < 20; ++step) trial.ask("/sums");
+  trial.wait();
+  for (int step = 0; step < 200 && !HasFailure(); ++step) {
+    trial.counted = step >= 150;
+    trial.ask("/sums");
+  }
+  EXPECT_GT(trial.spared_rows, 0);
 }
 
 TEST(SpanSums, ARepeatedQuestionReadsLittleButItsEdges) {
