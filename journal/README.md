@@ -11,6 +11,7 @@ outline that was written before the code.
 | [waves.md](waves.md) | how calls share their messages to hosts |
 | [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines |
 | [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile |
+| [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
 | [overload.md](overload.md) | surviving clients that retry at once |
 | [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs |
