@@ -69,19 +69,20 @@ def measure_bases(cluster: Cluster, folder: Path, say: Say) -> None:
     cluster.drive("run", *cluster.args.traffic)
     cluster.cli("archive", "stop")
     time.sleep(1)
-    shutil.rmtree(folder / "bases")  # The loss brings another base, as an upgrade would.
+    shutil.rmtree(folder / "bases")  # The loss brings another base.
     cluster.cli("archive", "start", folder)
     added = {path: size for path, size in sizes(folder / "blocks").items() if path not in first}
     say(f"second base, after {count_rows(cluster) / rows - 1:.2%} more rows: {mib(added)}")
 
 
-def measure_restore(target: Cluster, folder: Path, rows: int, say: Say) -> None:
+def measure_restore(target: Cluster, partitions: int, folder: Path, rows: int, say: Say) -> None:
     args = target.args
-    with target.running("--nodes", args.nodes, "--partitions", args.partitions, *args.up):
+    with target.running("--nodes", args.nodes, "--partitions", partitions, *args.up):
         began, cpu_s = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
         target.cli("restore", folder)
         cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu_s
-        say(f"restore of {rows:,} rows: {time.monotonic() - began:.1f} s, and {cpu_s:.1f} s of the command's CPU")
+        took_s = time.monotonic() - began
+        say(f"{rows:,} rows restored into {partitions} partitions: {took_s:.1f} s, {cpu_s:.1f} s of the command's CPU")
         if (restored := count_rows(target)) != rows:
             raise SystemExit(f"{restored:,} rows were restored")
 
@@ -91,6 +92,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000, help="calls a second, beside 20,000 new rows")
     parser.add_argument("--seconds", type=int, default=60, help="of each run")
     parser.add_argument("--pairs", type=int, default=3, help="of runs with and without the archive")
+    parser.add_argument("--also-into", type=int, nargs="*", default=[], help="other numbers of partitions to restore")
     add_cluster_options(parser)
     args, of_driver = parser.parse_known_args()
     resolve_cluster_options(args)
@@ -110,7 +112,9 @@ def main() -> None:
                 rows = count_rows(cluster)
                 cluster.cli("archive", "stop")
             shutil.rmtree(source, ignore_errors=True)
-            measure_restore(Cluster(args, driver, Path(scratch, "target")), folder, rows, lines.append)
+            for partitions in [args.partitions, *args.also_into]:
+                measure_restore(Cluster(args, driver, Path(scratch, "target")), partitions, folder, rows, lines.append)
+                shutil.rmtree(Path(scratch, "target"), ignore_errors=True)
     finally:
         print("", *lines, sep="\n")
 

@@ -65,6 +65,7 @@ outline that was written before the code.
 | [erasure.md](erasure.md) | taking deleted rows off the disks |
 | [erasure-on-a-full-disk.md](erasure-on-a-full-disk.md) | a replica that gives up its files |
 | [versioned-deletes.md](versioned-deletes.md) | keeping the versions of deleted rows |
+| [repartitioning.md](repartitioning.md) | a restore into another number of partitions, and what is not a row |
 | [upgrades.md](upgrades.md) | levels, and how two releases run side by side |
 | [sources.md](sources.md) | knowing a row by its source and position |
 | [follow.md](follow.md) | following a log exactly once |

@@ -16,7 +16,7 @@ Expiry and the ageing of keys are log entries already, so a replay of the logs h
 | What orders the logs | Lamport's clock in microseconds, the *epoch*, on every message and entry | With times of day, a wrong clock could put a result before the row that it counted. Any epoch is a consistent cut |
 | Who writes | The catalog's leader, in one round a second | One segment and one head a second, however many groups there are. Idle groups are covered too. All bytes pass through that node |
 | A deposed writer | It writes only committed entries, under names of its own | The store needs no lock and no conditional write |
-| A gap, a rescue or an upgrade | A new base, copied beside the rounds | No write ever waits for the archive |
+| A gap or a rescue | A new base, copied beside the rounds | No write ever waits for the archive |
 | When else a base is taken | Once the logs outweigh the last | That bounds the replay, and bases cost no more than the logs do |
 | A plain backup | Each partition's [hold](backup-holds.md), and its entries up to one epoch | It is a cut too, so the held expiry and the checks of a backup's clock could go |
 
@@ -67,7 +67,7 @@ A new writer believes the head that it finds. If the folder was put back while n
 | Each node remembers the last head that it heard of | A deposed writer's late head looks like a loss, and the one node that knows may be down |
 | Report the harm instead of its cause | Built. If the logs still reach, the archive fills up again and nothing is lost. If not, there is a gap, and every gap is now a loss |
 
-An upgrade and a lost disk make gaps on purpose. They stay quiet only if the head is under ten seconds old, so they cannot hide a folder that went back. Bases without any head are a loss too.
+A lost disk makes a gap on purpose. It stays quiet only if the head is under ten seconds old, so it cannot hide a folder that went back. Bases without any head are a loss too.
 
 A second reader found the mirror image. If the *cluster's* only disk is put back, and its logs grow past the head before a writer reads them, the archive joined two histories. A restore then had rows that the cluster
 had lost, and lacked acknowledged ones. The head now has a sum of each log's last entry, which a new writer has checked. The S3 store, the encryption and the restore of results gave no loss on that reading.
@@ -102,7 +102,10 @@ From `bench/archiving`, into a folder, without encryption. Three nodes and the d
 
 The guess was that a second base is small because blocks are shared. It overlooked the results, which each base dumped anew: after 20 s at 2,000 calls/s, 137 MiB for some 17 MiB of new ones.
 Dumps are now cut where the hash of a result's key says, about once a mebibyte, and the archive names their files by content. The same run then stored 92 MiB. That is still far above 17, as each of the 24 groups had only 5 MiB,
-and its first and last files always change. The records of idempotency keys are in the order of their hashes, so every base stores all of them again.
+and its first and last files always change. The records of idempotency keys are in the order of their hashes, so every base stored all of them again: 150 GB after 30 days at 2,000 calls/s.
+
+One scan now deals them into a series of files for each day of publication, and a base stores only those of the days since the last one, and of the day that is being forgotten. Sorting by call would need a sort of 200 M keys
+a group. Finer series would spare part of one day, and cost a buffer each. All series advance through the hashes together, so a peer that loads the dump still gets its keys nearly in order.
 
 ## What is left
 

@@ -81,4 +81,5 @@ So the half is stored, and what can be decided is decided later. When the line i
 | If the partition with the records goes on from an older disk, the files that it forgot are new | Their records were acknowledged writes, and went with the others |
 | A CSV file whose writer has closed it in the middle of its last value is taken whole in a table with a key, and in any table after ten minutes | A finished file has the same bytes, and waiting does not tell them apart. See [below](#half-a-last-line) |
 | A row with the header's names in another order needs `--headers=keep` | Two exports that were joined have the same bytes |
+| An edit of a file that its copy has outgrown is refused | The copy would still say that the old rows are right, and its own later edit would bring them back. Deleting that file's rows works, as it is an erasure like any other |
 | Each load reads two columns of all of its table's records | It was not timed beyond 1,010 records |

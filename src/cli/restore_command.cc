@@ -3,8 +3,10 @@
 #include "base/contains.h"
 #include "catalog/changes.h"
 #include "cli/backup_folder.h"
+#include "cli/cluster_view.h"
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
+#include "cli/resharding.h"
 #include "ingest/formats/timestamps.h"
 #include "os/net/secret.h"
 #include "os/store/encryption.h"
@@ -35,6 +37,13 @@ struct Source {
   bool is_archive = false;
   Term newest_term;
   std::size_t largest_request_bytes = 0;
+  std::unique_ptr<Resharding> resharding;  // If the cluster has another number of partitions.
+
+  Result<> cut_steps(const archive::GroupSink& sink, unsigned lane) const {
+    if (resharding) return resharding->cut_steps(sink, lane, backup::kThreads);
+    std::ignore = TH_TRY(archive::cut_steps(store, image, sink, lane, backup::kThreads));
+    return {};
+  }
 };
 
 Result<archive::Image> read_backup(ObjectStore& store) {
@@ -120,7 +129,7 @@ Result<> send_groups(const ClientOptions& options, const std::string& path, cons
       if (failed) return fail(Code::failed, "stopped", "another thread has failed");
       return senders.try_emplace(group, client, path, group).first->second.send(body);
     };
-    if (const auto sent = archive::cut_steps(source.store, source.image, send, thread, backup::kThreads); !sent)
+    if (const auto sent = source.cut_steps(send, thread); !sent)
       return failed.exchange(true) ? Result<>() : std::unexpected(sent.error());
     for (auto& [group, sender] : senders) TH_TRY(sender.finish());
     return {};
@@ -156,6 +165,21 @@ Result<> send_all(Client& client, const Arguments& arguments, const std::string&
   return {};
 }
 
+Result<> reshard(Source& source, std::uint32_t partitions) {
+  fmt::print("The cluster has {} partitions, so the rows are dealt out anew.\n", partitions);
+  std::fflush(stdout);
+  auto prepared = Resharding::prepare(source.store, source.image, partitions);
+  if (!prepared) {
+    return fail(prepared.error().code, prepared.error().reason, "cannot change the number of partitions: {}",
+                prepared.error().detail);
+  }
+  source.resharding = *std::move(prepared);
+  source.largest_request_bytes = std::max(source.largest_request_bytes, archive::Repartition::kMostStepBytes);
+  // Another release may cut other steps, and must not go on from these.
+  source.image.id += fmt::format("-{:04x}", checksum(this_release().name) & 0xffffU);
+  return {};
+}
+
 Result<> restore(const Arguments& arguments) {
   std::optional<std::int64_t> time_us;
   if (arguments.time) {
@@ -167,9 +191,9 @@ Result<> restore(const Arguments& arguments) {
   }
   const StoreKey key = TH_TRY(read_store_key(arguments.key_file, "--key-file"));
   const std::shared_ptr<ObjectStore> store = with_key(TH_TRY(open_object_store(arguments.folder)), key);
-  const Result<Source> whole = read_through(*store, time_us);
+  Result<Source> whole = read_through(*store, time_us);
   if (!whole) return fail(Code::bad_request, "bad_backup", "cannot use {}: {}", arguments.folder, whole.error().detail);
-  const Source& source = *whole;
+  Source& source = *whole;
   const archive::Image& image = source.image;
   fmt::print("{} {} of {} is whole: {} partitions, {:.1f} MiB.\n", source.is_archive ? "Archived state" : "Backup",
              image.id, format_timestamp(image.time_us), image.catalog.partitions,
@@ -178,9 +202,11 @@ Result<> restore(const Arguments& arguments) {
   if (arguments.check_only) return {};
 
   Client client = TH_TRY(Client::open(arguments.client));
+  const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, kRequestTimeout)).partitions);
+  if (partitions != image.catalog.partitions) TH_TRY(reshard(source, partitions));
   const std::string path = "/v1/restores/" + image.id;
   const std::uint32_t run = static_cast<std::uint32_t>(checksum(make_secret())) | 1U;
-  const Json begin{{"partitions", image.catalog.partitions},
+  const Json begin{{"partitions", partitions},
                    {"largest_request_bytes", source.largest_request_bytes},
                    {"run", run},
                    {"level", image.catalog.level}};

@@ -26,6 +26,8 @@ WriteId id_of(TableId table, std::uint64_t feed) {
   return write;
 }
 
+Note note_in(const std::optional<Bytes>& stored) { return decode<Note>(stored.value_or(Bytes())).value_or(Note()); }
+
 // One block at a time, which bounds the list of places.
 std::uint64_t erase_all(rows::Table& table) {
   std::uint64_t erased = 0;
@@ -189,13 +191,22 @@ class Applier {
 
 }  // namespace
 
+Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state) {
+  const Note note = note_in(TH_TRY(writes.recall(id_of(table, feed))));
+  if (note.era != state.era) return note.era > state.era;
+  for (std::size_t lane = 0; lane < note.applied.size(); ++lane) {
+    if (note.applied[lane] > (lane < state.positions.size() ? state.positions[lane] : FeedPosition())) return true;
+  }
+  return false;
+}
+
 Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& table, const ApplyChanges& command,
                                              std::int64_t place) {
   using Outcome = Result<ChangesOutcome>;
   const Result<EncodedRows> rows = open_changes(table.shape().schema, command.batch);
   if (!rows) return Outcome(std::unexpected(rows.error()));
   const WriteId id = id_of(command.table, command.ticket.id);
-  Note note = decode<Note>(TH_TRY(contents.writes.recall(id)).value_or(Bytes())).value_or(Note());
+  Note note = note_in(TH_TRY(contents.writes.recall(id)));
   if (note.generation > command.ticket.generation || note.era > command.era) return Outcome(feed_fenced());
   if (note.era < command.era) note.applied.clear();
 

@@ -15,4 +15,7 @@ namespace th {
 Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& table, const ApplyChanges& command,
                                              std::int64_t place);
 
+// Whether the partition has applied changes beyond the positions in the feed's record.
+Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state);
+
 }  // namespace th

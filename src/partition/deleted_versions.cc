@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
+using enum DeletedVersions::Position;
 
 // Looked up and stored together. Their decoded cells take 6 MiB, as one slice of a write does.
 constexpr std::size_t kRowsAtOnce = 65536;

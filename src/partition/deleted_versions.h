@@ -11,6 +11,7 @@ namespace th {
 // clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
 class DeletedVersions {
  public:
+  enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
 
   explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}

@@ -6,9 +6,6 @@
 namespace th {
 namespace {
 
-// Whose block it is. Earlier releases wrote the first two as a bool.
-enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources, unkeyed_writes };
-
 // The next bytes of a block.
 struct BlockPiece {
   TableId table;  // None for the remembered keys of writes, and for deleted versions.
@@ -24,6 +21,12 @@ struct ReplayStart {
   std::vector<TableId> dropped;
 };
 
+struct MovedRows {
+  Owner owner = Owner::table;
+  TableId table;
+  Bytes rows;  // From a RowBatchBuilder.
+};
+
 struct Step {
   std::optional<std::int64_t> write_clock_us;
   std::vector<PutTable> tables;
@@ -34,6 +37,7 @@ struct Step {
   std::optional<ReplayStart> start;
   std::vector<Bytes> commands;
   std::optional<std::vector<PutTable>> final_tables;
+  std::optional<MovedRows> moved;
 };
 
 bool is_described(std::string_view block, const rows::BlockSummary& summary) {
@@ -78,10 +82,29 @@ class Cutter {
   StepSink& sink_;
 };
 
-rows::Table& table_of(const Contents& contents, Contents::UserTable& table, Owner owner) {
-  if (owner == Owner::old_claims) return contents.old_claims_of(table).table();
-  if (owner == Owner::sources) return contents.sources_of(table).table_to_fill();
-  return table.rows;
+// Null if the partition lacks that table.
+rows::Table* table_of(Contents& contents, Owner owner, TableId id) {
+  const auto found = contents.tables.find(id);
+  if (id && found == contents.tables.end()) return nullptr;
+  if (owner == Owner::deleted_versions) return &contents.deleted.table();
+  if (owner == Owner::unkeyed_writes) return &contents.writes.unkeyed();
+  if (!id) return &contents.writes.keyed();
+  if (owner == Owner::old_claims) return &contents.old_claims_of(found->second).table();
+  if (owner == Owner::sources) return &contents.sources_of(found->second).table_to_fill();
+  return &found->second.rows;
+}
+
+// The inner error is a local fault, and the outer one a refusal.
+Result<Result<>> take_rows(Contents& contents, const MovedRows& moved) {
+  const auto refusal = [] { return fail(Code::bad_request, "bad_step", "some rows do not fit their table"); };
+  rows::Table* const table = table_of(contents, moved.owner, moved.table);
+  if (table == nullptr) return refusal();
+  const EncodedRows rows = TH_TRY(table->open_rows(moved.rows));
+  for (std::uint32_t position = 0; position < table->shape().columns(); ++position) {
+    if (!table->shape().schema.columns[position].nullable && rows.has_null(position)) return refusal();
+  }
+  const Result<WriteOutcome> written = table->write(rows, OnConflict::skip);
+  return Result<Result<>>(std::in_place, written ? Result<>() : std::unexpected(written.error()));
 }
 
 // Takes all or none, since a step that was refused comes again.
@@ -93,12 +116,9 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
     partial += piece.bytes;
     if (!piece.completes) continue;
     rows::BlockImage image{std::move(piece.completes->summary), std::exchange(partial, {})};
-    const auto found = contents.tables.find(piece.table);
-    if (piece.table && found == contents.tables.end()) return refusal();
-    rows::Table& table = piece.owner == Owner::deleted_versions ? contents.deleted.table()
-                         : piece.owner == Owner::unkeyed_writes ? contents.writes.unkeyed()
-                         : !piece.table                         ? contents.writes.keyed()
-                                                                : table_of(contents, found->second, piece.owner);
+    rows::Table* const found = table_of(contents, piece.owner, piece.table);
+    if (found == nullptr) return refusal();
+    rows::Table& table = *found;
     auto dead = check_block(image.summary, piece.completes->dead_stretches, table.shape());
     if (!dead || !is_described(image.bytes, image.summary)) return refusal();
     if (piece.last_place && !piece.table) {
@@ -208,6 +228,17 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   return cutter.flush();
 }
 
+Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::int64_t write_clock_us,
+                     StepSink& sink) {
+  return sink(encode(Step{.write_clock_us = write_clock_us,
+                          .tables = std::move(tables),
+                          .start = ReplayStart{.dropped = std::move(dropped)}}));
+}
+
+Result<> cut_rows(Owner owner, TableId table, Bytes rows, StepSink& sink) {
+  return sink(encode(Step{.moved = MovedRows{owner, table, std::move(rows)}}));
+}
+
 Result<> cut_commands(std::vector<Bytes> commands, StepSink& sink) {
   std::ignore = TH_TRY(decode_commands(commands));
   return sink(encode(Step{.commands = std::move(commands)}));
@@ -252,7 +283,8 @@ Result<Bytes> apply_restore_step(Contents& contents, const RestoreStep& step, Lo
     for (const WriteId& write : body.empty_writes) contents.writes.remember(write, no_rows, 0);
     for (const WriteId& write : body.reserved_writes) contents.writes.reserve(write);
     if (body.start) start_replay(contents, *body.start);
-    replayed = replay(contents, commands, index);
+    if (body.moved) replayed = TH_TRY(take_rows(contents, *body.moved));
+    if (replayed) replayed = replay(contents, commands, index);
     if (body.final_tables) end_replay(contents);
     return {};
   });

@@ -17,6 +17,8 @@ struct SourceTicket {
   std::uint64_t id = 0;          // Random. It stands for the source in the `_digest` of its rows.
   std::uint64_t generation = 0;  // It rises when the rows are sent anew, and when their deletion begins.
 
+  // A followed file whose rows have keys has no id, but a random generation.
+  SourceTicket in_partitions() const { return {id != 0 ? id : generation, generation}; }
   bool operator==(const SourceTicket&) const = default;
 };
 

@@ -42,6 +42,12 @@ Result<TakenRows> TakenRows::recall(WriteMemory& writes, TableId table, const So
   return taken;
 }
 
+Result<bool> TakenRows::is_ahead_of(WriteMemory& writes, TableId table, const SourceRecord& record) {
+  const SourceSpan span{record.ticket.in_partitions(), record.position};
+  const std::vector<Stretch> taken = TH_TRY(recall(writes, table, span)).before_.stretches;
+  return !taken.empty() && taken.back().through > record.position;
+}
+
 Result<> TakenRows::admit() const {
   if (before_.generation > span_->ticket.generation) return source_fenced();
   if (after_.stretches.size() <= kMostStretches || span_->after <= span_->position) return {};

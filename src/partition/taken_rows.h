@@ -15,6 +15,9 @@ class TakenRows {
  public:
   static Result<TakenRows> recall(WriteMemory& writes, TableId table, const SourceSpan& span);
 
+  // Whether the partition has taken rows beyond the record's position.
+  static Result<bool> is_ahead_of(WriteMemory& writes, TableId table, const SourceRecord& record);
+
   // Refuses the span if a later generation has been here, or if too many before it are missing.
   Result<> admit() const;
   // The rows of the span that are new, by their places in it. Nothing stands for all.

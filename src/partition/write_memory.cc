@@ -7,7 +7,7 @@
 namespace th {
 namespace {
 
-enum Position : std::uint8_t { kIdHigh, kIdLow, kClock, kFingerprint, kOutcome, kPlace, kPositions };
+using enum WriteMemory::Position;
 
 std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us, std::string_view outcome,
                                      Value place) {

@@ -15,6 +15,7 @@ class WriteMemory {
   // The longest step of the clock. An id that was stored just before a step is credited with all of it.
   static constexpr Duration kLongestStep = 60s;
 
+  enum Position : std::uint8_t { kIdHigh, kIdLow, kClock, kFingerprint, kOutcome, kPlace, kPositions };
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
   // Adds to `dead` the rows of a block of ids whose writes were made after this place.
   static Result<> mark_later(const rows::Block& block, std::int64_t place, rows::RowSet& dead);

@@ -18,26 +18,36 @@ class DumpWriter {
  public:
   DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
 
-  Result<> add(std::string_view key, std::string_view value) {
-    abi::Writer writer(pending_);
+  // Each has files of its own. The first has all but the keys that are filed by their day.
+  using Series = std::uint64_t;
+
+  Result<> add(Series series, std::string_view key, std::string_view value) {
+    Bytes& pending = pending_[series];
+    abi::Writer writer(pending);
     writer.put(key);
     writer.put(value);
-    return pending_.size() < env_.limits.result_dump_file_bytes ? Result<>() : finish_file();
+    return pending.size() < env_.limits.result_dump_file_bytes ? Result<>() : finish_file(series);
   }
 
-  Result<> finish_file() {
-    if (pending_.empty()) return {};
-    written_bytes_ += pending_.size();
+  Result<> finish() {
+    while (!pending_.empty()) TH_TRY(finish_file(pending_.begin()->first));
+    return {};
+  }
+
+  Result<> finish_file(Series series) {
+    const auto found = pending_.extract(series);
+    if (!found) return {};
+    const Bytes& pending = found.mapped();
+    written_bytes_ += pending.size();
     const std::uint64_t free_bytes = TH_TRY(env_.disk.free_bytes());
-    const std::uint64_t left_bytes = free_bytes - std::min<std::uint64_t>(free_bytes, pending_.size());
+    const std::uint64_t left_bytes = free_bytes - std::min<std::uint64_t>(free_bytes, pending.size());
     const std::uint64_t result_bytes = env_.key_values.size().stored_bytes + written_bytes_;
     if (written_bytes_ > left_bytes / kShareOfAFullDisk &&
         replica::room_for_results(env_.limits, left_bytes, result_bytes) != replica::Room::ample)
       return fail(Code::disk_full, "disk_full", "there is no room for a copy of {} bytes of results", written_bytes_);
-    files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending_.size(), checksum(pending_)});
+    files_.push_back({fmt::format("{}-{}.results", stem_, files_.size()), pending.size(), checksum(pending)});
     const auto file = TH_TRY(env_.disk.open(folder_ + "/" + files_.back().name, FileSystem::Mode::create));
-    TH_TRY(file->write(0, pending_));
-    pending_.clear();
+    TH_TRY(file->write(0, pending));
     return file->sync();
   }
 
@@ -47,7 +57,7 @@ class DumpWriter {
   Env& env_;
   const std::string& folder_;
   const std::string& stem_;
-  Bytes pending_;
+  std::map<Series, Bytes> pending_;
   std::uint64_t written_bytes_ = 0;
   std::vector<CheckpointFile> files_;
 };
@@ -55,12 +65,21 @@ class DumpWriter {
 // About once a mebibyte, and at the same results in every dump, so that the bases of an archive share most files.
 bool ends_a_file(std::string_view key, std::string_view value) { return checksum(key) % 1_MiB < value.size(); }
 
+// Keys lie in the order of their hashes, where each new one would change a file of old ones. Apart, the files of a past
+// day stay the same until its keys are forgotten. Days that lie far apart share a series, which bounds the memory.
+DumpWriter::Series series_of_key(std::string_view record) {
+  constexpr std::uint64_t kDayUs = Duration(24h).count();
+  constexpr std::uint64_t kMostDays = 64;
+  return 1 + decode<KeyRecord>(record).value_or(KeyRecord()).published.value / kDayUs % kMostDays;
+}
+
 Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
   Result<> written;
   TH_TRY(env.key_values.scan(keys.begin(), keys.end(), [&](std::string_view key, std::string_view value) {
-    written = writer.add(key, value);
-    if (written && (keys.is_result(key) || keys.is_piece(key)) && ends_a_file(key, value))
-      written = writer.finish_file();
+    const DumpWriter::Series series = keys.is_key_record(key) ? series_of_key(value) : 0;
+    written = writer.add(series, key, value);
+    if (written && (series > 0 || keys.is_result(key) || keys.is_piece(key)) && ends_a_file(key, value))
+      written = writer.finish_file(series);
     return written.has_value();
   }));
   return written;
@@ -110,9 +129,9 @@ Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const
                                                const std::string& stem, const std::optional<Holding>& peer) {
   TH_TRY(env.disk.make_folder(folder));
   DumpWriter writer(env, folder, stem);
-  Result<> dumped = peer ? read_changes(env.key_values, keys, *peer, std::bind_front(&DumpWriter::add, &writer))
+  Result<> dumped = peer ? read_changes(env.key_values, keys, *peer, std::bind_front(&DumpWriter::add, &writer, 0))
                          : dump_range(env, keys, writer);
-  if (dumped) dumped = writer.finish_file();
+  if (dumped) dumped = writer.finish();
   if (dumped) dumped = env.disk.sync_folder(folder);
   if (dumped) return writer.files();
   for (const auto& file : writer.files()) std::ignore = env.disk.remove(folder + "/" + file.name);

@@ -333,10 +333,13 @@ def test_an_unfinished_damaged_or_newer_backup_is_refused_before_anything_change
     assert cluster.request("GET", "/v1/tables").ok() == {"tables": []}
 
 
-def test_a_cluster_that_is_in_use_or_has_other_partitions_is_refused(start_cluster, saved):
-    assert "has 12 partitions and the cluster has 6" in refusal(
-        start_cluster(nodes=1, partitions=6), "restore", saved.folder
-    )
+def test_a_cluster_with_other_partitions_gets_all_of_it(start_cluster, saved):
+    cluster = start_cluster(partitions=18)
+    cluster.cli("restore", saved.folder, "--keep-tokens")
+    assert_restored(cluster, saved)
+
+
+def test_a_cluster_that_is_in_use_is_refused(start_cluster, saved):
     cluster = start_cluster(nodes=1)
     cluster.create_table("notes", NOTES)
     cluster.insert("notes", [{"key": 1, "n": 1, "text": "mine"}])

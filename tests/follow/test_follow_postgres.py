@@ -52,6 +52,25 @@ class Pair:
         follower.until(lambda: table_rows(self.cluster, self.name) == expected)
 
 
+def test_a_follower_goes_on_in_a_cluster_with_other_partitions(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = Pair(start_cluster(nodes=1, partitions=3), server)
+    pair.run("insert into $ select n, n, 0 from generate_series(1, 50) n")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+        pair.run("update $ set account = account + 1, step = 1")
+        pair.await_equal(follower)
+        follower.stop()
+    pair.cluster.cli("backup", tmp_path / "backup")
+    pair.cluster = start_cluster(nodes=1, partitions=8)
+    pair.cluster.cli("restore", tmp_path / "backup")
+    pair.run("update $ set account = account + 1, step = 2 where id % 2 = 0")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+        assert "opying" not in follower.said()
+
+
 @pytest.mark.smoke
 def test_every_type_comes_through_the_copy_and_the_log(cluster: Cluster, server: Postgres) -> None:
     columns = """id bigint primary key, ts timestamptz, small int, big bigint, ratio float8, flag bool, note text,

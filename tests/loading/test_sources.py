@@ -90,11 +90,23 @@ def test_a_file_that_its_copy_has_outgrown_has_not_changed(
     for more in ("1,bun\n", "1,jam\n"):
         assert "it has grown, but not to" in refusal(cluster, table, write(days[0], TILL_A + more), *job)
     assert "correct that one" in refusal(cluster, table, write(days[0], TILL_B), EDITED)
-    assert "Nothing was deleted" in refused_deletion(cluster, table, days[1])
+    assert "Nothing was deleted" in refused_deletion(cluster, table, days[0])
     assert load(cluster, table, write(days[0], days[2].read_text() + "1,jam\n")) == (1, 7)
     assert unload(cluster, table, days[0]) == 8
     assert "source forget" in refusal(cluster, table, days[1], *job)
     assert load(cluster, table, days[0]) == (8, 0)
+
+
+def test_a_file_that_its_copy_has_outgrown_is_deleted_and_then_corrected(cluster: Cluster, tmp_path: Path) -> None:
+    table, first = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    longer = write(tmp_path / "b.csv", TILL_A + "1,bun\n")
+    load(cluster, table, first, longer, COPY)
+    assert unload(cluster, table, first) == 3
+    assert items(cluster, table) == ["bun"]
+    assert load(cluster, table, write(longer, longer.read_text() + "1,jam\n")) == (1, 4)
+    assert load(cluster, table, write(first, TILL_B), OTHER) == (3, 0)
+    assert unload(cluster, table, longer) == 2
+    assert items(cluster, table) == ["cake", "coffee", "coffee"]
 
 
 @pytest.mark.parametrize("more", ["", "1,bun\n"])

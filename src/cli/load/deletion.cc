@@ -37,6 +37,18 @@ Result<std::optional<SourceRecord>> source_of(const NamedFile& named, const Sour
               title, shell_word(named.name), shell_word((equal != related.end() ? *equal : related.front()).name));
 }
 
+// The source of a file that a copy has outgrown, if all of the file's rows have been stored under its numbers. Those
+// can go while the source stays, like any other rows that are erased.
+Result<std::optional<SourceRecord>> longer_source_of(const NamedFile& named, const SourceRecords& related) {
+  const auto own = std::ranges::find(related, named.name, &SourceRecord::name);
+  if (own == related.end() || !own->copy_of || named.file.rows() != own->rows) return std::nullopt;
+  const auto source = std::ranges::find_if(related, [&](const SourceRecord& other) {
+    return !other.copy_of && other.ticket.id == own->ticket.id && other.rows > own->rows;
+  });
+  const bool is_stored = source != related.end() && source->position >= own->rows && source->adopted_rows == 0;
+  return is_stored && TH_TRY(named.file.begins_with(*own)) ? std::optional(*source) : std::nullopt;
+}
+
 // Rows that came over HTTP, or by an earlier release, are known by their whole body.
 Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, const FileOptions& options,
                                      const NamedFile& named) {
@@ -77,9 +89,11 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
   SourceRecords related = TH_TRY(find_related(client, table, files));
   std::erase_if(related, [&](const SourceRecord& other) { return other.numbers_rows() != named.file.numbered(); });
 
-  std::optional<SourceRecord> source;
+  std::optional<SourceRecord> source = TH_TRY(longer_source_of(named, related));
   std::uint64_t deleted = 0;
-  if (named.file.numbered()) {
+  if (source) {
+    std::erase_if(related, [&](const SourceRecord& other) { return other.name != named.name; });
+  } else if (named.file.numbered()) {
     source = TH_TRY(source_of(named, related));
     if (!source) return Deleted{TH_TRY(delete_as_body(client, table, options, named))};
     if (source->adopted_rows > 0 && !source->deleting) deleted = TH_TRY(delete_as_body(client, table, options, named));

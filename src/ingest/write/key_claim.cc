@@ -24,6 +24,13 @@ WriteId claim_of(WriteId rows) {
   return rows;
 }
 
+WriteId salted(WriteId id, std::uint64_t salt) {
+  auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(id.id);
+  halves[1] ^= salt;
+  id.id = std::bit_cast<decltype(id.id)>(halves);
+  return id;
+}
+
 GroupId home_of(const WriteId& id, std::uint32_t partitions) {
   std::int64_t spread = 0;
   std::memcpy(&spread, id.id.data(), sizeof spread);

@@ -14,6 +14,18 @@ struct SourceVerdict {
   std::optional<std::uint64_t> unused;  // The notes of release 0.3.0 have it.
 };
 
+// What a keyed write had done before a restore changed the number of partitions. The new ones have rows of several old
+// ones, which may have applied their shares or not. So a repeat leaves out the rows of those that had.
+struct FormerShares {
+  struct Layout {
+    std::uint32_t partitions = 0;
+    std::vector<std::uint32_t> applied;  // As RowSet::stretches().
+  };
+
+  Result<WriteOutcome> total;
+  std::vector<Layout> layouts;  // One for each such restore.
+};
+
 // The table as a keyed write was first read by it. It is kept with the key, and a repeat is read in the same way. Its
 // rows then go to the partitions that remember them, whatever the table has gained since.
 struct KeyNote {
@@ -22,6 +34,7 @@ struct KeyNote {
   std::uint32_t columns = 0;
   ColumnId version_by;
   std::optional<SourceVerdict> source;
+  std::optional<FormerShares> former;
 };
 
 KeyNote note_of(const TableInfo& table);
@@ -30,6 +43,8 @@ TableInfo table_as_noted(TableInfo table, const KeyNote& note);
 
 // The id under which a key is claimed. It differs from that of its rows, which the same partition may get.
 WriteId claim_of(WriteId rows);
+// Gives the id an own value for each salt. The same salt takes that back.
+WriteId salted(WriteId id, std::uint64_t salt);
 // The partition that keeps this id's claim.
 GroupId home_of(const WriteId& id, std::uint32_t partitions);
 // Without a note it only asks for the first one.

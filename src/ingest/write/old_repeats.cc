@@ -52,7 +52,12 @@ Result<bool> Write::follow_old_claim(const Result<Bytes>& outcome) {
 }
 
 bool Write::follow(const KeyNote& note) {
-  if (!note.source || note.columns > known_columns()) return false;
+  if (note.former) {
+    former_total_ = note.former->total;
+    for (const auto& [partitions, applied] : note.former->layouts)
+      formerly_applied_.emplace_back(partitions, rows::RowSet()).second.add_stretches(applied, partitions);
+  }
+  if (!note.source || note.columns > known_columns()) return note.former.has_value();
   options_.old_columns = note.columns;
   passed_through_ = note.source->last_shared_row;
   return true;

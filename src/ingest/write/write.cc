@@ -27,13 +27,6 @@ std::unexpected<Error> too_large(const char* reason, std::string_view what, std:
 
 void set_id(WriteId& id, const Digest& digest) { std::memcpy(id.id.data(), digest.data(), id.id.size()); }
 
-// Makes an id of its own for each salt.
-void salt(WriteId& id, std::uint64_t salt) {
-  auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(id.id);
-  halves[1] ^= salt;
-  id.id = std::bit_cast<decltype(id.id)>(halves);
-}
-
 // With null in the columns outside the primary key and the version. It lies in `values`.
 ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
   values.clear();
@@ -49,10 +42,7 @@ ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
 class Spans {
  public:
   Spans(const std::optional<SourcePlace>& place, std::uint64_t position) {
-    if (!place) return;
-    whole_ = {place->ticket, position, place->after, place->after};
-    // A followed file whose rows have keys has no id, but a random generation.
-    if (place->ticket.id == 0) whole_->ticket.id = place->ticket.generation;
+    if (place) whole_ = {place->ticket.in_partitions(), position, place->after, place->after};
   }
 
   // Shares are numbered in the order of their first rows.
@@ -115,7 +105,10 @@ WriteId Write::key_in(TableId table) const {
 void Write::derive_id() {
   id_ = unkeyed_;
   // A partition that stored its share in a table that has since been dropped must not pass over it in the next one.
-  if (!request_.idempotency_key) return salt(id_, table_->id.value);
+  if (!request_.idempotency_key) {
+    id_ = salted(id_, table_->id.value);
+    return;
+  }
   const std::string& key = *request_.idempotency_key;
   const Bytes options = encode(request_.options);
   const std::uint64_t fingerprint =
@@ -128,7 +121,7 @@ void Write::derive_id() {
   id_.fingerprint = old_fingerprint_ ? old_fingerprint() : fingerprint;
   key_claim_ = claim_of(id_);
   // Partitions forget a key at different times, so only the claim may refuse its next use.
-  if (!old_fingerprint_) salt(id_, fingerprint);
+  if (!old_fingerprint_) id_ = salted(id_, fingerprint);
 }
 
 Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t partitions, const Limits& limits) {
@@ -178,6 +171,14 @@ void Write::start_over() {
   trusted_ = old_claim_seen_ = false;
   options_.old_columns = 0;
   passed_through_ = 0;
+  former_total_ = {};
+  formerly_applied_.clear();
+}
+
+bool Write::was_applied(const Value& key) const {
+  return std::ranges::any_of(formerly_applied_, [&](const auto& layout) {
+    return layout.second.contains(partition_of_key(key, layout.first).value);
+  });
 }
 
 std::optional<std::size_t> Write::needed_version() const {
@@ -199,6 +200,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   const std::uint64_t most_bytes = std::clamp(limits.write_bodies_bytes, 2 * limits.body_bytes, 4 * limits.body_bytes);
   std::uint64_t total_bytes = 0;
   std::uint64_t total_rows = 0;
+  std::uint64_t former_rows = 0;
   Result<> fits;
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   std::vector<std::uint8_t> given_columns;
@@ -218,6 +220,10 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     numbered_ = numbered_ || row.numbered;
     if (passes_over(row)) {
       ++passed_rows_;
+      return;
+    }
+    if (was_applied(row.values[key])) {
+      ++former_rows;
       return;
     }
     const PartitionId partition = partition_of_key(row.values[key], partitions_);
@@ -250,7 +256,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   });
   options_.sink_verdict = nullptr;
   TH_TRY(was_read);
-  rows_ = total_rows;
+  rows_ = total_rows + former_rows;
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
   for (std::size_t at = 0; at < batches.size(); ++at) {
@@ -300,6 +306,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
 
 Result<std::vector<Proposal>> Write::split_key(const Limits& limits) {
   PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
+  if (!formerly_applied_.empty()) return {};  // It had one share.
   targets_.push_back(key.partition);
   const PartitionCommand command = DeleteRows{.write = id_,
                                               .table = table_->id,

@@ -11,6 +11,7 @@
 #include "ingest/write/old_shares.h"
 #include "ingest/write/partition_key.h"
 #include "partition/commands.h"
+#include "rows/column/row_set.h"
 
 namespace th {
 
@@ -94,6 +95,8 @@ class Write {
   bool is_known_by_content() const;
   // Whether the row goes to no partition, as its source has got past it.
   bool passes_over(const ReadRow& row) const { return row.position <= passed_through_; }
+  // Whether a partition had applied its share before a restore. See FormerShares.
+  bool was_applied(const Value& key) const;
   Result<> seek_old_claim();
   std::uint64_t old_fingerprint() const;
   WriteId key_in(TableId table) const;
@@ -136,6 +139,8 @@ class Write {
   bool numbered_ = false;                // As some row is.
   std::optional<OldShares> old_shares_;  // Of a repeat under an old key, if a new column may have moved its rows.
   std::uint64_t rows_ = 0;               // In split()'s commands.
+  Result<WriteOutcome> former_total_;
+  std::vector<std::pair<std::uint32_t, rows::RowSet>> formerly_applied_;  // Each with its number of partitions.
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };

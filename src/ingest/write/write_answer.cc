@@ -44,7 +44,14 @@ void add(WriteOutcome& total, const WriteOutcome& more) {
 }
 
 Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
-  WriteOutcome total;
+  WriteOutcome total = TH_TRY(Result<WriteOutcome>(former_total_));
+  if (total.conflicts > 0) {
+    return fail(
+        Code::conflict, is_update() ? "row_missing" : "row_conflict",
+        "when this request was first sent, before a restore, {} of its rows {}, and it was stored only in part. "
+        "To see which, send it under a new key",
+        total.conflicts, is_update() ? "had no row to update" : "had the primary key of rows with other values");
+  }
   std::optional<Error> first_error;
   std::vector<PartitionId> failed;
   conflicts_.clear();
@@ -88,7 +95,7 @@ Error Write::explain(const WriteOutcome& total) const {
   std::string lacking;  // Of the first row that is named.
   const Result<> again = read([&](const ReadRow& row) {
     const auto conflict = conflicts_.find(partition_of_key(row.values[key], partitions_));
-    if (conflict == conflicts_.end() || passes_over(row)) return;
+    if (conflict == conflicts_.end() || passes_over(row) || was_applied(row.values[key])) return;
     ++unstored;
     if (!contains(conflict->second, seen[conflict->first.value]++) || named.size() == kNamedConflicts) return;
     if (named.empty()) lacking = name_lacking(schema, row);

@@ -6,6 +6,7 @@
 
 #include "base/contains.h"
 #include "base/hash.h"
+#include "rows/column/partition_hash.h"
 
 namespace th {
 namespace {
@@ -152,7 +153,7 @@ PartitionId partition_for(std::int64_t key, std::uint32_t partitions) {
 }
 
 PartitionId partition_for(std::string_view key, std::uint32_t partitions) {
-  return PartitionId(static_cast<std::uint32_t>(((checksum(key) >> 32) * partitions) >> 32));
+  return partition_for_hash(checksum(key), partitions);
 }
 
 }  // namespace th

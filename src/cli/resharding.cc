@@ -1,0 +1,63 @@
+#include "cli/resharding.h"
+
+#include <future>
+
+#include "cli/backup_folder.h"
+
+namespace th {
+namespace {
+
+namespace fs = std::filesystem;
+
+Env with_disk(const Env& env, FileSystem& disk) {
+  return {env.self, env.limits,      env.loop,       env.executor, env.network,
+          disk,     env.boot_memory, env.key_values, env.compiler, env.metrics};
+}
+
+}  // namespace
+
+Resharding::Resharding(ObjectStore& store, const archive::Image& image, const fs::path& folder)
+    : store_(store),
+      results_(image),
+      folder_(folder),
+      files_(folder),
+      env_(with_disk(world_.boot(NodeId(1)), files_)),
+      old_(env_, image.catalog.partitions) {
+  results_.groups.resize(kFirstPartitionGroup);
+}
+
+Resharding::~Resharding() {
+  std::error_code ignored;
+  fs::remove_all(folder_, ignored);
+}
+
+Result<std::unique_ptr<Resharding>> Resharding::prepare(ObjectStore& store, const archive::Image& image,
+                                                        std::uint32_t partitions) {
+  if (!image.through) {
+    return fail(Code::conflict, "old_backup",
+                "it is from a release before 0.7.0. Restore it into {} partitions, and take another backup",
+                image.catalog.partitions);
+  }
+  std::string folder = fs::temp_directory_path() / "tallyhost-restore-XXXXXX";
+  if (mkdtemp(folder.data()) == nullptr) return system_failure("create", folder, errno);
+  std::unique_ptr<Resharding> made(new Resharding(store, image, folder));
+
+  const archive::GroupSink apply = [&](GroupId group, Bytes step) {
+    return kind_of(group) == GroupKind::partition ? made->old_.apply(partition_of(group), std::move(step)) : Result<>();
+  };
+  std::vector<std::future<Result<Term>>> lanes;
+  for (unsigned lane = 0; lane < backup::kThreads; ++lane) {
+    lanes.push_back(std::async(std::launch::async,
+                               [&, lane] { return archive::cut_steps(store, image, apply, lane, backup::kThreads); }));
+  }
+  for (auto& lane : lanes) std::ignore = TH_TRY(lane.get());
+  made->new_ = TH_TRY(archive::Repartition::plan(made->old_, image.catalog, partitions));
+  return made;
+}
+
+Result<> Resharding::cut_steps(const archive::GroupSink& sink, unsigned lane, unsigned lanes) const {
+  std::ignore = TH_TRY(archive::cut_steps(store_, results_, sink, lane, lanes));
+  return new_.value().cut(sink, lane, lanes);
+}
+
+}  // namespace th

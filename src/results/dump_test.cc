@@ -1,0 +1,40 @@
+#include "results/dump.h"
+
+#include <gtest/gtest.h>
+
+#include "base/contains.h"
+#include "fake/world.h"
+
+namespace th::results {
+namespace {
+
+TEST(Dump, TheKeysOfPastDaysAreInTheSameFilesAsBefore) {
+  constexpr std::uint64_t kKeysADay = 2000;
+  fake::World world;
+  Env& env = world.boot(NodeId(1));
+  const Keys keys(result_group(0));
+  const auto dump_after = [&](std::uint64_t day) {
+    for (std::uint64_t serial = day * kKeysADay; serial < (day + 1) * kKeysADay; ++serial) {
+      const KeyRecord record{{Term(1), serial}, Epoch((20'000 + day) * Duration(24h).count() + serial)};
+      EXPECT_TRUE(env.key_values.write({{keys.key_record(sha256(encode(serial))), encode(record)}}));
+    }
+    return write_dump(env, keys, "dumps", std::to_string(day), std::nullopt).value();
+  };
+  dump_after(0);
+  std::vector<std::uint64_t> earlier;
+  for (const CheckpointFile& file : dump_after(1)) earlier.push_back(file.sum);
+
+  FolderStore store(env.disk);
+  std::uint64_t all = 0;
+  std::uint64_t stored_anew = 0;
+  for (const CheckpointFile& file : dump_after(2)) {
+    const std::size_t records = read_dump_file(store, keys, "dumps", file).value().size();
+    all += records;
+    if (!contains(earlier, file.sum)) stored_anew += records;
+  }
+  EXPECT_EQ(all, 3 * kKeysADay);
+  EXPECT_EQ(stored_anew, kKeysADay);
+}
+
+}  // namespace
+}  // namespace th::results
