@@ -184,7 +184,8 @@ TEST(Contest, AnyOrderingGivesTheWinnersOfAPlainSort) {
     ASSERT_TRUE(outcome.partial) << "seed " << seed << ": " << outcome.partial.error().detail;
     ASSERT_TRUE(*outcome.partial == output_of(winners_by_sorting(hosts, ordering))) << "seed " << seed;
   }
-  for (const char* probe : {"contest.rivals", "contest.declined", "contest.sifted_by_conditions", "contest.shuffle"}) {
+  for (const char* probe : {"contest.rivals", "contest.declined", "contest.sifted_by_conditions", "contest.shuffle",
+                            "contest.sifted_a_shortlist", "contest.sifted_past_a_shortlist"}) {
     EXPECT_GT(probe_counts()[probe], (before.contains(probe) ? before.at(probe) : 0) + 20) << probe;
   }
 }

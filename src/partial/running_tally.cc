@@ -61,6 +61,7 @@ struct RunningTally::Stored {
   std::shared_ptr<const Groups> groups;
   std::weak_ptr<const void> source;
   std::shared_ptr<const TallyRows> numbers;
+  std::array<std::pair<Bytes, std::shared_ptr<const void>>, 2> derived;  // The latest first.
 };
 
 RunningTally::RunningTally(std::shared_ptr<const Tallies> partial, std::size_t position, std::size_t counted_windows)
@@ -189,6 +190,16 @@ std::shared_ptr<const TallyRows> RunningTally::numbers(Layer layer, const std::s
     stored.source = source;
   }
   return stored.numbers;
+}
+
+std::shared_ptr<const void> RunningTally::derived_from_base(
+    const Bytes& name, absl::FunctionRef<std::shared_ptr<const void>()> make) const {
+  Stored& stored = *layers_[kBase];
+  const std::lock_guard lock(stored.mutex);
+  auto& [latest, other] = stored.derived;
+  if (latest.first != name) std::swap(latest, other);
+  if (latest.first != name) latest = {name, make()};
+  return latest.second;
 }
 
 void write_both(TallyWriter& out, absl::FunctionRef<void(TallyWriter&, RunningTally::Layer)> write) {

@@ -48,6 +48,9 @@ class RunningTally {
   std::shared_ptr<const Groups> groups(Layer layer, std::span<const abi::KeyPart> parts) const;
   std::shared_ptr<const TallyRows> numbers(Layer layer, const std::shared_ptr<const void>& source,
                                            absl::FunctionRef<TallyRows()> make) const;
+  // The base remembers the latest two of these. `name` says all that one depends on.
+  std::shared_ptr<const void> derived_from_base(const Bytes& name,
+                                                absl::FunctionRef<std::shared_ptr<const void>()> make) const;
 
  private:
   struct Stored;

@@ -98,7 +98,7 @@ Result<> Withholding::nominate(const abi::Ordering& ordering, TallyWriter& out, 
   TH_TRY(check_ordering(ordering, tally[kBase]));
   const abi::TallyView& like = tally[tally[kBase].size() >= tally[kPatch].size() ? kBase : kPatch];
   const std::uint64_t affordable = affordable_keys(like);
-  Contestant contestant(std::move(tally), ordering.group);
+  Contestant contestant(std::move(tally), ordering);
   const std::uint64_t groups = contestant.group_count();
   disclosure::Withheld withheld{.tally = ordering.tally,
                                 .keys = keys,
@@ -114,7 +114,9 @@ Result<> Withholding::nominate(const abi::Ordering& ordering, TallyWriter& out, 
     const std::uint64_t keep = ordering.keep;
     const std::uint64_t wanted = decides ? keep : groups == 1 ? 4 * keep + 40 : keep + keep / 2 + 4;
     const auto depth = static_cast<std::uint32_t>(std::min(wanted, affordable / groups));
-    TH_TRY(contestant.write_best(out, decides ? ordering : for_a_share(ordering, like, sources_), depth));
+    TH_TRY(decides
+               ? contestant.write_best(out, ordering, depth, Contestant::Best::certain)
+               : contestant.write_best(out, for_a_share(ordering, like, sources_), depth, Contestant::Best::likely));
     withheld.suffices = decides && depth == keep;
   }
   held.hold(ordering.tally, std::move(contestant));

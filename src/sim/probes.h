@@ -92,6 +92,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "witnesses.failed",
     "witnesses.passed",
     "following.moved",
+    "following.scanned",
     "following.waited",
     "running_tally.patched",
     "running_tally.rebased",

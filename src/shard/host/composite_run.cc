@@ -186,27 +186,38 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     return setup;
   }
 
-  void make_a_scan(OrderRun::Setup& setup, double rows) const {
-    setup.served = Served::first_call;
-    setup.scans = true;
-    setup.dear = rows > slices::Sizes(owner_.env_.limits).turn;
-    if (!setup.dear || !making_ || owner_.making_.size() > kMostPatientScans) return;
-    setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
-    setup.withdrawn = nullptr;
+  // After a cap or a trap, the outcome of a plain run stands.
+  void scan(std::size_t window) {
+    OrderRun::Setup setup = order_of(window);
+    if (making_ && owner_.making_.size() <= kMostPatientScans) {
+      setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
+      setup.withdrawn = nullptr;
+    }
+    following_->scan(window, owner_.scheduler_, std::move(setup), [self = shared_from_this(), window](Outcome outcome) {
+      if (outcome.disclosure || outcome.disclosure.error().code == Code::internal)
+        return self->on_outcome(window, std::move(outcome));
+      OrderRun::Setup again = self->order_of(window);
+      again.plain = true;
+      self->run(std::move(again), std::bind_front(&Run::on_outcome, self, window));
+    });
   }
 
   void run_windows() {
     outcomes_.assign(windows_.size(), {});
     running_ += windows_.size();
     for (std::size_t window = 0; window < windows_.size(); ++window) {
-      OrderRun::Setup setup = order_of(window);
-      if (following_ && !following_->is_for_slices(window)) make_a_scan(setup, following_->guess_rows(window));
-      run(std::move(setup), [self = shared_from_this(), window](Outcome outcome) {
-        self->worked_ += outcome.worked;
-        self->outcomes_[window] = std::move(outcome);
-        if (--self->running_ == 0) self->on_outcomes();
-      });
+      if (following_ && !following_->is_for_slices(window)) {
+        scan(window);
+      } else {
+        run(order_of(window), std::bind_front(&Run::on_outcome, shared_from_this(), window));
+      }
     }
+  }
+
+  void on_outcome(std::size_t window, Outcome outcome) {
+    worked_ += outcome.worked;
+    outcomes_[window] = std::move(outcome);
+    if (--running_ == 0) on_outcomes();
   }
 
   void on_outcomes() {

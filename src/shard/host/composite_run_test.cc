@@ -85,7 +85,7 @@ TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
   const auto before = probe_counts();
   for (std::uint64_t seed = 0; seed < 16; ++seed) {
     Host host(seed);
-    host.world().limits().slice_rows = host.random().one_of<std::uint32_t>({16, 4096, 262144});
+    host.world().limits().slice_rows = host.random().one_of<std::uint32_t>({4, 64, 4096, 262144});
     Composites composites{host};
     const std::uint32_t route = std::array{kMixed, kNames, kViaItself, kHighs}[seed % 4];
     const bool may_share_orders = route != kViaItself;  // An order has only one label.

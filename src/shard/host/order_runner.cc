@@ -23,7 +23,7 @@ void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
   if (dear_costs_.size() > kRememberedCosts) dear_costs_.clear();
   if (warming_.size() > kRememberedCosts) warming_.clear();
-  if (setup.plain || setup.scans) return run_on_partitions(std::move(setup), std::move(done));
+  if (setup.plain) return run_on_partitions(std::move(setup), std::move(done));
   slicer_.run(std::move(setup), std::move(done));
 }
 

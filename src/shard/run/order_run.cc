@@ -66,7 +66,8 @@ bool shares_runs(const OrderRun::Setup& setup) {
 std::unique_ptr<SpanSums> span_sums_for(const Limits& limits, const OrderRun::Setup& setup) {
   const Job& job = setup.job;
   // A kept sum comes back as one entry, however many it was made of.
-  if (setup.plain || setup.counted || limits.partial_cache_bytes == 0 || !can_reuse(*setup.program, job)) return nullptr;
+  if (setup.plain || setup.counted || limits.partial_cache_bytes == 0 || !can_reuse(*setup.program, job))
+    return nullptr;
   if (!setup.order.targets.keys) {
     const rows::TableVersion* const table = setup.shards[0].version->find(job.inputs[0].table);
     if (table == nullptr || !uses_index(job.inputs[0], *table)) return nullptr;

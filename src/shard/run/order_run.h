@@ -42,7 +42,6 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::shared_ptr<const std::atomic<bool>> withdrawn;  // May be null. Once it is set, nobody waits for the outcome.
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
-    bool scans = false;                                  // It makes and uses no slices.
     bool counted = false;                                // Its partial is one for a RunningPartial.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }

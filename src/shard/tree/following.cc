@@ -6,6 +6,7 @@
 #include "base/ensure.h"
 #include "base/planted.h"
 #include "shard/tree/attempt.h"
+#include "shard/tree/window_scan.h"
 
 namespace th::slices {
 namespace {
@@ -19,27 +20,13 @@ constexpr double kShareOfTheSameQuestion = 1.0 / 64;
 // Up to this many turns of each partition are scanned. A block of a ledger has a new merchant in every third row, so
 // its whole slice costs more to make and to keep than it saves. Only groups of many blocks are much smaller than their
 // rows.
-constexpr double kMostScannedTurns = 4;
+constexpr double kMostScannedTurns = 16;
 
 // The parts of the first that are not in the second.
 std::array<Range, 2> outside(Range some, Range other) {
   if (!some.overlaps(other)) return {some, Range()};
   return {some.min < other.min ? Range{some.min, other.min - 1} : Range(),
           some.max > other.max ? Range{other.max + 1, some.max} : Range()};
-}
-
-// A slice's tallies have no names, and say nothing of what they keep.
-Result<std::shared_ptr<const Tallies>> counted_partial(Total& total) {
-  const Slice slice = total.unabridged();
-  std::vector<abi::TallyView> views;
-  TH_TRY(read_slice(slice, total.form(), views));
-  Bytes bytes;
-  TallyWriter out(views.size(), {&bytes});
-  for (abi::TallyView& tally : views) {
-    tally.header = {.key_kind = tally.header.key_kind};
-    write_all(out, tally);
-  }
-  return Tallies::read(std::move(bytes));
 }
 
 }  // namespace
@@ -146,7 +133,7 @@ Result<std::shared_ptr<const Followed>> Following::move(const Followed& old) {
       }
       Total total(family.form(), work.budget());
       TH_TRY(work.read(readings, total));
-      partials.push_back(TH_TRY(counted_partial(total)));
+      partials.push_back(TH_TRY(counted_partial(total, layouts())));
       return total.rows();
     };
     rows += TH_TRY(read(std::move(patch->added), outside(is, was), added));
@@ -183,9 +170,13 @@ bool Following::is_for_slices(std::size_t window) const {
   return guess_rows(window) > kMostScannedTurns * shelf_->sizes.turn * static_cast<double>(asked_.shards.size());
 }
 
+void Following::scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup,
+                     Fn<void(OrderRun::Outcome)> done) const {
+  scan_window(shelf_, scheduler, std::move(setup), windows_[window], scope_.moment, std::move(done));
+}
+
 Result<> Following::keep(RunningPartial::Counted windows, std::uint64_t rows) {
-  const auto& layouts = asked_.program->manifest().stages[asked_.job.stage].tallies;
-  followed_ = std::make_shared<const Followed>(TH_TRY(RunningPartial::of(layouts, windows, asked_.job.budget)),
+  followed_ = std::make_shared<const Followed>(TH_TRY(RunningPartial::of(layouts(), windows, asked_.job.budget)),
                                                windows_, scope_.moment->position(), rows);
   put(free_slot_, SliceStore::Use::in_passing);
   return {};

@@ -33,9 +33,10 @@ class Following {
 
   // These are for making the partial from the outcomes of counted orders.
   Name name() const;
-  double guess_rows(std::size_t window) const;
   // Whether the window is long enough for its slices to save much.
   bool is_for_slices(std::size_t window) const;
+  // In place of such an order. See scan_window().
+  void scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) const;
   Result<> keep(RunningPartial::Counted windows, std::uint64_t rows);
 
   // All but the disclosure.
@@ -48,6 +49,10 @@ class Following {
     double moved_rows = 0;
   };
 
+  std::span<const abi::TallyLayout> layouts() const {
+    return asked_.program->manifest().stages[asked_.job.stage].tallies;
+  }
+  double guess_rows(std::size_t window) const;
   SliceStore::Key key_of(std::uint64_t slot) const;
   Found find_nearest();
   Result<std::shared_ptr<const Followed>> move(const Followed& old);

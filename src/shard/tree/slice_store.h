@@ -47,7 +47,17 @@ using Shared = std::shared_ptr<const Kept>;
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 class SliceStore {
  public:
-  enum class Kind : std::uint8_t { part, leaf, window, stack, block_of_sheet, run_of_sheet, roster, step_sums, followed };
+  enum class Kind : std::uint8_t {
+    part,
+    leaf,
+    window,
+    stack,
+    block_of_sheet,
+    run_of_sheet,
+    roster,
+    step_sums,
+    followed
+  };
   enum class Use : std::uint8_t { lasting, in_passing };
 
   struct Key {
