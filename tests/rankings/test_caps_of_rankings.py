@@ -19,7 +19,11 @@ def test_labels_and_winners_over_the_cap_are_refused_for_good(start_cluster: Sta
     cluster.deploy("desk", BUILD / "services/desk.wasm")
     cluster.stop(3)
 
-    for route, arguments in (("category", PERIOD), ("bottom", {**PERIOD, "k": 1000})):
+    for route, arguments, cause in (
+        ("category", PERIOD, "the labels of a TallyVia"),
+        ("bottom", {**PERIOD, "k": 1000}, "the partials of this call"),
+    ):
         refusal = cluster.call(f"desk/{route}", arguments)
         assert (refusal.status, refusal.json()["reason"]) == (422, "partial_bytes")
+        assert cause in refusal.json()["detail"]
     assert len(cluster.call("desk/bottom", {**PERIOD, "k": 400}).ok()) == 400
