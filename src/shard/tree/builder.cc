@@ -7,8 +7,9 @@ namespace th::slices {
 namespace {
 
 constexpr int kGentleRestsForATurn = 3;
-// Newcomers go first, so that all fall into step, but a stream of them must not hold up the oldest for ever.
-constexpr std::uint64_t kOldestLeadsOneIn = 8;
+// Newcomers ride along from where the others are, and later catch up together. Each that caught up at once would cost a
+// third of a pass. They get some turns all the same, as the newest blocks are all that most windows need.
+constexpr std::uint64_t kNewestFirstOneIn = 6;
 // A tree has fewer than two slices for each block, and a block may be made again for its leaves. A chore that has made
 // more than this is losing them to eviction.
 constexpr std::size_t kMostSlicesForABlock = 3;
@@ -71,9 +72,9 @@ void Builder::start_turn(const Name& name) {
   std::ranges::transform(crew.chores, progress.begin(), &Chore::progress);
   const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
-               progress = std::move(progress), lead = crew.turns % kOldestLeadsOneIn == 0]() mutable {
+               progress = std::move(progress), first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
     const Instant began = shelf->env.loop.now();
-    make_pass(*shelf, member, errands, progress, lead);
+    make_pass(*shelf, member, errands, progress, first);
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
                           worked = shelf->env.loop.now() - began] { end_turn(name, errands, progress, worked); });
   };

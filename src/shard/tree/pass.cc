@@ -82,7 +82,7 @@ void make_block(std::deque<Walk>& walks, Walk& leader) {
 }  // namespace
 
 void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
-               std::span<Progress> progress, bool lead) {
+               std::span<Progress> progress, First first) {
   const Loop& loop = shelf.env.loop;
   std::deque<Walk> walks;
   for (std::size_t at = 0; at < errands.size(); ++at) walks.emplace_back(shelf, member, *errands[at], progress[at]);
@@ -92,11 +92,13 @@ void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::
     Duration left = kTurn;
     for (Walk& walk : walks) {
       advance(walk, loop, left);
-      if (walk.next != nullptr && (leader == nullptr || (!lead && walk.next->orders.max > leader->next->orders.max)))
-        leader = &walk;
+      if (walk.next == nullptr) continue;
+      const auto newer = leader != nullptr ? walk.next->orders.max <=> leader->next->orders.max : 0 <=> 0;
+      if (leader == nullptr || (first == First::newest ? newer > 0 : newer < 0)) leader = &walk;
     }
     if (leader == nullptr) return;
     make_block(walks, *leader);
+    shelf.passes.Increment();
     rows += static_cast<double>(leader->next->rows);
   }
 }

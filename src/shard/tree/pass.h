@@ -22,10 +22,12 @@ struct Progress {
   std::size_t made_slices = 0;
 };
 
-// One turn of the Builder in one partition, on a worker. It makes a block's slices for all the errands that lack them,
-// and a short turn goes on to the next block. That is the newest that any errand lacks, so that they fall into step,
-// unless the first is to `lead`.
+enum class First : std::uint8_t { oldest, newest };
+
+// One turn of the Builder in one partition, on a worker. Each errand goes from its newest block to its oldest. The turn
+// takes the `first` of their next blocks, and makes its slices for all the errands that lack them. If it is short, it
+// goes on.
 void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
-               std::span<Progress> progress, bool lead);
+               std::span<Progress> progress, First first);
 
 }  // namespace th::slices

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "shard/tree/families.h"
 #include "shard/tree/sightings.h"
 #include "shard/tree/slice_files.h"
@@ -19,6 +20,7 @@ struct Shelf {
   Outlines outlines;
   Timelines timelines;
   Sightings sightings;
+  prometheus::Counter& passes = env.metrics.counter("slice_passes_total", "Blocks that were read to make slices apart from any order");
   std::atomic<std::uint64_t> orders = 0;
   std::atomic<std::uint64_t> sheets = 0;
   std::atomic<std::uint64_t> followings = 0;
