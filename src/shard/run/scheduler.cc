@@ -31,9 +31,9 @@ void Scheduler::note_stopped(FlowId id, Place place) {
   if (const auto found = queues_.find({id, place}); found != queues_.end()) ++found->second.stopped;
 }
 
-void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
+void Scheduler::submit(FlowId id, Duration expected, Place place, Task task, unsigned weight) {
   const bool dear = place == Place::dear || place == Place::dear_front;
-  if (dear && dear_) return dear_->submit(id, expected, place, std::move(task));
+  if (dear && dear_) return dear_->submit(id, expected, place, std::move(task), weight);
   {
     const std::lock_guard lock(mutex_);
     const std::pair key(id, dear ? Place::dear : place);
@@ -42,6 +42,7 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task) {
     }
     Queue& queue = queues_[key];
     queue.principal = principal_of(id);
+    queue.weight = weight;
     queue.served = std::max(queue.served, served_floor_);
     const Instant now = env_.loop.now();
     count_busy(now);
@@ -89,9 +90,10 @@ bool Scheduler::hire(Instant now) {
   return true;
 }
 
-std::int64_t Scheduler::busy_queues_of(PrincipalId principal) const {
-  return std::ranges::count_if(
-      queues_, [principal](const auto& entry) { return entry.second.principal == principal && !entry.second.idle(); });
+std::int64_t Scheduler::busy_weight_of(PrincipalId principal) const {
+  std::int64_t weight = 0;
+  for (const auto& [key, queue] : queues_) weight += queue.principal == principal && !queue.idle() ? queue.weight : 0;
+  return weight;
 }
 
 void Scheduler::work() {
@@ -115,7 +117,7 @@ void Scheduler::work() {
     count_busy(now);
     const Duration took = now - running->since;
     // A principal with three busy queues pays three times for each, and so gets what one with a single queue does.
-    queue->served += took * busy_queues_of(queue->principal) - queued.expected;
+    queue->served += took * busy_weight_of(queue->principal) / queue->weight - queued.expected;
     queue->long_in_a_row = took > kLongTask ? queue->long_in_a_row + 1 : 0;
     if (took <= kLongTask) queue->stopped = 0;
     --queue->running;

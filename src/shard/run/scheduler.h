@@ -34,8 +34,9 @@ class Scheduler {
   // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
   Place likely_place(FlowId id, Place place);
   void note_stopped(FlowId id, Place place);
-  // `expected` is charged until the task has ended, and need only be rough.
-  void submit(FlowId id, Duration expected, Place place, Task task);
+  // `expected` is charged until the task has ended, and need only be rough. The queue now counts as `weight` queues in its
+  // principal's share, which stays the same.
+  void submit(FlowId id, Duration expected, Place place, Task task, unsigned weight = 1);
   // Wakes a spare worker if a running task has turned out to be long.
   void check_waiting();
 
@@ -55,6 +56,7 @@ class Scheduler {
     PrincipalId principal;
     std::deque<Queued> tasks;
     Duration served{};
+    unsigned weight = 1;
     unsigned running = 0;
     unsigned long_in_a_row = 0;  // Of its last tasks.
     unsigned stopped = 0;        // Since its last short task.
@@ -75,7 +77,7 @@ class Scheduler {
   void work();
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
-  std::int64_t busy_queues_of(PrincipalId principal) const;
+  std::int64_t busy_weight_of(PrincipalId principal) const;
 
   Env& env_;
   const Pool pool_;

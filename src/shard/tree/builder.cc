@@ -10,6 +10,10 @@ constexpr int kGentleRestsForATurn = 3;
 // Newcomers ride along from where the others are, and later catch up together. Each that caught up at once would cost a
 // third of a pass. They get some turns all the same, as the newest blocks are all that most windows need.
 constexpr std::uint64_t kNewestFirstOneIn = 6;
+// One new filter should not hold up its principal's other calls. But while most of its families wait, so do most of its
+// calls, and the others are dear. Its builders then take five sixths of its share, and not half.
+constexpr std::ptrdiff_t kRidersForAQueue = 4;
+constexpr std::ptrdiff_t kMostWeight = 6;
 // A tree has fewer than two slices for each block, and a block may be made again for its leaves. A chore that has made
 // more than this is losing them to eviction.
 constexpr std::size_t kMostSlicesForABlock = 3;
@@ -71,6 +75,8 @@ void Builder::start_turn(const Name& name) {
   std::ranges::transform(crew.chores, errands.begin(), &Chore::errand);
   std::ranges::transform(crew.chores, progress.begin(), &Chore::progress);
   const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
+  const auto riders = std::ranges::count_if(errands, [](const auto& errand) { return rides_along(*errand); });
+  const auto weight = static_cast<unsigned>(std::clamp<std::ptrdiff_t>(riders / kRidersForAQueue, 1, kMostWeight));
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
                progress = std::move(progress), first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
     const Instant began = shelf->env.loop.now();
@@ -78,7 +84,7 @@ void Builder::start_turn(const Name& name) {
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
                           worked = shelf->env.loop.now() - began] { end_turn(name, errands, progress, worked); });
   };
-  scheduler_.submit(flow, {}, Scheduler::Place::front, std::move(turn));
+  scheduler_.submit(flow, {}, Scheduler::Place::front, std::move(turn), weight);
 }
 
 void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
