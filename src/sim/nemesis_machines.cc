@@ -14,7 +14,7 @@ void Nemesis::crash() {
 void Nemesis::spoil_slice_files(NodeId node) {
   fake::Disk& disk = bed_.host(node).disk();
   for (const std::string& path : disk.paths("groups/")) {
-    if (!path.ends_with(".slices.derived") && !path.ends_with(".leaves.derived")) continue;
+    if (!path.ends_with(".slices.derived") && !path.ends_with(".records.derived")) continue;
     const Bytes present = read_file(disk.files(), path).value_or(Bytes());
     const Bytes earlier = std::exchange(earlier_slice_files_[path], present);
     if (random_.chance(0.5)) continue;

@@ -12,7 +12,7 @@ class SliceFiles:
 
     def spoil(self) -> None:
         """Each file is torn, put back to what it was at an earlier call, or left alone."""
-        for path in sorted([*self._folder.rglob("*.slices.derived"), *self._folder.rglob("*.leaves.derived")]):
+        for path in sorted([*self._folder.rglob("*.slices.derived"), *self._folder.rglob("*.records.derived")]):
             present = path.read_bytes()
             torn = present[: self._random.randrange(len(present) + 1)]
             path.write_bytes(self._random.choice([torn, self._earlier.setdefault(path, present), present]))

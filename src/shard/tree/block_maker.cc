@@ -128,7 +128,7 @@ class Maker {
     const std::vector<Portions::Portion> portions = portions_of(chain);
     const Commission& first = *chain[0].commission;
     const auto cut = [&](const Link& link, Total& total, rows::Run leaf) {
-      const auto& [work, family, wanted, made] = *link.commission;
+      const auto& [work, family, wanted, use, made] = *link.commission;
       return work.cut(total, family, partition_, leaf.size() != 0 ? leaf.size() : block_.rows, wanted,
                       find(link, leaf).get());
     };
@@ -169,7 +169,7 @@ class Maker {
     if (leaf.size() == 0) {
       kept.has_leaves = link.makes_leaves;
       commission.made =
-          store.put(key_of(link, {}), std::move(kept), static_cast<double>(block_.rows), use_by(commission.family));
+          store.put(key_of(link, {}), std::move(kept), static_cast<double>(block_.rows), commission.use);
     } else if (kept.slice.tallies.size() > kMostLeafBytes) {
       commission.family.note_large_leaf();
     } else {
@@ -188,6 +188,7 @@ class Maker {
 void make_block(PartitionId partition, const rows::TableVersion& table, const Outline& outline,
                 const Outline::Part& block, std::span<Commission> commissions) {
   TH_CHECK(block.is_block());
+  TH_PROBE("slices.block_made");
   if (commissions.size() > 1) TH_PROBE("slices.block_shared");
   std::map<Digest, std::vector<Commission*>> by_function;
   for (Commission& commission : commissions) by_function[commission.family.function()].push_back(&commission);

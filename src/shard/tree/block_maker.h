@@ -9,7 +9,8 @@ struct Commission {
   Work& work;
   Family& family;
   const Wanted& wanted;
-  Result<Shared> made = nullptr;  // The block's own slice.
+  SliceStore::Use use;  // Of the block's own slice, which is the next.
+  Result<Shared> made = nullptr;
 };
 
 // Makes and keeps the slices of a block and its leaves for several families, and sets each `made`.

@@ -68,7 +68,7 @@ void Builder::widen(Chore& chore, Range window, Pace pace) {
 void Builder::start_turn(const Name& name) {
   Crew& crew = crews_.at(name);
   for (Chore& chore : crew.chores) {
-    if (!chore.errand->adds_leaves && rides_along(*chore.errand)) widen(chore, crew.common, std::get<Pace>(name));
+    if (!chore.errand->completes && rides_along(*chore.errand)) widen(chore, crew.common, std::get<Pace>(name));
   }
   std::vector<std::shared_ptr<const Errand>> errands(crew.chores.size());
   std::vector<Progress> progress(crew.chores.size());
@@ -123,7 +123,7 @@ bool Builder::is_over(Chore& chore, std::size_t blocks, std::vector<Task>& serve
   Progress& progress = chore.progress;
   Family& family = *chore.errand->family;
   if (progress.state == going && progress.made_slices > kMostSlicesForABlock * (blocks + 1)) progress.state = failed;
-  if (progress.state == failed) family.rest(now);
+  if (progress.state == failed) chore.errand->completes ? family.rest_ahead(now) : family.rest(now);
   const bool ended = progress.state == done || progress.state == failed;
   std::erase_if(chore.waiters, [&](const auto& each) {
     const auto& [start, waiter] = each;

@@ -61,6 +61,9 @@ class Family {
   static constexpr Duration kRest = 30s;
   bool rests(Instant now) const { return now < rests_until_.load(); }
   void rest(Instant now) { rests_until_ = now + kRest; }
+  // The same for the making of slices ahead, which may be for partitions that others lead.
+  bool rests_ahead(Instant now) const { return rests(now) || now < rests_ahead_until_.load(); }
+  void rest_ahead(Instant now) { rests_ahead_until_ = now + kRest; }
   // An attempt that ran for long and then out of time. After two in a row the family rests, since a plain run has all
   // the workers. Attempts that ran side by side count as one, as a pause of the process ends them all.
   void note_overrun(Instant began, Instant ended);
@@ -102,6 +105,7 @@ class Family {
   const Identity is_;
   std::atomic<std::uint64_t> orders_ = 0;
   std::atomic<Instant> rests_until_;
+  std::atomic<Instant> rests_ahead_until_;
   std::atomic<int> overruns_ = 0;
   std::atomic<bool> has_small_leaves_ = true;
   std::atomic<bool> is_crowded_out_ = false;

@@ -22,11 +22,13 @@ struct Walk {
         progress(its_progress),
         work(shelf, *errand.program, errand.job, shelf.env.loop.now() + shelf.env.limits.longest_deadline,
              rows::Caching::off),
-        tree(work, *errand.family, member.partition, *member.table, errand.wanted) {}
+        tree(work, *errand.family, member.partition, *member.table, errand.wanted) {
+    if (errand.wanted.partial().empty()) tree.work_ahead();
+  }
 
   bool lacks(const Outline::Part& block) const {
     return progress.state == going && errand.window.contains(block.orders) &&
-           (tree.needs_all_rows(block) || (errand.adds_leaves && tree.lacks_leaves(block)));
+           (tree.needs_all_rows(block) || (errand.completes && tree.is_incomplete(block)));
   }
 
   const Errand& errand;
@@ -35,6 +37,19 @@ struct Walk {
   TreeSum tree;
   const Outline::Part* next = nullptr;
 };
+
+void look_for_incomplete(Walk& walk, const auto& timed, const Duration& left) {
+  const std::span parts = walk.tree.parts();
+  std::size_t& looked = walk.progress.looked_at;
+  if (walk.errand.completes && left <= 0us) return;
+  timed([&] {
+    for (; walk.errand.completes && looked < parts.size() && walk.next == nullptr; looked += walk.next == nullptr ? 1 : 0) {
+      const Outline::Part& part = parts[parts.size() - 1 - looked];
+      if (walk.errand.window.contains(part.orders) && walk.tree.is_incomplete(part)) walk.next = &part;
+    }
+  });
+  if (walk.next == nullptr) walk.progress.state = done;
+}
 
 // Adds up groups and patches blocks, until a block has to be read or no time is left.
 void advance(Walk& walk, const Loop& loop, Duration& left) {
@@ -50,11 +65,7 @@ void advance(Walk& walk, const Loop& loop, Duration& left) {
   }
   while (walk.progress.state == going) {
     const Outline::Part* part = walk.tree.next_missing(walk.errand.window);
-    if (part == nullptr) {
-      walk.next = walk.errand.adds_leaves ? walk.tree.next_without_leaves(walk.errand.window) : nullptr;
-      if (walk.next == nullptr) walk.progress.state = done;
-      return;
-    }
+    if (part == nullptr) return look_for_incomplete(walk, timed, left);
     walk.progress.reached = part->orders.max;
     if (walk.tree.needs_all_rows(*part)) return void(walk.next = part);
     if (left <= 0us) return;

@@ -11,7 +11,7 @@ struct Errand {
   Job job;
   Range window;
   Wanted wanted;
-  bool adds_leaves = false;  // It makes the blocks again that have none.
+  bool completes = false;  // It also makes the blocks that are incomplete. See TreeSum.
 };
 
 struct Progress {
@@ -20,6 +20,7 @@ struct Progress {
   State state = State::starting;
   std::int64_t reached = INT64_MAX;  // No slice of later orders is missing.
   std::size_t made_slices = 0;
+  std::size_t looked_at = 0;  // The last parts of the outline, which were found complete.
 };
 
 enum class First : std::uint8_t { oldest, newest };

@@ -10,17 +10,15 @@ namespace {
 
 // The replica spares names that end in kDerivedSuffix.
 constexpr std::string_view kCrown = ".slices.derived";
-constexpr std::string_view kLeaves = ".leaves.derived";
+constexpr std::string_view kRecords = ".records.derived";
 // A crown is written again once it lacks this share of its rows. A host's year then takes 0.2 s to complete.
 constexpr std::uint64_t kUnsavedOneIn = 32;
 // Both files are after this long if they hold anything of rows that have gone, so that deleted keys leave the disk.
 constexpr Duration kLongestStale = 10min;
 // Beside as much as the table takes, so that a small one has room for its families.
 constexpr std::uint64_t kLeastRoomBytes = 16_MiB;
-// Far more than a block's leaves may take.
-constexpr std::uint64_t kLongestRecordBytes = 16_MiB;
 
-bool is_of_slices(std::string_view file) { return file.ends_with(kCrown) || file.ends_with(kLeaves); }
+bool is_of_slices(std::string_view file) { return file.ends_with(kCrown) || file.ends_with(kRecords); }
 std::string path_of(const std::pair<PartitionId, Digest>& name, std::string_view suffix) {
   return fmt::format("{}/{}{}", replica::folder_of(group_of(name.first)), to_hex(name.second), suffix);
 }
@@ -45,6 +43,7 @@ bool is_unchanged(std::uint64_t stamp, const DeadList& dead, const Outline::Part
 
 void SliceFiles::Written::note_crown(const Crown& crown, std::uint64_t size_bytes) {
   crown_bytes = size_bytes;
+  is_sound = size_bytes == 0 || !crown.slices.empty() || !crown.records.empty();
   unlisted_rows = 0;
   parts.clear();
   for (const StoredSlice& one : crown.slices) parts.emplace_back(one.name, one.stamp);
@@ -57,7 +56,7 @@ bool SliceFiles::Written::has_only(const Outline& outline) const {
   for (const Outline::Part& part : outline.parts()) now.emplace(part.name, part.stamp);
   std::uint64_t fresh_bytes = 0;
   for (const auto& [name, record] : records) fresh_bytes += now.contains({name, record.stamp}) ? record.size_bytes : 0;
-  return fresh_bytes == leaves_bytes && (crown_bytes == 0) == parts.empty() &&
+  return is_checked && fresh_bytes == records_bytes && is_sound &&
          std::ranges::all_of(parts, [&](const auto& part) { return now.contains(part); });
 }
 
@@ -74,7 +73,7 @@ std::shared_ptr<const SliceFiles::Written> SliceFiles::find(const Name& name) co
 
 // Null says that it has no files.
 void SliceFiles::note(const Name& name, std::shared_ptr<const Written> written) {
-  const auto size_of = [](const auto& some) { return some ? some->crown_bytes + some->leaves_bytes : 0; };
+  const auto size_of = [](const auto& some) { return some ? some->crown_bytes + some->records_bytes : 0; };
   const std::lock_guard lock(mutex_);
   size_bytes_ += size_of(written) - size_of(written_[name]);
   written ? void(written_[name] = std::move(written)) : void(written_.erase(name));
@@ -84,12 +83,13 @@ std::pair<Crown, SliceFiles::Written> SliceFiles::read_crown(const Name& name, c
   const Bytes file = read_file(env_.disk, path_of(name, kCrown)).value_or(Bytes());
   Crown crown = crown_in(file, name.second, form);
   // Without a sound crown, whatever is there is stale already.
-  Written written{crown.slices.empty() ? Instant::min() : env_.loop.now()};
+  Written written{crown.slices.empty() && crown.records.empty() ? Instant::min() : env_.loop.now()};
   written.note_crown(crown, file.size());
-  if (const auto leaves = env_.disk.open(path_of(name, kLeaves), FileSystem::Mode::read))
-    written.leaves_bytes = (*leaves)->size().value_or(1);
+  if (const auto leaves = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read))
+    written.records_bytes = (*leaves)->size().value_or(1);
+  written.is_checked = written.records_bytes == 0;
   for (const Record& record : crown.records) {
-    if (record.offset + record.size_bytes <= written.leaves_bytes) written.records[record.name] = record;
+    if (record.offset <= written.records_bytes && record.size_bytes <= written.records_bytes - record.offset) written.records[record.name] = record;
   }
   return {std::move(crown), std::move(written)};
 }
@@ -98,7 +98,7 @@ void SliceFiles::load(const Family& family, PartitionId partition, const Outline
   const Name name(partition, family.digest());
   const std::uint64_t era = era_;
   auto [crown, written] = read_crown(name, family.form());
-  if (crown.slices.empty()) return;
+  if (crown.slices.empty() && crown.records.empty()) return;
   TH_PROBE("slices.file_read");
   reads_.Increment();
   absl::flat_hash_map<std::uint64_t, const Outline::Part*> parts;
@@ -108,39 +108,55 @@ void SliceFiles::load(const Family& family, PartitionId partition, const Outline
     if (!parts.contains(one.name) || store_.find(key, SliceStore::Use::in_passing)) continue;
     const Outline::Part& part = *parts[one.name];
     Kept kept{std::move(one.slice), one.stamp, dead_of(one, part)};
-    kept.has_leaves = written.records.contains(one.name);
-    store_.put(key, std::move(kept), static_cast<double>(part.rows), SliceStore::Use::lasting);
+    const auto record = written.records.find(one.name);
+    const bool has_record = record != written.records.end();
+    kept.has_leaves = has_record && record->second.leaves != 0;
+    store_.put(key, std::move(kept), static_cast<double>(part.rows),
+               has_record ? SliceStore::Use::in_passing : SliceStore::Use::lasting);
   }
   // Whoever changes the files notes them first, and afterwards.
   const std::lock_guard lock(mutex_);
   if (era != era_ || written_.contains(name)) return;
-  size_bytes_ += written.crown_bytes + written.leaves_bytes;
+  size_bytes_ += written.crown_bytes + written.records_bytes;
   written_[name] = std::make_shared<const Written>(std::move(written));
 }
 
-std::vector<StoredSlice> SliceFiles::read_leaves(const Name& name, const Record& record, const Form& form) {
-  Bytes bytes(std::min(record.size_bytes, kLongestRecordBytes), 0);
-  const auto file = env_.disk.open(path_of(name, kLeaves), FileSystem::Mode::read);
-  if (file && (*file)->read(record.offset, bytes) && checksum(bytes) == record.sum) return leaves_in(bytes, form);
-  TH_PROBE("slices.leaves_refused");
+std::vector<StoredSlice> SliceFiles::read_record(const Name& name, const Record& record, const Form& form) {
+  Bytes bytes(record.size_bytes, 0);
+  const auto file = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read);
+  if (file && (*file)->read(record.offset, bytes) && checksum(bytes) == record.sum) return slices_in(bytes, form);
+  TH_PROBE("slices.record_refused");
   return {};
 }
 
-bool SliceFiles::load_leaves(const Family& family, PartitionId partition, const Outline::Part& block,
-                             std::uint32_t leaf) {
+bool SliceFiles::has(const Family& family, PartitionId partition, const Outline::Part& block) const {
+  const auto written = find({partition, family.digest()});
+  return written && written->records.contains(block.name);
+}
+
+bool SliceFiles::lacks(const Family& family, PartitionId partition, const Outline::Part& block) const {
+  const auto written = find({partition, family.digest()});
+  return written && !written->records.empty() && !written->records.contains(block.name);
+}
+
+bool SliceFiles::load(const Family& family, PartitionId partition, const Outline::Part& block,
+                      std::optional<std::uint32_t> leaf) {
   const Name name(partition, family.digest());
   const auto written = find(name);
   if (!written) return false;
   const auto record = written->records.find(block.name);
-  if (record == written->records.end() || (record->second.leaves >> leaf & 1) == 0) return false;
-  std::vector<StoredSlice> leaves = read_leaves(name, record->second, family.form());
-  if (leaves.empty()) return false;
-  TH_PROBE("slices.leaves_read");
-  const DeadList dead = dead_of(leaves[0], block);
-  for (StoredSlice& one : leaves) {
+  if (record == written->records.end() || (leaf && (record->second.leaves >> *leaf & 1) == 0)) return false;
+  std::vector<StoredSlice> slices = read_record(name, record->second, family.form());
+  if (slices.empty()) return false;
+  TH_PROBE("slices.record_read");
+  const DeadList dead = dead_of(slices[0], block);
+  for (StoredSlice& one : std::span(slices).first(leaf ? slices.size() : 1)) {
     const SliceStore::Key key = SliceStore::Key::in_tree(family.id(), partition, block.name, one.leaf);
-    if (!store_.find(key, SliceStore::Use::in_passing))
-      store_.put(key, {std::move(one.slice), one.stamp, dead}, one.leaf.size(), SliceStore::Use::in_passing);
+    if (store_.find(key, SliceStore::Use::in_passing)) continue;
+    Kept kept{std::move(one.slice), one.stamp, dead};
+    kept.has_leaves = record->second.leaves != 0;
+    store_.put(key, std::move(kept), static_cast<double>(one.leaf.size() != 0 ? one.leaf.size() : block.rows),
+               SliceStore::Use::in_passing);
   }
   return true;
 }
@@ -162,7 +178,7 @@ void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, Saving
       continue;
     }
     wanted.insert(name);
-    taken += written->crown_bytes + written->leaves_bytes;
+    taken += written->crown_bytes + written->records_bytes;
     note(name, std::make_shared<const Written>(*std::move(written)));
   }
   if (saving == Saving::all) remove_others(partition, wanted);
@@ -171,26 +187,45 @@ void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, Saving
 Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree, Saving saving) {
   if (!find(name)) note(name, std::make_shared<const Written>(read_crown(name, tree.family->form()).second));
   Written written = *find(name);
-  if (saving == Saving::new_leaves) {
-    TH_TRY(write_leaves(name, tree, written));
+  if (saving == Saving::new_records) {
+    TH_TRY(write_records(name, tree, written));
     return written;
   }
   const Instant now = env_.loop.now();
   if (written.has_only(*tree.outline)) written.at = now;
   const bool is_stale = now > written.at + std::min(kLongestStale, env_.limits.scrub_interval / 2);
-  if (is_stale) written = {now};
-  TH_TRY(write_leaves(name, tree, written));
+  if (is_stale) drop_from_first_stale(name, tree, written);
+  TH_TRY(write_records(name, tree, written));
+  if (is_stale && written.records_bytes == 0) TH_TRY(env_.disk.remove(path_of(name, kRecords)));
+  if (is_stale && written.records_bytes != 0)
+    TH_TRY(TH_TRY(env_.disk.open(path_of(name, kRecords), FileSystem::Mode::update))->truncate(written.records_bytes));
 
   std::uint64_t saved_rows = 0;
   std::uint64_t unsaved_rows = written.unlisted_rows;
   for (const Outline::Part& part : tree.outline->parts()) {
     const auto found = std::ranges::lower_bound(written.parts, std::pair(part.name, std::uint64_t{0}));
-    const bool is_saved = found != written.parts.end() && found->first == part.name;
+    const bool is_saved = (found != written.parts.end() && found->first == part.name) || written.records.contains(part.name);
     if (part.is_block() && (is_saved || current(name, tree, part))) (is_saved ? saved_rows : unsaved_rows) += part.rows;
   }
-  if (is_stale && written.leaves_bytes == 0) TH_TRY(env_.disk.remove(path_of(name, kLeaves)));
   if (is_stale || unsaved_rows > saved_rows / kUnsavedOneIn) TH_TRY(write_crown(name, tree, written));
   return written;
+}
+
+// Records are written again in the order of their blocks, so those of old rows that never change gather at the front.
+void SliceFiles::drop_from_first_stale(const Name& name, const Tree& tree, Written& written) {
+  std::map<std::uint64_t, const Record*> fresh;  // By offset.
+  for (const Outline::Part& block : tree.outline->parts()) {
+    const auto record = written.records.find(block.name);
+    if (record != written.records.end() && record->second.stamp == block.stamp) fresh[record->second.offset] = &record->second;
+  }
+  Written front{env_.loop.now()};
+  front.is_checked = true;
+  for (const auto& [offset, record] : fresh) {
+    if (offset != front.records_bytes || (!written.is_checked && read_record(name, *record, tree.family->form()).empty())) break;
+    front.records[record->name] = *record;
+    front.records_bytes += record->size_bytes;
+  }
+  written = std::move(front);
 }
 
 Shared SliceFiles::current(const Name& name, const Tree& tree, const Outline::Part& part) {
@@ -199,65 +234,77 @@ Shared SliceFiles::current(const Name& name, const Tree& tree, const Outline::Pa
   return kept && kept->stamp == part.stamp ? kept : nullptr;
 }
 
-// Those that are of its present rows, from memory or else from the file as it was before this save.
-std::vector<StoredSlice> SliceFiles::leaves_of(const Name& name, const Tree& tree, const Outline::Part& block) {
+// Those that are of its present rows, from memory or else from the file as it was before this save. None without the
+// block's own.
+std::vector<StoredSlice> SliceFiles::slices_of(const Name& name, const Tree& tree, const Outline::Part& block) {
   const auto before = find(name);
   const auto record = before->records.find(block.name);
   std::vector<StoredSlice> stored;
-  if (record != before->records.end()) stored = read_leaves(name, record->second, tree.family->form());
+  if (record != before->records.end()) stored = read_record(name, record->second, tree.family->form());
   const DeadList dead = stored.empty() ? nullptr : dead_of(stored[0], block);
-  std::vector<StoredSlice> leaves;
-  for (const rows::Run run : tree.outline->leaves(block)) {
-    const Shared kept = store_.find(SliceStore::Key::in_tree(tree.family->id(), name.first, block.name, run),
+  std::vector<StoredSlice> slices;
+  const auto add = [&](rows::Run leaf) {
+    const rows::Run run = leaf.size() != 0 ? leaf : rows::Run{0, static_cast<std::uint32_t>(block.rows)};
+    const Shared kept = store_.find(SliceStore::Key::in_tree(tree.family->id(), name.first, block.name, leaf),
                                     SliceStore::Use::in_passing);
-    const auto old = std::ranges::find(stored, run, &StoredSlice::leaf);
+    const auto old = std::ranges::find(stored, leaf, &StoredSlice::leaf);
     if (kept && is_unchanged(kept->stamp, kept->dead, block, run)) {
-      leaves.push_back({block.name, block.stamp, {}, kept->slice, run});
+      slices.push_back({block.name, block.stamp, {}, kept->slice, leaf});
     } else if (old != stored.end() && is_unchanged(old->stamp, dead, block, run)) {
-      leaves.push_back({block.name, block.stamp, {}, std::move(old->slice), run});
+      slices.push_back({block.name, block.stamp, {}, std::move(old->slice), leaf});
     }
-  }
-  if (!leaves.empty() && block.dead) leaves[0].dead = *block.dead;
-  return leaves;
+  };
+  add({});
+  if (slices.empty()) return {};
+  if (block.dead) slices[0].dead = *block.dead;
+  std::ranges::for_each(tree.outline->leaves(block), add);
+  return slices;
 }
 
-// Of the blocks that `written` has no record of.
-Result<> SliceFiles::write_leaves(const Name& name, const Tree& tree, Written& written) {
+// Of the blocks that `written` has none of, or none with the leaves that they have gained since.
+Result<> SliceFiles::write_records(const Name& name, const Tree& tree, Written& written) {
   Bytes bytes;
   for (const Outline::Part& block : tree.outline->parts()) {
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
-    if (leaf_rows == 0 || written.records.contains(block.name)) continue;
-    const Shared kept =
-        store_.find(SliceStore::Key::in_tree(tree.family->id(), name.first, block.name), SliceStore::Use::in_passing);
-    std::vector<StoredSlice> leaves = kept && kept->has_leaves ? leaves_of(name, tree, block) : decltype(leaves)();
-    if (leaves.empty()) continue;
-    const Bytes record = TH_TRY(record_of(leaves, tree.family->form()));
-    std::uint64_t present = 0;
-    for (const StoredSlice& one : leaves) present |= std::uint64_t{1} << (one.leaf.begin / leaf_rows);
-    written.records[block.name] = {block.name,    block.stamp,     present, written.leaves_bytes + bytes.size(),
+    const auto old = written.records.find(block.name);
+    if (leaf_rows == 0 || (old != written.records.end() && old->second.leaves != 0)) continue;
+    if (old != written.records.end()) {
+      const Shared kept = current(name, tree, block);
+      if (!kept || !kept->has_leaves) continue;
+    }
+    std::vector<StoredSlice> slices = slices_of(name, tree, block);
+    if (slices.size() < (old != written.records.end() ? 2 : 1)) continue;
+    const Bytes record = TH_TRY(record_of(slices, tree.family->form()));
+    std::uint64_t leaves = 0;
+    for (const StoredSlice& one : std::span(slices).subspan(1)) leaves |= std::uint64_t{1} << (one.leaf.begin / leaf_rows);
+    written.records[block.name] = {block.name,    block.stamp,     leaves, written.records_bytes + bytes.size(),
                                    record.size(), checksum(record)};
     written.unlisted_rows += block.rows;
     bytes += record;
   }
   if (bytes.empty()) return {};
   TH_TRY(rows::check_room_for_derived(env_, bytes.size()));
-  const auto mode = written.leaves_bytes == 0 ? FileSystem::Mode::create : FileSystem::Mode::update;
-  TH_TRY(TH_TRY(env_.disk.open(path_of(name, kLeaves), mode))->write(written.leaves_bytes, bytes));
-  written.leaves_bytes += bytes.size();
+  const auto mode = written.records_bytes == 0 ? FileSystem::Mode::create : FileSystem::Mode::update;
+  TH_TRY(TH_TRY(env_.disk.open(path_of(name, kRecords), mode))->write(written.records_bytes, bytes));
+  written.records_bytes += bytes.size();
   return {};
 }
 
+// It also has the blocks from the oldest that has lost a row. After a restart their groups are soon added up again, and
+// to read their records one by one would take seconds.
 Result<> SliceFiles::write_crown(const Name& name, const Tree& tree, Written& written) {
   Crown crown;
+  bool is_corrected = false;
   for (const Outline::Part& part : tree.outline->parts()) {
-    if (const Shared kept = current(name, tree, part))
-      crown.slices.push_back(
-          {part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
+    is_corrected = is_corrected || part.stamp != 0;
+    const Shared kept = is_corrected || !written.records.contains(part.name) ? current(name, tree, part) : nullptr;
+    if (kept) crown.slices.push_back({part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
   }
   for (const auto& [block, record] : written.records) crown.records.push_back(record);
-  const Bytes file = crown.slices.empty() ? Bytes() : TH_TRY(file_of(crown, name.second, tree.family->form()));
+  const bool is_empty = crown.slices.empty() && crown.records.empty();
+  const Bytes file = is_empty ? Bytes() : TH_TRY(file_of(crown, name.second, tree.family->form()));
   written.note_crown(crown, file.size());
-  if (file.empty()) return env_.disk.remove(path_of(name, kCrown));
+  if (is_empty) return env_.disk.remove(path_of(name, kCrown));
   TH_TRY(rows::check_room_for_derived(env_, file.size()));
   return TH_TRY(env_.disk.open(path_of(name, kCrown), FileSystem::Mode::create))->write(0, file);
 }
@@ -274,7 +321,7 @@ void SliceFiles::remove_others(PartitionId partition, const std::set<Name>& want
   if (others.empty() && swept_.contains(partition)) return;
 
   std::set<std::string> paths;
-  for (const Name& name : wanted) paths.insert({path_of(name, kCrown), path_of(name, kLeaves)});
+  for (const Name& name : wanted) paths.insert({path_of(name, kCrown), path_of(name, kRecords)});
   const std::string folder = replica::folder_of(group_of(partition));
   const auto sweep = [&]() -> Result<> {
     for (const std::string& file : TH_TRY(env_.disk.list(folder))) {
@@ -291,7 +338,7 @@ void SliceFiles::keep_track_of(std::span<const PartitionId> partitions) {
   const std::scoped_lock lock(changing_, mutex_);
   std::erase_if(swept_, has_gone);
   std::erase_if(written_, [&](const auto& each) {
-    if (has_gone(each.first.first)) size_bytes_ -= each.second->crown_bytes + each.second->leaves_bytes;
+    if (has_gone(each.first.first)) size_bytes_ -= each.second->crown_bytes + each.second->records_bytes;
     return has_gone(each.first.first);
   });
 }

@@ -12,10 +12,10 @@ class Counter;
 
 namespace th::slices {
 
-// The files of the standing families, two for each in each replica's folder (docs/formats/slices.md). The *crown* has
-// the slices of blocks and groups, and is read whole. The other has the leaves, which are three quarters of all bytes.
-// They are appended as they are made, and read a block at a time when a window is cut there, so memory need not hold
-// them. Any file may be lost, torn or old. Its calls block, and are safe from any thread.
+// The files of the standing families, two for each in each replica's folder (docs/formats/slices.md). The *crown* has the
+// slices of groups, and is read whole. The other has a *record* for each block, with its slice and its leaves. Records
+// are nine tenths of all bytes. They are appended as they are made and read one at a time, so memory need not hold them.
+// Any file may be lost, torn or old. Its calls block, and are safe from any thread.
 class SliceFiles {
  public:
   struct Tree {
@@ -28,12 +28,17 @@ class SliceFiles {
 
   // Gives the store what the family's crown has of this outline, and the store lacks.
   void load(const Family& family, PartitionId partition, const Outline& outline);
-  // The same for the leaves of a block, if that of this number is among them. Returns whether it was.
-  bool load_leaves(const Family& family, PartitionId partition, const Outline::Part& block, std::uint32_t leaf);
+  // Whether there is a record of the block.
+  bool has(const Family& family, PartitionId partition, const Outline::Part& block) const;
+  // Whether there is none, though other blocks have theirs.
+  bool lacks(const Family& family, PartitionId partition, const Outline::Part& block) const;
+  // Gives the store the block's slice from there, and with the number of a leaf that it has, all leaves too. Returns
+  // whether it could.
+  bool load(const Family& family, PartitionId partition, const Outline::Part& block, std::optional<std::uint32_t> leaf);
 
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }
-  enum class Saving : std::uint8_t { new_leaves, all };
+  enum class Saving : std::uint8_t { new_records, all };
   // Writes the files of these trees that have fallen behind, until they take as much room as their table. Saving all
   // also removes the partition's others. It does nothing if the era in which the trees were taken has passed.
   void save(PartitionId partition, std::span<const Tree> trees, Saving saving, std::uint64_t era);
@@ -49,10 +54,12 @@ class SliceFiles {
   struct Written {
     Instant at;  // When it last held nothing of rows that have gone.
     std::uint64_t crown_bytes = 0;
-    std::uint64_t leaves_bytes = 0;
+    std::uint64_t records_bytes = 0;
     std::vector<std::pair<std::uint64_t, std::uint64_t>> parts;  // The names and stamps in the crown, ascending.
     std::map<std::uint64_t, Record> records;                     // By name.
     std::uint64_t unlisted_rows = 0;                             // Of the records that the crown does not know.
+    bool is_sound = true;  // The crown.
+    bool is_checked = false;  // The records are known to have their checksums.
 
     void note_crown(const Crown& crown, std::uint64_t size_bytes);
     bool has_only(const Outline& outline) const;
@@ -61,10 +68,11 @@ class SliceFiles {
 
   std::shared_ptr<const Written> find(const Name& name) const;
   std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
-  std::vector<StoredSlice> read_leaves(const Name& name, const Record& record, const Form& form);
+  std::vector<StoredSlice> read_record(const Name& name, const Record& record, const Form& form);
+  void drop_from_first_stale(const Name& name, const Tree& tree, Written& written);
   Result<Written> save(const Name& name, const Tree& tree, Saving saving);
-  std::vector<StoredSlice> leaves_of(const Name& name, const Tree& tree, const Outline::Part& block);
-  Result<> write_leaves(const Name& name, const Tree& tree, Written& written);
+  std::vector<StoredSlice> slices_of(const Name& name, const Tree& tree, const Outline::Part& block);
+  Result<> write_records(const Name& name, const Tree& tree, Written& written);
   Result<> write_crown(const Name& name, const Tree& tree, Written& written);
   Shared current(const Name& name, const Tree& tree, const Outline::Part& part);
   void remove_others(PartitionId partition, const std::set<Name>& wanted);

@@ -6,7 +6,7 @@
 namespace th::slices {
 namespace {
 
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 
 struct Envelope {
   std::uint32_t format = kFormat;
@@ -78,9 +78,9 @@ Result<Bytes> file_of(Crown& crown, const Digest& family, const Form& form) {
   return encode(Envelope{kFormat, family, checksum(content), content});
 }
 
-Result<Bytes> record_of(std::vector<StoredSlice>& leaves, const Form& form) {
-  TH_TRY(drop_keys_without_rows(leaves, form));
-  return encode(leaves);
+Result<Bytes> record_of(std::vector<StoredSlice>& slices, const Form& form) {
+  TH_TRY(drop_keys_without_rows(slices, form));
+  return encode(slices);
 }
 
 Crown crown_in(std::string_view file, const Digest& family, const Form& form) {
@@ -96,10 +96,10 @@ Crown crown_in(std::string_view content, const Form& form) {
   return are_sound(crown.slices, form) ? std::move(crown) : Crown();
 }
 
-std::vector<StoredSlice> leaves_in(std::string_view record, const Form& form) {
-  auto leaves = decode<std::vector<StoredSlice>>(record).value_or(std::vector<StoredSlice>());
-  if (!are_sound(leaves, form)) leaves.clear();
-  return leaves;
+std::vector<StoredSlice> slices_in(std::string_view record, const Form& form) {
+  auto slices = decode<std::vector<StoredSlice>>(record).value_or(std::vector<StoredSlice>());
+  if (!are_sound(slices, form)) slices.clear();
+  return slices;
 }
 
 }  // namespace th::slices

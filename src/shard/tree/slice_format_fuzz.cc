@@ -44,7 +44,7 @@ Bytes sound_content(const Form& form) {
 
 void use(std::string_view content, const Form& form) {
   Crown crown = crown_in(content, form);
-  std::ranges::move(leaves_in(content, form), std::back_inserter(crown.slices));
+  std::ranges::move(slices_in(content, form), std::back_inserter(crown.slices));
   Total total(form, kBudget);
   for (const StoredSlice& one : crown.slices) {
     if (!total.add(one.slice)) return;

@@ -13,8 +13,8 @@ constexpr Duration kTendEvery = 1s;
 constexpr Duration kIdleLife = 2h;
 // About those of a block's slice, which should last as long as its family.
 constexpr double kLivesOfABlock = 16;
-// New leaves may be evicted in a second, if a core does nothing but make them.
-constexpr Duration kSaveLeavesAfter = 300ms;
+// New slices may be evicted in a second, if a core does nothing but make them.
+constexpr Duration kSaveRecordsAfter = 300ms;
 // An order can wait for its slices, twice for contenders, and for whole tallies.
 constexpr int kMostWaits = 4;
 // Where a scan is dear, it also waits for the blocks that are merged or scrubbed meanwhile.
@@ -40,7 +40,7 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
       versions_(std::move(versions)),
       run_plainly_(std::move(run_plainly)),
       shelf_(std::make_shared<Shelf>(env)),
-      builder_(shelf_, scheduler, std::bind_front(&Slicer::save_leaves_soon, this)),
+      builder_(shelf_, scheduler, std::bind_front(&Slicer::save_records_soon, this)),
       tender_(env.loop),
       orders_(env.metrics.counter("slice_orders_total", "Orders that were answered from slices")),
       waits_(env.metrics.counter("slice_waits_total", "Orders that had to wait for slices to be made")),
@@ -163,9 +163,9 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
                                           now - Duration(recipe.idle_us), shelf->env.limits.longest_deadline);
           if (question) adopted.emplace_back(family = question->family, recipe);
         }
-        if (member.table != nullptr && family && !family->rests(now))
+        if (member.table != nullptr && family && !family->rests_ahead(now))
           wishes.push_back(
-              {{family, program, job, {recipe.first, INT64_MAX}, {}, /*adds_leaves=*/true}, std::move(member)});
+              {{family, program, job, {recipe.first, INT64_MAX}, {}, /*completes=*/true}, std::move(member)});
       }
     }
     shelf->env.loop.post([this, wishes = std::move(wishes), adopted = std::move(adopted), now, purges, pace,
@@ -193,10 +193,10 @@ void Slicer::save(PartitionId partition, Task done, SliceFiles::Saving saving) {
 }
 
 // The keeper's next round saves any that are made meanwhile, if no others follow.
-void Slicer::save_leaves_soon(PartitionId partition) {
+void Slicer::save_records_soon(PartitionId partition) {
   if (!unsaved_.insert(partition).second) return;
-  env_.loop.start_timer(kSaveLeavesAfter, [this, partition] {
-    save(partition, [this, partition] { unsaved_.erase(partition); }, SliceFiles::Saving::new_leaves);
+  env_.loop.start_timer(kSaveRecordsAfter, [this, partition] {
+    save(partition, [this, partition] { unsaved_.erase(partition); }, SliceFiles::Saving::new_records);
   });
 }
 

@@ -54,7 +54,7 @@ class Slicer {
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);
-  void save_leaves_soon(PartitionId partition);
+  void save_records_soon(PartitionId partition);
   void start_tending();
   void tend();
 
@@ -64,7 +64,7 @@ class Slicer {
   std::function<void(Setup, Done)> run_plainly_;
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
-  std::set<PartitionId> unsaved_;  // Their new leaves are about to be saved.
+  std::set<PartitionId> unsaved_;  // Their new records are about to be saved.
   Timer tender_;
   bool tending_ = false;
   std::uint64_t purges_ = 0;  // Calls of end_standing().

@@ -403,7 +403,7 @@ TEST(Slices, FilesOfAnyAgeOrDamageGiveWhatAScanGives) {
     }
   }
   EXPECT_GT(probe_counter("slices.file_read"), read_before + 50);
-  for (const char* probe : {"slices.file_refused", "slices.leaves_read", "slices.leaves_refused"})
+  for (const char* probe : {"slices.file_refused", "slices.record_read", "slices.record_refused"})
     EXPECT_GT(probe_counter(probe), 10) << probe;
 }
 
@@ -438,6 +438,31 @@ TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   for (const std::int64_t account : erased) host.erase_account(account);
   host.world().run_for(11min);
   for (const std::int64_t account : named_accounts()) EXPECT_FALSE(erased.contains(account)) << account;
+}
+
+TEST(Slices, ThoseThatMemoryCannotHoldAreReadFromTheDisk) {
+  Host host(1);
+  slice_by(host, 256);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 128;
+  for (int i = 0; i < 10 * kSpan; ++i) host.insert(0);
+  host.make_cold();
+  const auto ask = [&](std::int64_t from) {
+    return rows_read(host, Host::job_for(kSums, fmt::format(R"("k":200,"from":{},"to":{})", from, from + 4 * kSpan)));
+  };
+  for (int i = 0; i < 3; ++i) ask(0);
+  host.keep_slices();
+  host.world().run_for(2s);
+  host.world().limits().partial_cache_bytes = static_cast<std::uint64_t>(host.metric("slice_cache_bytes") / 3);
+  host.lose_memory();
+  const double passes = host.count("slice_passes_total");
+  const std::uint64_t read_before = probe_counter("slices.record_read");
+  const std::uint64_t made_before = probe_counter("slices.block_made");
+  for (int i = 0; i < 3; ++i) ask(0);
+  host.keep_slices();
+  for (int i = 0; i < 100; ++i) ask(kSpan + host.below(5 * kSpan));
+  EXPECT_EQ(host.count("slice_passes_total"), passes);
+  EXPECT_EQ(probe_counter("slices.block_made"), made_before);
+  EXPECT_GT(probe_counter("slices.record_read"), read_before + 100);
 }
 
 TEST(Slices, ADamagedFileGoesEvenIfNoSliceTakesItsPlace) {

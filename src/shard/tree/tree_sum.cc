@@ -10,6 +10,8 @@ namespace {
 
 // Reading one row takes a read for each column, which costs as much as tallying this share of a full block.
 constexpr double kShareOfADeadRow = 1.0 / 256;
+// The same for reading its record from the disk.
+constexpr double kShareOfARecord = 1.0 / 16;
 
 }  // namespace
 
@@ -37,21 +39,15 @@ bool TreeSum::can_patch(const Shared& kept, const Part& block) const {
 }
 
 bool TreeSum::needs_all_rows(const Part& part) const {
-  const Shared kept = shelf_.store.find(key_of(part), use_);
-  return part.is_block() && !serves(kept, part) && !can_patch(kept, part);
+  if (!part.is_block()) return false;
+  const Shared kept = find(part);
+  return !serves(kept, part) && !can_patch(kept, part);
 }
 
-bool TreeSum::lacks_leaves(const Part& part) const {
-  if (!family_.wants_leaves() || outline_->leaf_rows(part) == 0) return false;
+bool TreeSum::is_incomplete(const Part& part) const {
+  if (outline_->leaf_rows(part) == 0) return false;
   const Shared kept = shelf_.store.find(key_of(part), SliceStore::Use::in_passing);
-  return kept && !kept->has_leaves;
-}
-
-const TreeSum::Part* TreeSum::next_without_leaves(Range window) const {
-  for (const Part& part : outline_->parts() | std::views::reverse) {
-    if (window.contains(part.orders) && lacks_leaves(part)) return &part;
-  }
-  return nullptr;
+  return kept ? !kept->has_leaves && family_.wants_leaves() : shelf_.files.lacks(family_, partition_, part);
 }
 
 bool TreeSum::load() {
@@ -79,7 +75,7 @@ double TreeSum::coming_rows(Range window) const {
   double rows = 0;
   for (const Part* block : outline_->cover(window).cut) {
     if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
-        !shelf_.store.find(key_of(*block), use_))
+        !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) && !shelf_.files.has(family_, partition_, *block))
       rows += static_cast<double>(block->rows) * length(block->orders & window) / length(block->orders);
   }
   return rows;
@@ -87,9 +83,10 @@ double TreeSum::coming_rows(Range window) const {
 
 // It stops counting beyond a turn.
 double TreeSum::missing_rows(const Part& part) const {
-  const Shared kept = shelf_.store.find(key_of(part), use_);
+  const Shared kept = shelf_.store.find(key_of(part), use_of(part));
   if (serves(kept, part)) return 0;
   if (part.is_block()) {
+    if (!kept && shelf_.files.has(family_, partition_, part)) return static_cast<double>(part.rows) * kShareOfARecord;
     const auto changed = [&] {
       return static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*part.dead)));
     };
@@ -109,7 +106,7 @@ const TreeSum::Part* TreeSum::next_missing(Range window) {
 }
 
 const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
-  if (serves(shelf_.store.find(key_of(part), use_), part)) return nullptr;
+  if (serves(find(part), part)) return nullptr;
   for (const std::uint32_t child : part.children | std::views::reverse) {
     if (const Part* missing = next_missing(outline_->parts()[child])) return missing;
   }
@@ -134,7 +131,7 @@ Result<> TreeSum::add(Range window, Using slices, Terms& terms) {
 }
 
 Result<> TreeSum::add_whole(const Part& part, Terms& terms) {
-  if (Shared kept = shelf_.store.find(key_of(part), use_); serves(kept, part) && !kept->slice.abridged()) {
+  if (Shared kept = find(part); serves(kept, part) && !kept->slice.abridged()) {
     terms.slices.push_back(std::move(kept));
     return {};
   }
@@ -158,7 +155,7 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
     const rows::Run inside{std::max(leaf.begin, run.begin), std::min(leaf.end, run.end)};
     const SliceStore::Key key = key_of(block, leaf);
     const bool is_whole = inside.size() == leaf.size();
-    const Shared old = is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? find_leaf(block, leaf) : nullptr;
+    const Shared old = is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? find(block, leaf) : nullptr;
     if (!old && !(is_whole && makes)) {
       add_rows(block, inside, terms);
       continue;
@@ -174,10 +171,16 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   return {};
 }
 
-Shared TreeSum::find_leaf(const Part& block, rows::Run leaf) const {
-  if (Shared kept = shelf_.store.find(key_of(block, leaf), use_)) return kept;
-  const bool loaded = shelf_.files.load_leaves(family_, partition_, block, leaf.begin / outline_->leaf_rows(block));
-  return loaded ? shelf_.store.find(key_of(block, leaf), use_) : nullptr;
+Shared TreeSum::find(const Part& part, rows::Run leaf) const {
+  const SliceStore::Key key = key_of(part, leaf);
+  const std::uint32_t leaf_rows = outline_->leaf_rows(part);
+  if (Shared kept = shelf_.store.find(key, use_of(part)); kept || leaf_rows == 0) return kept;
+  const auto number = leaf.size() != 0 ? std::optional(leaf.begin / leaf_rows) : std::nullopt;
+  return shelf_.files.load(family_, partition_, part, number) ? shelf_.store.find(key, use_of(part)) : nullptr;
+}
+
+SliceStore::Use TreeSum::use_of(const Part& part) const {
+  return is_ahead_ && outline_->leaf_rows(part) != 0 ? SliceStore::Use::in_passing : use_;
 }
 
 Reading TreeSum::reading_of(const Part& block, rows::Run run) const {
@@ -199,7 +202,7 @@ void TreeSum::add_rows(const Part& block, rows::Run run, Terms& terms) const {
 
 Result<Shared> TreeSum::slice_of(const Part& part) {
   const SliceStore::Key key = key_of(part);
-  Shared old = shelf_.store.find(key, use_);
+  Shared old = find(part);
   if (part.is_block()) return slice_of(key, old, part, {0, static_cast<std::uint32_t>(part.rows)});
   if (serves(old, part)) return old;
   Total total(family_.form(), work_.budget());
@@ -227,7 +230,7 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
 
 std::vector<Commission> TreeSum::make_block(const Part& block, std::span<TreeSum* const> trees) {
   std::vector<Commission> commissions;
-  for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_});
+  for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_, tree->use_of(block)});
   slices::make_block(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, block, commissions);
   return commissions;
 }
@@ -251,10 +254,10 @@ Terms TreeSum::changes_since(const Shared& old, const Part& block, rows::Run run
 
 Shared TreeSum::keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total) {
   TH_CHECK(total.rows() <= rows);
-  const Shared old = shelf_.store.find(key, use_);
+  const Shared old = shelf_.store.find(key, use_of(part));
   Kept kept{work_.cut(total, family_, partition_, rows, wanted_, old.get()), part.stamp, part.dead};
   kept.has_leaves = old && old->has_leaves;
-  return shelf_.store.put(key, std::move(kept), static_cast<double>(rows), use_);
+  return shelf_.store.put(key, std::move(kept), static_cast<double>(rows), use_of(part));
 }
 
 }  // namespace th::slices

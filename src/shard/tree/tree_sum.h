@@ -21,21 +21,25 @@ class TreeSum {
   void allow_subtracting() { subtracts_ = true; }
   Result<> add(Range window, Using slices, Terms& terms);
 
+  // No call needs its blocks yet, so it leaves those on trial that can be read from the disk.
+  void work_ahead() { is_ahead_ = true; }
   // For a caller who goes step by step. The newest part inside the window that lacks its slice, though all its children
   // have theirs. Null if there is none.
   const Part* next_missing(Range window);
   bool needs_all_rows(const Part& part) const;
   Result<Shared> slice_of(const Part& part);
 
-  // Of a block whose slice was made before its family wanted leaves. The second gives the newest such, or null.
-  bool lacks_leaves(const Part& part) const;
-  const Part* next_without_leaves(Range window) const;
+  // Whether a block was made before its family wanted leaves, or is neither in memory nor in its family's file.
+  bool is_incomplete(const Part& part) const;
+  std::span<const Part> parts() const { return outline_->parts(); }
   // For some trees of one version, in their order.
   static std::vector<Commission> make_block(const Part& block, std::span<TreeSum* const> trees);
 
  private:
   SliceStore::Key key_of(const Part& part, rows::Run leaf = {}) const;
-  Shared find_leaf(const Part& block, rows::Run leaf) const;
+  // In memory, or else on the disk.
+  Shared find(const Part& part, rows::Run leaf = {}) const;
+  SliceStore::Use use_of(const Part& part) const;
   Reading reading_of(const Part& block, rows::Run run) const;
   bool serves(const Shared& kept, const Part& part) const;
   bool can_patch(const Shared& kept, const Part& block) const;
@@ -58,6 +62,7 @@ class TreeSum {
   const SliceStore::Use use_ = use_by(family_);
   const std::shared_ptr<const Outline> outline_;
   bool subtracts_ = false;
+  bool is_ahead_ = false;
 };
 
 }  // namespace th::slices
