@@ -34,8 +34,8 @@ class Scheduler {
   // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
   Place likely_place(FlowId id, Place place);
   void note_stopped(FlowId id, Place place);
-  // `expected` is charged until the task has ended, and need only be rough. The queue now counts as `weight` queues in its
-  // principal's share, which stays the same.
+  // `expected` is charged until the task has ended, and need only be rough. The queue now counts as `weight` queues in
+  // its principal's share, which stays the same.
   void submit(FlowId id, Duration expected, Place place, Task task, unsigned weight = 1);
   // Wakes a spare worker if a running task has turned out to be long.
   void check_waiting();

@@ -168,8 +168,7 @@ class Maker {
     Kept kept{std::move(slice), block_.stamp, block_.dead};
     if (leaf.size() == 0) {
       kept.has_leaves = link.makes_leaves;
-      commission.made =
-          store.put(key_of(link, {}), std::move(kept), static_cast<double>(block_.rows), commission.use);
+      commission.made = store.put(key_of(link, {}), std::move(kept), static_cast<double>(block_.rows), commission.use);
     } else if (kept.slice.tallies.size() > kMostLeafBytes) {
       commission.family.note_large_leaf();
     } else {

@@ -78,7 +78,8 @@ void Builder::start_turn(const Name& name) {
   const auto riders = std::ranges::count_if(errands, [](const auto& errand) { return rides_along(*errand); });
   const auto weight = static_cast<unsigned>(std::clamp<std::ptrdiff_t>(riders / kRidersForAQueue, 1, kMostWeight));
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
-               progress = std::move(progress), first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
+               progress = std::move(progress),
+               first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
     const Instant began = shelf->env.loop.now();
     make_pass(*shelf, member, errands, progress, first);
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),

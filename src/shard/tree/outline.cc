@@ -11,6 +11,10 @@ constexpr std::size_t kMostListedDead = 1024;
 // A group has four children on average, at which a window has about as many parts as a correction has to add up.
 constexpr int kBitsOfALevel = 2;
 constexpr std::size_t kLevels = 64 / kBitsOfALevel + 1;
+// A block is wide if it spans this many times as much as half of its neighbours on either side. Those of a load by a
+// few clients overlap, but are about as wide as each other.
+constexpr std::uint64_t kTimesAsWide = 8;
+constexpr std::size_t kNeighbours = 4;
 // Only a block that is far larger than slice_rows would have more.
 constexpr std::uint32_t kMostLeaves = 32;
 
@@ -24,17 +28,32 @@ Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes&
     : layout_(layout), least_block_(sizes.least_block), leaf_rows_(sizes.leaf) {
   const auto blocks = static_cast<std::uint32_t>(layout->segments.size());
   parts_.reserve(2 * std::size_t{blocks});
-  for (const rows::Segment& segment : layout->segments) add_block(segment, earlier);
+  Earlier known;
+  for (std::size_t at = 0; earlier != nullptr && at < earlier->dead_.size(); ++at) {
+    if (earlier->dead_[at]) known[earlier->dead_[at].get()] = &earlier->parts_[at];
+  }
+  for (const rows::Segment& segment : layout->segments) add_block(segment, known);
 
+  std::vector<std::uint32_t> in_order;
+  for (std::uint32_t block = 0; block < blocks; ++block)
+    (parts_[block].rows < least_block_ ? roots_ : in_order).push_back(block);
+  std::ranges::stable_sort(in_order, {}, [this](std::uint32_t block) { return parts_[block].orders.min; });
+  // A block of corrections reaches over many others, and no window would contain its groups.
+  const auto is_wide = [&](std::size_t at) {
+    const auto near = std::span(in_order).subspan(at - std::min(at, kNeighbours));
+    const auto others = near.first(std::min(near.size(), 2 * kNeighbours + 1));
+    const auto is_narrow = [&](std::uint32_t other) {
+      return parts_[other].orders.spread() < parts_[in_order[at]].orders.spread() / kTimesAsWide;
+    };
+    return 2 * std::ranges::count_if(others, is_narrow) >= std::ssize(others);
+  };
   std::array<std::vector<std::uint32_t>, kLevels> open;
-  std::array<std::int64_t, 2> last_starts{INT64_MIN, INT64_MIN};
-  for (std::uint32_t block = 0; block < blocks; ++block) {
-    // A block of corrections reaches far back, and no window would contain its groups.
-    if (parts_[block].rows < least_block_ || parts_[block].orders.min < std::ranges::min(last_starts)) {
+  for (std::size_t at = 0; at < in_order.size(); ++at) {
+    const std::uint32_t block = in_order[at];
+    if (is_wide(at)) {
       roots_.push_back(block);
       continue;
     }
-    last_starts = {last_starts[1], parts_[block].orders.min};
     open[0].push_back(block);
     for (int level = 0; level < std::countr_zero(parts_[block].name) / kBitsOfALevel; ++level) {
       open[level + 1].push_back(add_group(open[level]));
@@ -44,7 +63,7 @@ Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes&
   for (const std::vector<std::uint32_t>& level : open) roots_.insert(roots_.end(), level.begin(), level.end());
 }
 
-void Outline::add_block(const rows::Segment& segment, const Outline* earlier) {
+void Outline::add_block(const rows::Segment& segment, const Earlier& earlier) {
   static const DeadList kNone = std::make_shared<std::vector<std::uint32_t>>();
   const auto at = static_cast<std::uint32_t>(parts_.size());
   Part& part = parts_.emplace_back(Part{.name = mixed(segment.block->summary().sum, segment.rows),
@@ -53,8 +72,8 @@ void Outline::add_block(const rows::Segment& segment, const Outline* earlier) {
                                         .segment = at,
                                         .dead = kNone});
   if (!dead_.emplace_back(segment.dead)) return;
-  if (earlier != nullptr && at < earlier->dead_.size() && earlier->dead_[at] == segment.dead) {
-    std::tie(part.stamp, part.dead) = std::tie(earlier->parts_[at].stamp, earlier->parts_[at].dead);
+  if (const auto same = earlier.find(segment.dead.get()); same != earlier.end()) {
+    std::tie(part.stamp, part.dead) = std::tie(same->second->stamp, same->second->dead);
     return;
   }
   std::vector<std::uint32_t> dead;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -17,9 +18,9 @@ using DeadList = std::shared_ptr<const std::vector<std::uint32_t>>;
 
 // The shape of the tree over one layout's blocks, which is the same for all families. Immutable.
 //
-// It is a skip list: a group of level n ends with each block whose name ends in 2n zero bits. So a block that comes or
-// goes changes only the groups above it. If the blocks a to g have 0, 1, 0, 0, 2, 0 and 0 such pairs of bits, the
-// roots are ((a b) (c d e)), f and g.
+// It is a skip list over the blocks, by their first orders. A group of level n ends with each block whose name ends in
+// 2n zero bits. So a block that comes or goes changes only the groups above it. If the blocks a to g have 0, 1, 0, 0,
+// 2, 0 and 0 such pairs of bits, the roots are ((a b) (c d e)), f and g.
 class Outline {
  public:
   struct Part {
@@ -57,7 +58,9 @@ class Outline {
   absl::InlinedVector<rows::Run, 8> leaves(const Part& block) const;
 
  private:
-  void add_block(const rows::Segment& segment, const Outline* earlier);
+  using Earlier = absl::flat_hash_map<const rows::RowSet*, const Part*>;  // Blocks by their dead rows.
+
+  void add_block(const rows::Segment& segment, const Earlier& earlier);
   std::uint32_t add_group(std::span<const std::uint32_t> children);
   void cover(const Part& part, Range window, Cover& found) const;
 

@@ -53,5 +53,20 @@ TEST(Outline, CoversEachBlockOfAWindowOnceWithFewPartsThatOutliveWrites) {
   EXPECT_LT(changed, 15);
 }
 
+TEST(Outline, GroupsBlocksThatCameInAnyOrderOfTime) {
+  Host host(1);
+  Limits& limits = host.world().limits();
+  limits.slice_rows = limits.block_rows = limits.memory_table_rows = 32;
+  for (int i = 0; i < 10 * kSpan; ++i) host.insert(0);
+  const auto usual = host.versions()[0]->find(kTable)->layout;
+  std::vector<rows::Segment> segments = usual->segments;
+  for (std::size_t at = 1; at < segments.size(); ++at) std::swap(segments[at], segments[host.random().below(at + 1)]);
+  segments[0].order.min = 0;
+  segments[0].order.max = host.clock();
+  const Outline outline(std::make_shared<const rows::Layout>(usual->shape, segments), Sizes(limits), nullptr);
+  const Outline::Cover cover = outline.cover({kSpan, host.clock() - kSpan});
+  EXPECT_LT(cover.inside.size() + cover.cut.size(), segments.size() / 5);
+}
+
 }  // namespace
 }  // namespace th::slices

@@ -43,7 +43,8 @@ void look_for_incomplete(Walk& walk, const auto& timed, const Duration& left) {
   std::size_t& looked = walk.progress.looked_at;
   if (walk.errand.completes && left <= 0us) return;
   timed([&] {
-    for (; walk.errand.completes && looked < parts.size() && walk.next == nullptr; looked += walk.next == nullptr ? 1 : 0) {
+    for (; walk.errand.completes && looked < parts.size() && walk.next == nullptr;
+         looked += walk.next == nullptr ? 1 : 0) {
       const Outline::Part& part = parts[parts.size() - 1 - looked];
       if (walk.errand.window.contains(part.orders) && walk.tree.is_incomplete(part)) walk.next = &part;
     }

@@ -20,7 +20,8 @@ struct Shelf {
   Outlines outlines;
   Timelines timelines;
   Sightings sightings;
-  prometheus::Counter& passes = env.metrics.counter("slice_passes_total", "Blocks that were read to make slices apart from any order");
+  prometheus::Counter& passes =
+      env.metrics.counter("slice_passes_total", "Blocks that were read to make slices apart from any order");
   std::atomic<std::uint64_t> orders = 0;
   std::atomic<std::uint64_t> sheets = 0;
   std::atomic<std::uint64_t> followings = 0;

@@ -89,7 +89,8 @@ std::pair<Crown, SliceFiles::Written> SliceFiles::read_crown(const Name& name, c
     written.records_bytes = (*leaves)->size().value_or(1);
   written.is_checked = written.records_bytes == 0;
   for (const Record& record : crown.records) {
-    if (record.offset <= written.records_bytes && record.size_bytes <= written.records_bytes - record.offset) written.records[record.name] = record;
+    if (record.offset <= written.records_bytes && record.size_bytes <= written.records_bytes - record.offset)
+      written.records[record.name] = record;
   }
   return {std::move(crown), std::move(written)};
 }
@@ -204,7 +205,8 @@ Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree,
   std::uint64_t unsaved_rows = written.unlisted_rows;
   for (const Outline::Part& part : tree.outline->parts()) {
     const auto found = std::ranges::lower_bound(written.parts, std::pair(part.name, std::uint64_t{0}));
-    const bool is_saved = (found != written.parts.end() && found->first == part.name) || written.records.contains(part.name);
+    const bool is_saved =
+        (found != written.parts.end() && found->first == part.name) || written.records.contains(part.name);
     if (part.is_block() && (is_saved || current(name, tree, part))) (is_saved ? saved_rows : unsaved_rows) += part.rows;
   }
   if (is_stale || unsaved_rows > saved_rows / kUnsavedOneIn) TH_TRY(write_crown(name, tree, written));
@@ -216,12 +218,15 @@ void SliceFiles::drop_from_first_stale(const Name& name, const Tree& tree, Writt
   std::map<std::uint64_t, const Record*> fresh;  // By offset.
   for (const Outline::Part& block : tree.outline->parts()) {
     const auto record = written.records.find(block.name);
-    if (record != written.records.end() && record->second.stamp == block.stamp) fresh[record->second.offset] = &record->second;
+    if (record != written.records.end() && record->second.stamp == block.stamp)
+      fresh[record->second.offset] = &record->second;
   }
   Written front{env_.loop.now()};
   front.is_checked = true;
   for (const auto& [offset, record] : fresh) {
-    if (offset != front.records_bytes || (!written.is_checked && read_record(name, *record, tree.family->form()).empty())) break;
+    if (offset != front.records_bytes ||
+        (!written.is_checked && read_record(name, *record, tree.family->form()).empty()))
+      break;
     front.records[record->name] = *record;
     front.records_bytes += record->size_bytes;
   }
@@ -276,7 +281,8 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, Written& 
     if (slices.size() < (old != written.records.end() ? 2 : 1)) continue;
     const Bytes record = TH_TRY(record_of(slices, tree.family->form()));
     std::uint64_t leaves = 0;
-    for (const StoredSlice& one : std::span(slices).subspan(1)) leaves |= std::uint64_t{1} << (one.leaf.begin / leaf_rows);
+    for (const StoredSlice& one : std::span(slices).subspan(1))
+      leaves |= std::uint64_t{1} << (one.leaf.begin / leaf_rows);
     written.records[block.name] = {block.name,    block.stamp,     leaves, written.records_bytes + bytes.size(),
                                    record.size(), checksum(record)};
     written.unlisted_rows += block.rows;
@@ -298,7 +304,9 @@ Result<> SliceFiles::write_crown(const Name& name, const Tree& tree, Written& wr
   for (const Outline::Part& part : tree.outline->parts()) {
     is_corrected = is_corrected || part.stamp != 0;
     const Shared kept = is_corrected || !written.records.contains(part.name) ? current(name, tree, part) : nullptr;
-    if (kept) crown.slices.push_back({part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
+    if (kept)
+      crown.slices.push_back(
+          {part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
   }
   for (const auto& [block, record] : written.records) crown.records.push_back(record);
   const bool is_empty = crown.slices.empty() && crown.records.empty();

@@ -12,10 +12,10 @@ class Counter;
 
 namespace th::slices {
 
-// The files of the standing families, two for each in each replica's folder (docs/formats/slices.md). The *crown* has the
-// slices of groups, and is read whole. The other has a *record* for each block, with its slice and its leaves. Records
-// are nine tenths of all bytes. They are appended as they are made and read one at a time, so memory need not hold them.
-// Any file may be lost, torn or old. Its calls block, and are safe from any thread.
+// The files of the standing families, two for each in each replica's folder (docs/formats/slices.md). The *crown* has
+// the slices of groups, and is read whole. The other has a *record* for each block, with its slice and its leaves.
+// Records are nine tenths of all bytes. They are appended as they are made and read one at a time, so memory need not
+// hold them. Any file may be lost, torn or old. Its calls block, and are safe from any thread.
 class SliceFiles {
  public:
   struct Tree {
@@ -58,8 +58,8 @@ class SliceFiles {
     std::vector<std::pair<std::uint64_t, std::uint64_t>> parts;  // The names and stamps in the crown, ascending.
     std::map<std::uint64_t, Record> records;                     // By name.
     std::uint64_t unlisted_rows = 0;                             // Of the records that the crown does not know.
-    bool is_sound = true;  // The crown.
-    bool is_checked = false;  // The records are known to have their checksums.
+    bool is_sound = true;                                        // The crown.
+    bool is_checked = false;                                     // The records are known to have their checksums.
 
     void note_crown(const Crown& crown, std::uint64_t size_bytes);
     bool has_only(const Outline& outline) const;

@@ -15,7 +15,8 @@ SliceStore::Key key_of(Family::Account account, std::uint64_t name) {
 }
 
 void put(SliceStore& store, Family::Account account, std::uint64_t count, SliceStore::Use use) {
-  for (std::uint64_t name = 0; name < count; ++name) store.put(key_of(account, name), {{Bytes(kSliceBytes, 0)}}, 0, use);
+  for (std::uint64_t name = 0; name < count; ++name)
+    store.put(key_of(account, name), {{Bytes(kSliceBytes, 0)}}, 0, use);
 }
 
 std::uint64_t held(SliceStore& store, Family::Account account, std::uint64_t count) {
@@ -25,12 +26,12 @@ std::uint64_t held(SliceStore& store, Family::Account account, std::uint64_t cou
 }
 
 TEST(SliceStore, NewQuestionsPushOutNothingThatIsInUse) {
-    SliceStore store(kRoom * kSliceBytes);
-    put(store, 3, 80, in_passing);
-    for (std::uint64_t name = 0; name < 80; ++name) store.find(key_of(3, name), lasting);
-    put(store, 1, 100 * kRoom, in_passing);
-    EXPECT_EQ(held(store, 3, 80), 80);
-    EXPECT_GT(held(store, 1, 100 * kRoom), 15);
+  SliceStore store(kRoom * kSliceBytes);
+  put(store, 3, 80, in_passing);
+  for (std::uint64_t name = 0; name < 80; ++name) store.find(key_of(3, name), lasting);
+  put(store, 1, 100 * kRoom, in_passing);
+  EXPECT_EQ(held(store, 3, 80), 80);
+  EXPECT_GT(held(store, 1, 100 * kRoom), 15);
 }
 
 TEST(SliceStore, APrincipalThatRepeatsItsQuestionsTakesAtMostItsShare) {

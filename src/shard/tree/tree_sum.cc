@@ -75,7 +75,8 @@ double TreeSum::coming_rows(Range window) const {
   double rows = 0;
   for (const Part* block : outline_->cover(window).cut) {
     if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
-        !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) && !shelf_.files.has(family_, partition_, *block))
+        !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) &&
+        !shelf_.files.has(family_, partition_, *block))
       rows += static_cast<double>(block->rows) * length(block->orders & window) / length(block->orders);
   }
   return rows;
