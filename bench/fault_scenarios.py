@@ -32,15 +32,16 @@ def preload_troubles(cluster: Pinned) -> None:
     cluster.environment["LD_PRELOAD"] = str(library)
 
 
-def traffic(cluster: Pinned) -> list[object]:
+def traffic(cluster: Pinned, checked: bool = True) -> list[object]:
     """All runs on one cluster have the same menu of filters, so that one warm-up serves them."""
     options = ["--mix", "history", "--menu-seed", cluster.args.menu_seed, "--hedge-ms", HEDGE_MS]
-    return [*options, "--check", 2000, "--exact", 100, *cluster.args.traffic]
+    checks = ["--unchecked"] if cluster.args.unchecked or not checked else ["--check", 2000, "--exact", 100]
+    return [*options, *checks, *cluster.args.traffic]
 
 
 def warm_up(cluster: Pinned) -> None:
     cluster.drive(
-        "run", *traffic(cluster), "--rate", cluster.args.peak, "--seconds", cluster.args.warmup, "--unchecked"
+        "run", *traffic(cluster, checked=False), "--rate", cluster.args.peak, "--seconds", cluster.args.warmup
     )
 
 

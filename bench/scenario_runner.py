@@ -33,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=60, help="of load for each scenario of a share or rack")
     parser.add_argument("--warmup", type=int, default=60, help="seconds of load before the first of those")
     parser.add_argument("--menu-seed", type=int, default=secrets.randbits(48), help="of their filters and lists")
+    parser.add_argument("--unchecked", action="store_true", help="check none of their answers, for quick trials")
     parser.add_argument("--upgrade-to", type=Path, help="the build with which a rack's `rolling` starts the nodes")
     parser.add_argument("--away-seconds", type=int, default=60, help="for `gateway_away`")
     parser.add_argument("--kills", type=int, default=20)

@@ -147,6 +147,9 @@ struct Limits {
   OrZero<std::uint64_t> partial_cache_bytes = 1280_MiB;  // Of slices. Zero turns all reuse off.
   Duration slicing_patience = 45s;    // How long a deploy or a change of leader waits for slices to be made ahead.
   std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/tree/sizes.h.
+  // Of a core, for running a sample of the orders of the partitions that a node would inherit. Zero: no rehearsals.
+  OrZero<std::uint32_t> rehearsal_percent = 5;
+  std::uint32_t rehearsal_orders = 32;  // In one sample. A leader that gets fewer in a second gives none.
   // One in this many orders that slices or a copy answered is run again plainly, and a difference is logged and
   // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the caches. See
   // journal/adding-up.md.

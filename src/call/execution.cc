@@ -204,6 +204,10 @@ void Execution::on_plan_failed(Error error) {
     return scatter(grouping_);
   }
   using enum Scatter::Grouping;
+  if (grouping_ == stand_ins_apart) {
+    if (scatter_->has_stand_ins() && !scatter_->failed_on_host()) return scatter(by_leader);
+    grouping_ = by_leader;
+  }
   if (scatter_->failed_on_host()) {
     if (grouping_ == by_leader && scatter_->has_stand_ins()) {
       TH_PROBE("plan_grouped_as_planned");

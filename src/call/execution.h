@@ -71,7 +71,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
-  void scatter(Scatter::Grouping grouping = Scatter::Grouping::by_leader);
+  void scatter(Scatter::Grouping grouping = Scatter::Grouping::stand_ins_apart);
   void gather();
   void on_plan_failed(Error error);
   void reduce(Bytes partial);
@@ -115,7 +115,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   std::uint32_t plans_ = 0;
   BoundPlan plan_;
-  Scatter::Grouping grouping_ = Scatter::Grouping::by_leader;
+  Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
   std::vector<PartitionReceipt> receipt_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 namespace th {
 namespace {
@@ -17,6 +18,31 @@ std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
   std::ranges::sort(hosts, {},
                     [&](NodeId id) { return std::pair(std::string_view(catalog.find(id)->profile.zone), id); });
   return hosts;
+}
+
+// Sorts each host's run of positions by whom it stands in for. Returns where that changes within a run, ascending.
+std::vector<std::uint32_t> set_stand_ins_apart(std::span<const Paths::Wanted> wanted,
+                                               std::span<const std::uint32_t> ranks,
+                                               std::span<const std::uint32_t> starts, std::span<std::uint32_t> sorted) {
+  absl::flat_hash_map<std::uint32_t, NodeId> in_place_of;
+  std::set<std::uint32_t> stand_ins;
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    if (!wanted[i].in_place_of) continue;
+    in_place_of[wanted[i].position] = wanted[i].in_place_of;
+    stand_ins.insert(ranks[i]);
+  }
+  const auto whose = [&](std::uint32_t position) {
+    const auto found = in_place_of.find(position);
+    return found != in_place_of.end() ? found->second : NodeId();
+  };
+  std::vector<std::uint32_t> cuts;
+  for (const std::uint32_t rank : stand_ins) {
+    std::ranges::stable_sort(sorted.first(starts[rank + 1]).subspan(starts[rank]), {}, whose);
+    for (std::uint32_t at = starts[rank] + 1; at < starts[rank + 1]; ++at) {
+      if (whose(sorted[at]) != whose(sorted[at - 1])) cuts.push_back(at);
+    }
+  }
+  return cuts;
 }
 
 }  // namespace
@@ -119,13 +145,21 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::vector<std::uint32_t> sorted(wanted.size());
   for (std::size_t i = wanted.size(); i-- > 0;) sorted[--starts[ranks[i]]] = wanted[i].position;
+  const std::vector<std::uint32_t> cuts = set_stand_ins_apart(wanted, ranks, starts, sorted);
+  split.hosts += static_cast<std::uint32_t>(cuts.size());
+  // Calls `take` with the end of each of a host's runs in `sorted`.
+  const auto for_each_run = [&](std::uint32_t rank, auto take) {
+    for (auto cut = std::ranges::upper_bound(cuts, starts[rank]); cut != cuts.end() && *cut < starts[rank + 1]; ++cut)
+      take(*cut);
+    if (starts[rank] < starts[rank + 1]) take(starts[rank + 1]);
+  };
 
   // With fewer hosts than cells, relays would add a hop and save no message.
   const bool wide =
       prefer == Prefer::relays && members_.size() >= limits_.relay_from_hosts && split.hosts > cells_.size();
   split.shares.reserve(wide ? cells_.size() : split.hosts);
-  const auto targets_of = [&](std::uint32_t first_rank, std::uint32_t end_rank) {
-    return targets.select(std::span(sorted).first(starts[end_rank]).subspan(starts[first_rank]));
+  const auto targets_of = [&](std::uint32_t first, std::uint32_t last) {
+    return targets.select(std::span(sorted).first(last).subspan(first));
   };
   for (std::uint32_t rank = 0, end = 0; rank < hosts_.size(); rank = end) {
     const Host& host = hosts_[rank];
@@ -137,13 +171,18 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
     const bool for_its_cell = relay && wide;
     if (for_its_cell) end = host.cell->end;
     if (!for_its_cell && host.via && !is_shunned(host.via, now)) relay = host.via;
-    Share& share = split.shares.emplace_back(relay ? relay : host.id, targets_of(rank, end));
-    if (!relay) continue;
+    if (!relay) {
+      std::uint32_t first = starts[rank];
+      for_each_run(rank, [&](std::uint32_t last) {
+        split.shares.emplace_back(host.id, targets_of(std::exchange(first, last), last));
+      });
+      continue;
+    }
+    Share& share = split.shares.emplace_back(relay, targets_of(starts[rank], starts[end]));
     share.is_detour = !for_its_cell;
     share.legs.reserve(end - rank);
-    for (std::uint32_t leg = rank; leg < end; ++leg) {
-      if (starts[leg] < starts[leg + 1]) share.legs.push_back({hosts_[leg].id, starts[leg + 1] - starts[rank]});
-    }
+    for (std::uint32_t leg = rank; leg < end; ++leg)
+      for_each_run(leg, [&](std::uint32_t last) { share.legs.push_back({hosts_[leg].id, last - starts[rank]}); });
   }
   return split;
 }

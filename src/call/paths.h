@@ -37,6 +37,8 @@ class Paths {
     std::uint32_t position = 0;
     NodeId host;
     NodeId via;  // As in Router::way().
+    // Set if the host stands in for this one, and is to get those partitions in an order or leg of their own.
+    NodeId in_place_of;
   };
   enum class Prefer : std::uint8_t { relays, direct };
 

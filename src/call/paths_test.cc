@@ -64,6 +64,32 @@ class PathsTest : public testing::Test {
   bool ends_wave = true;
 };
 
+TEST_F(PathsTest, AStandInGetsWhatItInheritsFromEachHostApart) {
+  for (const std::uint32_t hosts : {12U, 100U}) {
+    targets = {};
+    wanted.clear();
+    form(hosts);
+    for (Paths::Wanted& one : wanted) {
+      if (one.host.value <= 2) one.in_place_of = std::exchange(one.host, NodeId(3));
+    }
+    split();
+    std::set<std::vector<std::uint32_t>> runs;
+    const Paths::Split all = paths.split(targets, wanted, Paths::Prefer::relays, now);
+    for (const Paths::Share& share : all.shares) {
+      const std::vector<Leg> whole{{share.node, static_cast<std::uint32_t>(share.targets.partitions.size())}};
+      std::uint32_t at = 0;
+      for (const Leg& leg : share.legs.empty() ? whole : share.legs) {
+        std::vector<std::uint32_t> run;
+        for (; at < leg.end; ++at) run.push_back(share.targets.partitions[at].value);
+        runs.insert(run);
+      }
+    }
+    EXPECT_EQ(all.hosts, hosts);
+    for (std::uint32_t first = 0; first < hosts; ++first)
+      EXPECT_TRUE(runs.contains({first, first + hosts, first + 2 * hosts, first + 3 * hosts})) << first;
+  }
+}
+
 TEST_F(PathsTest, ASmallClusterIsAskedDirectly) {
   form(12);
   EXPECT_EQ(receivers(split()).size(), 12);

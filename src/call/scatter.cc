@@ -61,7 +61,8 @@ NodeId Scatter::preferred_leader(PartitionId partition) const {
 }
 
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
-  if (grouping_ == Grouping::by_leader) return ask_together(positions, prefer);
+  if (grouping_ == Grouping::stand_ins_apart || grouping_ == Grouping::by_leader)
+    return ask_together(positions, prefer);
   if (grouping_ == Grouping::in_small_shares) return ask_in_small_shares(positions, prefer);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
   for (const std::uint32_t position : positions) shares[preferred_leader(partitions()[position])].push_back(position);
@@ -133,9 +134,11 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     if (way.via && retries_ > 0) waves_.paths().shun(way.to, env_.loop.now());
     return Paths::Wanted{position, way.to, way.via};
   });
-  for (const std::uint32_t position : positions) {
-    const NodeId preferred = preferred_leader(partitions()[position]);
-    if (router_.leader(group_of(partitions()[position])) != preferred) stood_in_for_.insert(preferred);
+  for (Paths::Wanted& one : wanted) {
+    const NodeId preferred = preferred_leader(partitions()[one.position]);
+    if (one.host == preferred) continue;
+    stood_in_for_.insert(preferred);
+    if (grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys) one.in_place_of = preferred;
   }
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);

@@ -274,7 +274,9 @@ bool Waves::is_hopeless(const Ask& ask, Duration silence) {
       moved = true;
     }
   }
-  return moved || silence > env_.limits.give_up_host_after;
+  // If it is the host that has failed, its successor is about to be known, and a way around would only lose time.
+  const bool is_led = router_.was_vouched_for(ask.host);
+  return moved || silence > env_.limits.give_up_host_after + (is_led ? 0us : env_.limits.doubt_host_after);
 }
 
 void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {

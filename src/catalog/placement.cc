@@ -64,8 +64,9 @@ Nodes ring_of(const Catalog& catalog, const Nodes& nodes) {
 }
 
 // Puts each group on neighbours in the ring, so a node has 2 * (width - 1) peers. Every lap gives each node one
-// leadership, and shifts the window around it so that another peer is next in line. All of a leader's windows hold
-// the nodes just after it that make a majority, so the same few peers can confirm all its fences.
+// leadership, and shifts the window around it so that another peer is next in line. Most of a leader's windows hold
+// the nodes just after it that make a majority, so the same few peers can confirm its fences. Every fourth lies behind
+// it instead, so that each of its peers can take over a part.
 void deal_around(const Nodes& ring, std::size_t replicas, Groups groups) {
   const std::size_t size = ring.size();
   const std::size_t width = std::min(replicas, size);
@@ -73,7 +74,7 @@ void deal_around(const Nodes& ring, std::size_t replicas, Groups groups) {
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const std::size_t lap = index / size;
     const std::size_t leader = index % size * size / std::min(size, groups.size() - lap * size);
-    const std::size_t behind = lap % (width - witnesses);
+    const std::size_t behind = lap % 4 == 3 ? width - 1 : lap % (width - witnesses);
     Nodes& members = groups[index] = {ring[leader]};
     for (std::size_t step = behind; step > 0; --step) members.push_back(ring[(leader + size - step) % size]);
     for (std::size_t step = width - 1 - behind; step > 0; --step) members.push_back(ring[(leader + step) % size]);

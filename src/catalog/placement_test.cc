@@ -110,18 +110,15 @@ TEST(Placement, LargeClustersCoordinatorsLeadNoPartitions) {
     EXPECT_FALSE(coordinators.contains(id));
 }
 
-TEST(Placement, ANodesLeadershipsFallEvenlyToThreePeersOfWhichOneIsInAll) {
+TEST(Placement, ANodeLeadsWithFourPeersOfWhichTwoConfirmAllItsFences) {
   const Catalog catalog = planned(12, 1200);
-  Counts heirs;
   Counts followers;
   for (const auto& group : std::span(catalog.placement).subspan(kFirstPartitionGroup)) {
     if (group[0] != NodeId(5)) continue;
-    ++heirs[group[1]];
-    for (const NodeId id : group) ++followers[id];
+    EXPECT_TRUE(contains(group, NodeId(4)) || contains(group, NodeId(6)));
+    for (const NodeId id : std::span(group).subspan(1)) ++followers[id];
   }
-  EXPECT_EQ(heirs.size(), 3);
-  EXPECT_LE(spread(heirs), 2);
-  EXPECT_EQ(followers[NodeId(6)], 100);
+  EXPECT_EQ(followers, (Counts{{NodeId(3), 25}, {NodeId(4), 50}, {NodeId(6), 75}, {NodeId(7), 50}}));
 }
 
 TEST(Placement, GatewaysLeadAllResultGroupsAndHoldNoRows) {

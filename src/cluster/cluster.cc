@@ -55,7 +55,7 @@ struct Cluster::Parts {
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
   cluster::Contact contact{context};
   LoadMeter meter{context.env, context.replicas};
-  cluster::Steward steward{context, refresher, meter};
+  cluster::Steward steward{context, refresher, meter, restarts.was_stopped()};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};
   cluster::Governor governor{context, sweeper, steward, lease};

@@ -68,7 +68,8 @@ class Cluster {
   void set_stocked(bool stocked);
   // `take` is asked with every sweep and report. A draining node is not removed while it has what others lack.
   void on_stocktaking(std::function<Stock()> take);
-  // `prepare` is told again and again of the partitions that this node is about to lead, and returns whether to wait.
+  // `prepare` is told again and again of all that this node will lead after a coming change, and returns whether to
+  // wait.
   void on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare);
   // `is_warm` says whether this node could lead the partition now at the usual cost.
   void on_warmth(Fn<bool(PartitionId)> is_warm);

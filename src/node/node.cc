@@ -106,8 +106,14 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
-  parts_->cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &parts_->shard_host.keeper()));
-  parts_->cluster.on_coming_partitions(std::bind_front(&slices::Keeper::prepare_to_lead, &parts_->shard_host.keeper()));
+  ShardHost& host = parts_->shard_host;
+  parts_->cluster.on_warmth([&host](PartitionId partition) {
+    return host.keeper().is_warm(partition) && host.rehearsal().is_warm(partition);
+  });
+  // Rehearsals would make the stored slices piecemeal, so those come first.
+  parts_->cluster.on_coming_partitions([&host](std::span<const PartitionId> partitions) {
+    return host.keeper().prepare_to_lead(partitions) || host.rehearsal().prepare_to_lead(partitions);
+  });
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report();
     report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());

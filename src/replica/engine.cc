@@ -279,7 +279,7 @@ bool Replicas::Parts::log_is_late() const { return store.sync_delay_exceeds(env.
 void Replicas::Parts::announce_condition() {
   const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
   const Room left = room();
-  const bool fit = willing && !stuck && left == Room::ample;
+  const bool fit = willing && !stuck && left == Room::ample && !peers.stutters_alone();
   peers.set_condition(!fit, cold, left);
   steward.set_condition(fit, cold, stuck);
 }

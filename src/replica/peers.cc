@@ -5,6 +5,11 @@
 #include "base/log.h"
 
 namespace th::replica {
+namespace {
+
+constexpr Duration kStutterLasts = 2s;  // Many times the gap between two stops.
+
+}  // namespace
 
 bool Peer::confirms(Claim claim) const {
   const auto found = std::ranges::lower_bound(mine, claim);
@@ -27,7 +32,7 @@ bool Peers::follows(Member member, GroupId group) {
 }
 
 bool Peers::gone(const Peer& peer) const {
-  return peer.suspected && env_.loop.now() - peer.heard_at >= env_.limits.suspect_after;
+  return peer.suspected && env_.loop.now() - peer.heard_at >= nerves_.patience();
 }
 
 bool Peers::any_gone_or_dissenting() const {
@@ -35,6 +40,20 @@ bool Peers::any_gone_or_dissenting() const {
     const Peer& peer = entry.second;
     return !peer.mine.empty() && (gone(peer) || !peer.echo.dissent.empty());
   });
+}
+
+bool Peers::most_are_on_time() const {
+  int lead = -1;
+  for (const auto& [member, peer] : peers_) {
+    if (watched(peer)) lead += peer.is_late || peer.suspected ? -1 : 1;
+  }
+  return lead > 0;
+}
+
+void Peers::note_silence(NodeId node, Duration silence) {
+  if (!nerves_.is_stall(silence)) return;
+  const auto shares_groups = [](const auto& one) { return !one.second.mine.empty() || !one.second.theirs.empty(); };
+  nerves_.note_silence(node, std::ranges::count_if(peers_, shares_groups), silence, env_.loop.now());
 }
 
 void Peers::mark_due(Peer& peer) {
@@ -76,6 +95,7 @@ void Peers::start_watching(Peer& peer) {
 
 void Peers::receive(Peer& from, Batch& batch) {
   const bool restarted = batch.run != from.run;
+  const bool was_awaited = !restarted && (watched(from) || from.suspected);
   if (restarted) {
     from.run = batch.run;
     from.round = from.their_version = 0;
@@ -97,12 +117,18 @@ void Peers::receive(Peer& from, Batch& batch) {
   }
   from.unwilling = batch.unwilling;
   from.cold = batch.cold;
+  from.is_late = batch.is_late;
   if (std::exchange(from.room, batch.room) != batch.room) touch_led_groups(from);
 
   if (from.suspected && (fresh || restarted)) revive(from);
   if (restarted && from.my_version) from.send_claims = true;
   if (from.suspected || from.send_claims) ask_for_echo(from);
-  if (!from.suspected) from.heard_at = env_.loop.now();
+  if (!from.suspected) {
+    const Instant now = env_.loop.now();
+    const Instant last = std::exchange(from.heard_at, now);
+    // If this node has been stopped itself, its next tick says so.
+    if (was_awaited && !nerves_.is_stall(now - judged_at_)) note_silence(from.member.node, now - last);
+  }
   if (batch.wants_echo) mark_due(from);
 }
 
@@ -188,7 +214,13 @@ void Peers::on_reset(NodeId node) {
 
 Instant Peers::judge(Duration absence) {
   const Instant now = env_.loop.now();
-  const Duration patience = env_.limits.suspect_after;
+  judged_at_ = now;
+  note_silence(env_.self, absence);
+  if (nerves_.note_tick(now, absence) && most_are_on_time()) {
+    TH_PROBE("replica.stuttered");
+    stutters_until_ = now + kStutterLasts;
+  }
+  const Duration patience = nerves_.patience();
   Instant next = Instant::max();
   for (auto& [member, peer] : peers_) {
     if (peer.suspected || !watched(peer)) continue;
@@ -271,6 +303,7 @@ void Peers::send(Peer& peer) {
               .wants_echo = std::exchange(peer.wants_echo, false),
               .unwilling = unwilling_,
               .cold = cold_,
+              .is_late = nerves_.is_late(env_.loop.now()),
               .room = room_,
               .claims_version = peer.my_version,
               .echo = {peer.run, peer.round, peer.their_version, peer.dissent},

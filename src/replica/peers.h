@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/nerves.h"
 #include "replica/protocol.h"
 #include "replica/store.h"
 
@@ -16,6 +17,7 @@ struct Peer {
   std::uint64_t revival_round = 0;  // An echo of this round ends the suspicion; older messages may be stragglers.
   bool unwilling = false;
   bool cold = false;
+  bool is_late = false;
   Room room = Room::ample;
   Instant late_until;  // It was slow to acknowledge entries, so others get them first.
 
@@ -61,6 +63,8 @@ class Peers {
   // Whether it has been suspected for so long that a leader should stop counting on it.
   bool gone(const Peer& peer) const;
   bool any_gone_or_dissenting() const;
+  // Whether this node keeps being stopped, while most of those that it watches are not.
+  bool stutters_alone() const { return env_.loop.now() < stutters_until_; }
 
   // The round that the next Batch will carry. No message has carried it yet.
   std::uint64_t round() const { return round_; }
@@ -86,6 +90,8 @@ class Peers {
 
  private:
   bool watched(const Peer& peer) const { return !peer.mine.empty() || (!peer.theirs.empty() && !peer.suspected); }
+  bool most_are_on_time() const;
+  void note_silence(NodeId node, Duration silence);
   void start_watching(Peer& peer);
   void mark_due(Peer& peer);
   void suspect(Peer& peer);
@@ -103,6 +109,9 @@ class Peers {
   Bus& bus_;
   Groups& groups_;
   const Store& store_;
+  Nerves nerves_{env_.limits};
+  Instant judged_at_;
+  Instant stutters_until_ = Instant::min();
   std::uint64_t run_;
   std::uint64_t round_ = 1;
   std::uint64_t version_ = 1;

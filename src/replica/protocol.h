@@ -46,6 +46,7 @@ struct Batch {
   bool wants_echo = false;
   bool unwilling = false;  // To lead.
   bool cold = false;       // See Replicas::set_cold().
+  bool is_late = false;    // See Nerves.
   Room room = Room::ample;
   std::uint64_t claims_version = 0;
   std::optional<std::vector<Claim>> claims;  // Sorted. Sent only until the version is echoed.

@@ -23,15 +23,18 @@ void Spares::choose(Replica& replica) {
                       kind_of(replica.id) == GroupKind::partition && !store_.sync_delay_exceeds(wait);
   const Instant now = env_.loop.now();
 
-  // An unwilling node comes late because the longest log must take over. Then the peer that shares the most groups
-  // comes first, and of equals the next one round from this node.
-  using Rank = std::tuple<bool, bool, std::ptrdiff_t, std::uint32_t>;
+  // The longest log must take over, so the follower that should do that comes first. Then comes the peer that shares
+  // the most groups, and of equals the next one round from this node.
+  const std::vector<Member>& line = raft.roster().holders;
+  using Rank = std::tuple<bool, bool, bool, std::ptrdiff_t, std::ptrdiff_t, std::uint32_t>;
   absl::InlinedVector<std::pair<Rank, raft::Follower*>, 4> ranked;
   for (raft::Follower& follower : raft.followers()) {
     const Peer& peer = peers_.peer(follower.member);
     if (steady && is_dependable(replica, follower, peer)) {
       const std::uint32_t distance = follower.member.node.value - env_.self.value;
-      ranked.emplace_back(Rank(now < peer.late_until, peer.unwilling, -std::ssize(peer.mine), distance), &follower);
+      const std::ptrdiff_t place = std::ranges::find(line, follower.member) - line.begin();
+      ranked.emplace_back(
+          Rank(now < peer.late_until, peer.unwilling, peer.cold, place, -std::ssize(peer.mine), distance), &follower);
     } else {
       raft.hurry(follower);
     }

@@ -1,3 +1,4 @@
+#include "cluster/placement/succession.h"
 #include "sim/test_script.h"
 
 namespace th::sim {
@@ -24,7 +25,91 @@ class Failover : public Script {
       world.run_for(8s);
     }
   }
+
+  std::vector<Term> terms() {
+    std::vector<Term> all;
+    for (GroupId group; group.value < bed.group_count(); group = group.next())
+      all.push_back(bed.node(bed.leader(group))->replicas().hint(group).term);
+    return all;
+  }
+
+  void stop_for(NodeId node, Duration time) {
+    bed.host(node).pause();
+    world.run_for(time);
+    bed.host(node).resume();
+  }
+
+  // Fifty calls a second.
+  void call_for(Duration time) {
+    for (const Duration end = world.elapsed() + time; world.elapsed() < end; world.run_for(20ms))
+      send(stage.callers.prepare({}));
+  }
 };
+
+TEST_P(Failover, WhereNodesHaveStalledBeforeStallsOf300MsChangeNoLeaderAndCostNoCall) {
+  const std::vector<Term> before = terms();
+  for (const NodeId node : {kGateway, bed.leader(kGroup)}) stop_for(node, 150ms);
+  world.run_for(1s);
+  for (int count = 0; count < 20; ++count) {
+    const Expected call = send(stage.callers.prepare({}), kGateway, 800ms);
+    stop_for(bed.nodes()[bed.random().below(kShape.nodes)], bed.random().between(100ms, 295ms));
+    EXPECT_THAT(await(call), HasStatus(200));
+    world.run_for(1s);
+  }
+  EXPECT_EQ(terms(), before);
+}
+
+TEST_P(Failover, WhereNodesStallAPauseStillCostsLessThanTheDeadline) {
+  for (const NodeId node : bed.nodes()) stop_for(node, 200ms);
+  expect_calls_on_time([&](NodeId node) { bed.host(node).pause(); }, [&](NodeId node) { bed.host(node).resume(); });
+}
+
+TEST_P(Failover, AHostThatStuttersHandsOverWithinASecond) {
+  const NodeId host = bed.leader(kGroup);
+  for (int count = 0; count < 6; ++count) {
+    stop_for(host, 120ms);
+    world.run_for(30ms);
+  }
+  for (const GroupId group : bed.node(host)->replicas().groups()) EXPECT_NE(bed.leader(group), host);
+}
+
+TEST_P(Failover, NodesThatAllStutterKeepTheirLeaders) {
+  const std::vector<Term> before = terms();
+  const auto stutter = [&](NodeId node, Duration at) {
+    world.after(at, [this, node] { bed.host(node).pause(); });
+    world.after(at + 120ms, [this, node] { bed.host(node).resume(); });
+  };
+  for (const NodeId node : bed.nodes()) {
+    const Duration phase = bed.random().between(0ms, 150ms);
+    for (int count = 0; count < 60; ++count) stutter(node, phase + count * 150ms);
+  }
+  world.run_for(15s);
+  EXPECT_EQ(terms(), before);
+}
+
+TEST_P(Failover, NodesThatAreAllLateStopElecting) {
+  const auto starve_for = [&](Duration time) {
+    for (const Duration end = world.elapsed() + time; world.elapsed() < end; world.run_for(20ms))
+      stop_for(bed.nodes()[bed.random().below(kShape.nodes)], bed.random().between(400ms, 600ms));
+    world.run_for(500ms);
+  };
+  starve_for(20s);
+  const std::vector<Term> before = terms();
+  starve_for(15s);
+  EXPECT_EQ(terms(), before);
+}
+
+TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOverAndHasRehearsed) {
+  const NodeId host = bed.leader(kGroup);
+  const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];
+  call_for(7s);
+  const Reply metrics = bed.fetch(successor, get("/metrics"));
+  EXPECT_THAT(metrics->body, testing::ContainsRegex("\ntallyhost_rehearsed_orders_total [1-9]"));
+  write();
+  bed.host(host).crash();
+  EXPECT_THAT(call({}, 800ms), HasStatus(200));
+  EXPECT_EQ(bed.leader(kGroup), successor);
+}
 
 TEST_P(Failover, ACrashCostsLessThanTheDeadline) {
   expect_calls_on_time([&](NodeId node) { bed.host(node).crash(); }, [&](NodeId node) { restart(node); });

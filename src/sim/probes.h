@@ -33,6 +33,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "replica.fence_awaits_overdue",
     "replica.fence_timed_out",
     "replica.hand_over",
+    "order_rehearsed",
     "replica.local_fault",
     "replica.log_lost",
     "replica.outdated",

@@ -55,6 +55,7 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(doubt_host_after, 0.2, 20ms);
   TH_SHRINK(give_up_host_after, 0.2, 120ms);
   TH_SHRINK(scan_slice, 0.3, 0ms);
+  TH_SHRINK(rehearsal_orders, 0.5, 1, 4);
   TH_SHRINK(slice_rows, 0.8, 2, 8, 64);
   limits.compare_reuse_one_in = 1;
   TH_SHRINK(queued_orders, 0.1, 2);

@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "base/log.h"
+#include "cluster/placement/succession.h"
 
 namespace th::cluster {
 namespace {
@@ -171,10 +172,13 @@ void Inquirer::review() {
 
 void Inquirer::publish() {
   Directory directory{.heard = heard_};
-  directory.holders = [catalog = context_.catalog.shared()](GroupId group) {
+  directory.holders = [catalog = context_.catalog.shared(),
+                       successors = plan_successors(*context_.catalog)](GroupId group) {
     std::vector<Member> holders;
     if (group.value >= catalog->placement.size()) return holders;
     for (const NodeId node : catalog->holders(group)) holders.push_back({node, catalog->find(node)->incarnation});
+    const auto successor = std::ranges::find(holders, successors[group.value], &Member::node);
+    if (successor != holders.end()) std::iter_swap(holders.begin() + 1, successor);
     return holders;
   };
   directory.replaced = [catalog = context_.catalog.shared()](GroupId group) {

@@ -14,6 +14,8 @@ class Restarts {
   bool looping() const;
   // The pause after a stop on request does not count.
   void note_stop();
+  // Whether the last run ended on request.
+  bool was_stopped() const { return was_stopped_; }
 
  private:
   struct Streak {
@@ -27,6 +29,7 @@ class Restarts {
 
   Env& env_;
   Streak streak_;
+  const bool was_stopped_ = streak_.was_stopped;
   Timer tick_;
   Timer steady_;
 };

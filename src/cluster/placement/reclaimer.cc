@@ -8,16 +8,17 @@
 namespace th::cluster {
 namespace {
 
-constexpr Duration kWarmAhead = 2s;
+constexpr Duration kWarmAhead = 5s;
+constexpr Duration kLongestWaitForAll = 2s;  // Several of a follower's turns at applying.
 constexpr int kMostPatience = 8;
 
 }  // namespace
 
-Reclaimer::Reclaimer(Context context, Warmer& warmer)
+Reclaimer::Reclaimer(Context context, Warmer& warmer, bool was_stopped)
     : context_(context),
       warmer_(warmer),
       started_at_(context.env.loop.now()),
-      next_at_(started_at_ + context.env.limits.steady_after) {
+      next_at_(started_at_ + (was_stopped ? 0us : context.env.limits.steady_after)) {
   context.catalog.on_change([this] {
     away_.clear();
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
@@ -89,10 +90,17 @@ void Reclaimer::tick(bool willing) {
   reclaim_if_due();
 }
 
-bool Reclaimer::prepare(std::vector<GroupId> coming) {
-  coming_ = std::move(coming);
+bool Reclaimer::prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead) {
+  coming_.clear();
+  going_.clear();
+  for (const auto& [node, groups] : to_lead) {
+    if (node == context_.env.self) coming_ = groups;
+    for (const GroupId group : groups) {
+      if (context_.catalog->prefers(group, context_.env.self)) going_.insert(group);
+    }
+  }
   warm();
-  return !coming_.empty() && (warmer_.working() || preparing_);
+  return (!coming_.empty() || !going_.empty()) && (warmer_.working() || preparing_);
 }
 
 void Reclaimer::warm() {
@@ -100,13 +108,19 @@ void Reclaimer::warm() {
   std::set<GroupId> groups = away_;
   groups.insert(coming_.begin(), coming_.end());
   warmer_.warm(groups, away_.empty() && !coming_.empty() ? Warmer::Pace::gentle : Warmer::Pace::quick);
+  const auto is_partition = [](GroupId group) { return kind_of(group) == GroupKind::partition; };
   std::vector<PartitionId> partitions;
-  for (const GroupId group : groups) {
-    const std::optional<GroupStatus> status = context_.replicas.status(group);
-    if (kind_of(group) == GroupKind::partition && status && status->caught_up)
-      partitions.push_back(partition_of(group));
+  if (std::ranges::any_of(groups, is_partition) || !going_.empty()) {
+    for (const GroupId group : context_.replicas.groups()) {
+      if (!is_partition(group) || group.value >= context_.catalog->placement.size() || going_.contains(group)) continue;
+      if (!groups.contains(group) && !context_.catalog->prefers(group, context_.env.self)) continue;
+      // One that has caught up stays in, though it may fall behind for a moment.
+      if (contains(prepared_, partition_of(group)) || context_.replicas.status(group)->caught_up)
+        partitions.push_back(partition_of(group));
+    }
   }
-  preparing_ = preparer_ && preparer_(partitions);
+  prepared_ = std::move(partitions);
+  preparing_ = preparer_ && preparer_(prepared_);
 }
 
 // All result groups share one store, so the calls of one would wait behind the loading of another.
@@ -118,21 +132,34 @@ bool Reclaimer::is_copying_results() const {
   return false;
 }
 
+// Some caches of a host belong to the exact set of partitions that it leads, so those come together if they can.
 void Reclaimer::reclaim_if_due() {
   warm();
-  if (!(willing_ && newly_started()) && (context_.env.loop.now() < next_at_ || warmer_.busy() || preparing_)) return;
-  std::map<NodeId, Reclaim> requests;
+  const Instant now = context_.env.loop.now();
+  const bool is_due = willing_ && now >= next_at_ && !warmer_.busy() && !preparing_;
+  if (!is_due && !(willing_ && newly_started())) return;
+  std::vector<GroupStatus> wanted;
+  bool lacks_a_partition = false;
   for (const GroupId group : away_) {
-    const std::optional<GroupStatus> status = context_.replicas.status(group);
-    if (!status || !status->caught_up || status->leading || !status->hint.leader) continue;
+    std::optional<GroupStatus> status = context_.replicas.status(group);
+    if (!status || status->leading || !contains(status->members.voters, context_.replicas.self())) continue;
     // A new leader serves nothing until it has applied its backlog, which after a restart can take seconds.
-    if (status->has_backlog || (kind_of(group) == GroupKind::results && is_copying_results())) continue;
-    if (!contains(status->members.voters, context_.replicas.self())) continue;
-    requests[status->hint.leader].groups.push_back(group);
-    reclaimed_in_[group] = status->hint.term;
+    if (!status->caught_up || status->has_backlog) {
+      lacks_a_partition |= kind_of(group) == GroupKind::partition;
+    } else if (kind_of(group) != GroupKind::results || !is_copying_results()) {
+      wanted.push_back(*std::move(status));
+    }
+  }
+  if (!lacks_a_partition || !is_due) held_back_since_.reset();
+  if (lacks_a_partition && is_due && !held_back_since_) held_back_since_ = now;
+  if (held_back_since_ && now < *held_back_since_ + kLongestWaitForAll) return;
+  std::map<NodeId, Reclaim> requests;
+  for (const GroupStatus& status : wanted) {
+    requests[status.hint.leader].groups.push_back(status.group);
+    reclaimed_in_[status.group] = status.hint.term;
   }
   for (auto& [leader, request] : requests) {
-    request.newly_started = newly_started();
+    request.newly_started = !is_due;
     context_.bus.send(leader, request);
   }
 }

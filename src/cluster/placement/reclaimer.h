@@ -8,18 +8,19 @@ namespace th::cluster {
 
 // Asks for the leaderships that the placement gives to this node, all at once, once it has been steady for a
 // while and has warmed its caches. Each time it soon loses them again, the wait doubles. Nodes that started together do
-// not wait. Loop thread only.
+// not wait, and one that was stopped on request waits only until it is warm. Loop thread only.
 class Reclaimer {
  public:
-  Reclaimer(Context context, Warmer& warmer);
+  Reclaimer(Context context, Warmer& warmer, bool was_stopped);
 
-  // Is told again and again of the partitions that this node is about to lead. Returns whether to wait for it.
+  // Is told again and again of all the partitions that this node will lead once its groups have changed, ascending, and
+  // of none if no change is due. Returns whether to wait for it.
   using Preparer = Fn<bool(std::span<const PartitionId>)>;
   void set_preparer(Preparer preparer) { preparer_ = std::move(preparer); }
 
   void tick(bool willing);
-  // The placement is about to give it these groups. Returns whether it is still warming up for them.
-  bool prepare(std::vector<GroupId> coming);
+  // The placement is about to give these nodes these groups. Returns whether this one is still warming up for that.
+  bool prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead);
 
  private:
   void on_leader_change(GroupId group, LeaderHint hint);
@@ -34,11 +35,14 @@ class Reclaimer {
   Context context_;
   Warmer& warmer_;
   Preparer preparer_;
+  std::vector<PartitionId> prepared_;
   bool preparing_ = false;
   std::set<GroupId> away_;                // Preferred here and led elsewhere.
   std::set<GroupId> been_home_;           // Seen under their preferred leader while this node was newly started.
   std::map<GroupId, Term> reclaimed_in_;  // The term of the leader that was asked, until another is known.
   std::vector<GroupId> coming_;
+  std::set<GroupId> going_;
+  std::optional<Instant> held_back_since_;
   std::map<NodeId, Reclaim> asked_;  // Since the last tick. The asker may have got a new placement a moment sooner.
   bool willing_ = true;
   int patience_ = 1;  // In units of Limits::steady_after.

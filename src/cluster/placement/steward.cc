@@ -64,13 +64,13 @@ void publish(const Catalog& catalog, Metrics& metrics) {
 
 }  // namespace
 
-Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter)
+Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool was_stopped)
     : context_(context),
       meter_(meter),
       mover_(context, refresher),
       warmer_(context),
       heat_keeper_(context, warmer_),
-      reclaimer_(context, warmer_),
+      reclaimer_(context, warmer_, was_stopped),
       worked_(meter.worked()),
       timer_(context.env.loop) {
   context.catalog.on_change([this] {
@@ -117,16 +117,9 @@ Beat Steward::hear(const News& news) {
   mover_.report(beat);
   beat.stock = stock();
   check_strays();
-  beat.warming = prepare_to_lead(bulletin_->to_lead);
+  beat.warming = reclaimer_.prepare(bulletin_->to_lead);
   if (bulletin_->wants_samples) beat.sample = meter_.take();
   return beat;
-}
-
-// Returns whether it is still at work.
-bool Steward::prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead) {
-  const NodeId self = context_.env.self;
-  const auto coming = to_lead.find(self);
-  return reclaimer_.prepare(coming != to_lead.end() ? coming->second : std::vector<GroupId>());
 }
 
 const Bulletin* Steward::bulletin() const {
@@ -163,9 +156,9 @@ void Steward::tick() {
   follow_rebuild();
   update_lost();
   update_willing();
-  update_cold();
   heat_keeper_.rewarm();
   reclaimer_.tick(willing_);
+  update_cold();
   if (bulletin() != nullptr) mover_.tick();
   probe_log();
   const Duration worked = meter_.worked();
@@ -201,15 +194,14 @@ void Steward::update_willing() {
 }
 
 void Steward::update_cold() {
-  std::erase_if(been_warm_, [this](GroupId group) { return !context_.replicas.machine(group); });
+  const Instant now = context_.env.loop.now();
+  std::erase_if(cold_until_, [this](const auto& each) { return !context_.replicas.machine(each.first); });
   cold_ = false;
   for (const GroupId group : context_.replicas.groups()) {
-    if (!is_warm_ || kind_of(group) != GroupKind::partition || been_warm_.contains(group)) continue;
-    if (context_.replicas.status(group)->caught_up && is_warm_(partition_of(group))) {
-      been_warm_.insert(group);
-    } else {
-      cold_ = true;
-    }
+    if (!is_warm_ || kind_of(group) != GroupKind::partition) continue;
+    Instant& until = cold_until_.try_emplace(group, now + context_.env.limits.slicing_patience).first->second;
+    if (now < until && context_.replicas.status(group)->caught_up && is_warm_(partition_of(group))) until = now;
+    cold_ |= now < until;
   }
   context_.replicas.set_cold(cold_);
 }

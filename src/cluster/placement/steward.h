@@ -13,15 +13,15 @@ namespace th::cluster {
 // Mover and Reclaimer. Loop thread only.
 class Steward {
  public:
-  Steward(Context context, Refresher& refresher, LoadMeter& meter);
+  Steward(Context context, Refresher& refresher, LoadMeter& meter, bool was_stopped);
 
   Beat hear(const News& news);
   // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
   const Bulletin* bulletin() const;
 
   bool slow() const;
-  // Whether the rows that calls read before a restart are loaded.
-  bool warm() { return !heat_keeper_.rewarm(); }
+  // Whether the rows that calls read before a restart are loaded, and it could lead any of its replicas.
+  bool warm() { return !heat_keeper_.rewarm() && !cold_; }
   // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
   bool holds_its_groups() const;
   // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new
@@ -39,7 +39,6 @@ class Steward {
   void step_aside(Task done);
 
  private:
-  bool prepare_to_lead(const std::map<NodeId, std::vector<GroupId>>& to_lead);
   void tick();
   void probe_log();
   void follow_rebuild();
@@ -69,7 +68,7 @@ class Steward {
   enum class Disk : std::uint8_t { empty, rebuilding, whole };
   Disk disk_ = context_.replicas.groups().empty() ? Disk::empty : Disk::whole;
   Fn<bool(PartitionId)> is_warm_;
-  std::set<GroupId> been_warm_;
+  std::map<GroupId, Instant> cold_until_;  // At the latest.
   bool cold_ = false;
   bool warm_ = true;
   bool leaving_ = false;

@@ -14,6 +14,8 @@ constexpr Duration kWatchLasts = 1s;
 constexpr Duration kAnnounceGap = 3ms;
 // Hundreds of hand-overs between busy one-core hosts take about this long.
 constexpr Duration kLongestChange = 250ms;
+constexpr Duration kLongestWaitForFellows = 60ms;  // The third in line stands 20 ms late, and needs two syncs.
+constexpr Duration kBetweenWaitsForFellows = 1s;
 
 }  // namespace
 
@@ -63,9 +65,25 @@ void Router::learn(GroupId group, LeaderHint hint) {
   if (group.value >= guesses_.size() || !hint.leader) return;
   LeaderHint& guess = guesses_[group.value];
   if (hint.term < guess.term || (hint.term == guess.term && hint.leader == guess.leader)) return;
-  guess = hint;
-  changing_.erase(group);
+  const LeaderHint last = std::exchange(guess, hint);
+  if (changing_.erase(group) == 0 && last.term && last.leader != hint.leader) expect_fellows(group, last.leader);
   changed();
+}
+
+// A host's partitions leave it and come back together, but the news of each comes by itself.
+void Router::expect_fellows(GroupId group, NodeId last_leader) {
+  const NodeId home = preferred_[group.value];
+  const bool has_left = last_leader == home;
+  if (!home || (!has_left && leader(group) != home)) return;
+  const Instant now = context_.env.loop.now();
+  if (now >= changing_until_) {
+    if (now < changing_until_ + kBetweenWaitsForFellows) return;
+    changing_.clear();
+    changing_until_ = now + kLongestWaitForFellows;
+  }
+  for (GroupId other(kFirstPartitionGroup); other.value < preferred_.size(); other = other.next()) {
+    if (preferred_[other.value] == home && (leader(other) == home) == has_left) changing_.insert(other);
+  }
 }
 
 Way Router::way(GroupId group) {
@@ -90,6 +108,12 @@ void Router::watch(const std::shared_ptr<Asked>& asked, Task on_new_way) {
 void Router::note_answer(Way way) {
   const auto silence = silent_.extract(way.first_hop());
   if (silence && silence.mapped().via) changed();
+}
+
+bool Router::was_vouched_for(NodeId leader) const {
+  const auto found = silent_.find(leader);
+  return found != silent_.end() && found->second.via &&
+         context_.env.loop.now() - found->second.vouched_at < kAskInterval / 2;
 }
 
 void Router::note_vouch(NodeId leader, NodeId follower) {

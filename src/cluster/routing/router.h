@@ -28,7 +28,7 @@ class Router {
   // The way to that leader. One through a third node keeps the group in doubt, so that the link is tried again.
   Way way(GroupId group);
 
-  // Whether a planned change of partitions' leaders is under way. That never holds for long.
+  // Whether some partitions have new leaders, and others are about to follow. That never holds for long.
   bool leaders_are_changing() const { return !changing_.empty() && context_.env.loop.now() < changing_until_; }
 
   // As Bus::ask(), to the group's leader. While that is silent the group is in doubt, and if the way then changes, the
@@ -46,6 +46,8 @@ class Router {
     watch(asked, [finish] { (*finish)(fail(Code::unavailable, "no_leader", "the way to the leader has changed")); });
   }
 
+  // Whether a follower has just said that this silent node still leads.
+  bool was_vouched_for(NodeId leader) const;
   // Something came back along this way.
   void note_answer(Way way);
   // Passes on what a node said of the group. A hint of an older term is ignored.
@@ -74,6 +76,7 @@ class Router {
   void watch(const std::shared_ptr<Asked>& asked, Task on_new_way);
   void follow_catalog();
   void note_planned_change(GroupId group);
+  void expect_fellows(GroupId group, NodeId last_leader);
   void changed();
   void ask(const std::vector<GroupId>& groups);
   void ask_again();

@@ -50,6 +50,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       comparison_(env, scheduler_),
       keeper_(env, bus, replicas, artifacts, runner_.slicer()),
+      rehearsal_(env, bus, replicas, artifacts, cluster, scheduler_, runner_),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
@@ -181,7 +182,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
   if (is_composite(setup.job)) return composites_.run(std::move(setup), std::move(on_outcome));
-  auto done = comparison_.watch(setup, std::move(on_outcome));
+  auto done = rehearsal_.watch(setup, comparison_.watch(setup, std::move(on_outcome)));
   runner_.run(std::move(setup), std::move(done));
 }
 

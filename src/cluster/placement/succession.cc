@@ -1,0 +1,31 @@
+#include "cluster/placement/succession.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <ranges>
+
+namespace th::cluster {
+
+std::vector<NodeId> plan_successors(const Catalog& catalog) {
+  std::vector<NodeId> successors(catalog.placement.size());
+  absl::flat_hash_map<std::tuple<GroupKind, NodeId, NodeId>, int> of_node;
+  absl::flat_hash_map<std::tuple<GroupKind, NodeId, std::string_view>, int> of_zone;
+  for (GroupId group; group.value < successors.size(); group = group.next()) {
+    const std::vector<NodeId>& placed = catalog.placement[group.value];
+    if (placed.size() < 2) continue;
+    const GroupKind kind = kind_of(group);
+    const NodeId leader = placed.front();
+    const NodeId successor = std::ranges::min(placed | std::views::drop(1), {}, [&](NodeId id) {
+      const NodeInfo& node = catalog.nodes.at(id);
+      const bool is_unfit = kind == GroupKind::results && node.profile.role != NodeRole::gateway;
+      const int inherited = of_node[{kind, leader, id}];
+      return std::tuple(!node.up(), is_unfit, inherited, of_zone[{kind, leader, node.profile.zone}]);
+    });
+    successors[group.value] = successor;
+    ++of_node[{kind, leader, successor}];
+    ++of_zone[{kind, leader, catalog.nodes.at(successor).profile.zone}];
+  }
+  return successors;
+}
+
+}  // namespace th::cluster

@@ -1,0 +1,51 @@
+#include "cluster/placement/succession.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "catalog/placement.h"
+
+namespace th::cluster {
+namespace {
+
+Catalog in_three_zones(std::uint32_t hosts) {
+  Catalog catalog{.cluster = ClusterId(1), .version = 1, .partitions = 4 * hosts, .replicas = 3};
+  for (std::uint32_t id = 1; id <= hosts + 3; ++id) {
+    const NodeRole role = id <= hosts ? NodeRole::data : NodeRole::gateway;
+    catalog.nodes[NodeId(id)] = {Incarnation(1), {.zone = std::to_string(id % 3), .role = role}};
+  }
+  catalog.placement = plan_placement(catalog, {});
+  return catalog;
+}
+
+// The most partitions that one host takes over from those that fail.
+int largest_legacy(const Catalog& catalog, const std::function<bool(NodeId)>& fails) {
+  const std::vector<NodeId> successors = plan_successors(catalog);
+  std::map<NodeId, int> legacies;
+  int largest = 0;
+  for (std::size_t group = kFirstPartitionGroup; group < successors.size(); ++group) {
+    if (!fails(catalog.placement[group].front())) continue;
+    EXPECT_FALSE(fails(successors[group]));
+    largest = std::max(largest, ++legacies[successors[group]]);
+  }
+  return largest;
+}
+
+TEST(Succession, GivesEachOfAHostsFourPartitionsAnotherHostAndSharesAZoneEvenly) {
+  for (const std::uint32_t hosts : {6U, 51U, 300U}) {
+    const Catalog catalog = in_three_zones(hosts);
+    for (std::uint32_t host = 1; host <= hosts; ++host)
+      EXPECT_EQ(largest_legacy(catalog, [&](NodeId id) { return id.value == host; }), 1) << hosts;
+    EXPECT_EQ(largest_legacy(catalog, [](NodeId id) { return id.value % 3 == 0; }), 2) << hosts;
+  }
+}
+
+TEST(Succession, PassesOverANodeThatIsAway) {
+  Catalog catalog = in_three_zones(6);
+  catalog.nodes.at(NodeId(2)).state = NodeState::absent;
+  EXPECT_EQ(std::ranges::count(plan_successors(catalog), NodeId(2)), 0);
+}
+
+}  // namespace
+}  // namespace th::cluster

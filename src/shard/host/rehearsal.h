@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "deploy/artifacts.h"
+#include "shard/host/order_runner.h"
+
+namespace th {
+
+// Asks a host for the next few orders that it runs cheaply. It gives none if it has little to do.
+struct AskOrders {
+  static constexpr MessageKind kKind{320, Lane::bulk};
+  struct Sample {
+    Job job;
+    Targets targets;  // Empty if the order has no keys.
+    std::uint32_t sources = 0;
+    std::int64_t worked_us = 0;
+  };
+  struct Reply {
+    std::vector<Sample> samples;
+    std::int64_t span_us = 0;  // In which they came.
+  };
+  std::vector<PartitionId> partitions;  // Ascending. Keys of other partitions are left out.
+};
+
+// Keeps this node ready to lead what it does not, by running a sample of the leaders' orders on its own replicas and
+// dropping the outcomes. Whatever those orders need in memory is then there, of whichever cache. Loop thread only.
+//
+// Some caches belong to the exact set of partitions that an order names. So each *role* is such a set: what this node
+// would inherit from one leader, which coordinators keep apart from its own, or all that it is about to lead.
+class Rehearsal {
+ public:
+  using Done = Fn<void(OrderRun::Outcome)>;
+
+  Rehearsal(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster, Scheduler& scheduler,
+            OrderRunner& runner);
+
+  // For each real order. Returns what to call with its outcome.
+  Done watch(const OrderRun::Setup& setup, Done done);
+
+  // Call it again and again with all that this node is about to lead, ascending. Returns whether to wait.
+  bool prepare_to_lead(std::span<const PartitionId> partitions);
+  // False while a role with this partition has yet to be learnt.
+  bool is_warm(PartitionId partition) const;
+
+ private:
+  struct Role {
+    std::vector<PartitionId> partitions;
+    Instant began;
+    std::size_t turns = 0;
+    std::size_t orders = 0;  // That it has run,
+    Duration span{};         // and the time in which leaders got those.
+    Duration excess{};       // By how much they have lately taken longer than they should.
+    bool is_quiet = false;   // The last leader that was asked had none to give.
+    Instant next_at;
+  };
+  using RolePtr = std::shared_ptr<Role>;
+
+  struct Request {
+    AskOrders ask;
+    th::Done<AskOrders::Reply> reply;
+    Instant came;
+    std::vector<AskOrders::Sample> samples;
+    Loop::TimerId timer = 0;
+  };
+
+  void serve(AskOrders ask, th::Done<AskOrders::Reply> reply);
+  void offer(const AskOrders::Sample& sample, Duration worked);
+
+  void follow(const Catalog& catalog);
+  bool is_learnt(const Role& role) const;
+  bool leads_any(std::span<const PartitionId> partitions) const;
+  bool has_time_to_spare();
+  RolePtr choose_role();
+  void begin_turn();
+  void run_next(RolePtr role, std::vector<AskOrders::Sample> samples, Instant began);
+  std::optional<OrderRun::Setup> set_up(const Role& role, AskOrders::Sample sample) const;
+  void end_turn(const Role& role, Duration took);
+
+  Env& env_;
+  Bus& bus_;
+  Replicas& replicas_;
+  Artifacts& artifacts_;
+  Scheduler& scheduler_;
+  OrderRunner& runner_;
+
+  // As a leader.
+  std::deque<Instant> arrivals_;  // Of the last orders.
+  std::list<Request> requests_;
+
+  // As a follower.
+  std::vector<PartitionId> held_;
+  std::vector<RolePtr> inherited_;
+  RolePtr coming_;  // May be null.
+  bool in_turn_ = false;
+  Timer timer_;
+  Instant looked_at_;
+  Duration busy_then_{};
+  prometheus::Counter& rehearsed_;
+};
+
+}  // namespace th
