@@ -37,6 +37,10 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       lost_(env.metrics.counter("coordinator_lost_asks_total", "Orders and questions given up on a failed host")) {
   paths_.follow(*cluster.catalog());
   cluster.on_catalog([this, &cluster] { paths_.follow(*cluster.catalog()); });
+  router_.on_change([this] {
+    if (watch_timer_.pending() && env_.loop.now() - found_silence_at_ < 2 * kWatchInterval)
+      watch_timer_.start(0us, [this] { watch(); });
+  });
   bus.on<Replies>([this](NodeId from, Replies replies) { on_replies(from, std::move(replies)); });
   bus.serve<ReplyPiece>([this](NodeId from, const ReplyPiece& piece, Done<bool> done) {
     done(true);
@@ -252,6 +256,7 @@ void Waves::watch() {
   // So their connections get the time in which they would break.
   const bool near_home = silent.size() > std::max(kFewHosts, lately_asked * 3 / 4);
   if (!silent.empty()) {
+    found_silence_at_ = now;
     lose(silent, [&](const Ask& ask) {
       const Duration silence = now - hosts_[ask.host].heard;
       return near_home ? silence > env_.limits.peer_silence : is_hopeless(ask, silence);

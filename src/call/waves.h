@@ -135,6 +135,7 @@ class Waves {
   Duration least_hold_{};
   Timer wave_timer_;
   Timer watch_timer_;
+  Instant found_silence_at_;  // A new leader is then acted on at once.
   Timer release_timer_;
   prometheus::Counter& waves_;
   prometheus::Counter& lost_;

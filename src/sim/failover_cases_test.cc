@@ -88,9 +88,10 @@ TEST_P(Failover, NodesThatAllStutterKeepTheirLeaders) {
 }
 
 TEST_P(Failover, NodesThatAreAllLateStopElecting) {
+  std::size_t turn = 0;
   const auto starve_for = [&](Duration time) {
     for (const Duration end = world.elapsed() + time; world.elapsed() < end; world.run_for(20ms))
-      stop_for(bed.nodes()[bed.random().below(kShape.nodes)], bed.random().between(400ms, 600ms));
+      stop_for(bed.nodes()[turn++ % kShape.nodes], bed.random().between(400ms, 600ms));
     world.run_for(500ms);
   };
   starve_for(20s);

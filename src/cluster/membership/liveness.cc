@@ -82,7 +82,8 @@ void Liveness::judge_lag(const std::vector<Beat>& beats) {
     return std::max(limits_.slow_lag.count(), kTimesTheMedian * lower_median(beats, field));
   };
   const std::int64_t lag_bar_us = bar_for(&Beat::lag_us);
-  const std::int64_t trip_bar_us = bar_for(&Beat::trip_us);
+  // Where most nodes lag, a long trip only shows when the sweep happened to come.
+  const std::int64_t trip_bar_us = std::max(bar_for(&Beat::trip_us), lag_bar_us);
   for (auto& [id, record] : records_) {
     if (record.missed >= kLeastMissedSweeps) record.slow = false;
   }

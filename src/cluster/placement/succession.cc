@@ -10,6 +10,11 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
   std::vector<NodeId> successors(catalog.placement.size());
   absl::flat_hash_map<std::tuple<GroupKind, NodeId, NodeId>, int> of_node;
   absl::flat_hash_map<std::tuple<GroupKind, NodeId, std::string_view>, int> of_zone;
+  absl::flat_hash_map<std::tuple<GroupKind, NodeId, NodeId>, int> shared;
+  for (GroupId group; group.value < successors.size(); group = group.next()) {
+    const std::vector<NodeId>& placed = catalog.placement[group.value];
+    for (const NodeId id : placed) ++shared[{kind_of(group), placed.front(), id}];
+  }
   for (GroupId group; group.value < successors.size(); group = group.next()) {
     const std::vector<NodeId>& placed = catalog.placement[group.value];
     if (placed.size() < 2) continue;
@@ -19,7 +24,9 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
       const NodeInfo& node = catalog.nodes.at(id);
       const bool is_unfit = kind == GroupKind::results && node.profile.role != NodeRole::gateway;
       const int inherited = of_node[{kind, leader, id}];
-      return std::tuple(!node.up(), is_unfit, inherited, of_zone[{kind, leader, node.profile.zone}]);
+      // A follower that shares few groups with the leader has few chances to get its part.
+      return std::tuple(!node.up(), is_unfit, inherited, shared.at({kind, leader, id}),
+                        of_zone[{kind, leader, node.profile.zone}]);
     });
     successors[group.value] = successor;
     ++of_node[{kind, leader, successor}];
