@@ -13,9 +13,8 @@ constexpr int kLostUntilStutter = 4;
 constexpr Duration kLatenessLasts = 2s;
 
 constexpr Duration kStallsRecurWithin = 30min;  // A host of a fleet sees only the stalls of its few peers.
-constexpr Duration kShortageRecursWithin = 30s;
+constexpr Duration kShortageRecursWithin = 5s;  // Meanwhile a pause would cost calls.
 constexpr Duration kAlarmLasts = 10s;
-constexpr int kHighestLevel = 4;
 constexpr int kLongestStall = 4;  // In patiences. After a longer silence, the election was needed.
 
 }  // namespace
@@ -26,10 +25,7 @@ Duration Nerves::patience_at(int level) const {
 }
 
 bool Nerves::note_tick(Instant now, Duration absence) {
-  if (level_ > 0 && now - needed_at_ > (level_ == 1 ? kStallsRecurWithin : kShortageRecursWithin)) {
-    --level_;
-    needed_at_ = now;
-  }
+  while (level_ > 0 && now - needed_at_[level_] > (level_ == 1 ? kStallsRecurWithin : kShortageRecursWithin)) --level_;
   const Duration heartbeat = limits_.heartbeat_interval;
   const Duration ran = std::max(now - std::exchange(ticked_at_, now) - absence, 0us);
   const Duration lost = std::max(lost_ - ran / 2, 0us) + std::min(absence, kLongestCountedStop * heartbeat);
@@ -41,7 +37,8 @@ bool Nerves::note_tick(Instant now, Duration absence) {
 void Nerves::note_silence(NodeId node, std::size_t peers, Duration silence, Instant now) {
   if (!is_stall(silence) || silence > kLongestStall * patience()) return;
   level_ = std::max(level_, 1);
-  if (level_ == 1 || silence > patience_at(level_ - 1)) needed_at_ = now;
+  for (int level = 1; level <= kHighestLevel && (level == 1 || silence >= patience_at(level - 1)); ++level)
+    needed_at_[level] = now;
   if (silence < patience()) return;
   false_alarms_[node] = now;
   std::erase_if(false_alarms_, [&](const auto& alarm) { return alarm.second + kAlarmLasts < now; });

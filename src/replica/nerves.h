@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/ids.h"
@@ -30,6 +31,8 @@ class Nerves {
   Duration patience() const { return patience_at(level_); }
 
  private:
+  static constexpr int kHighestLevel = 4;
+
   Duration patience_at(int level) const;
 
   const Limits& limits_;
@@ -38,7 +41,7 @@ class Nerves {
   Instant late_until_ = Instant::min();
   std::map<NodeId, Instant> false_alarms_;
   int level_ = 0;
-  Instant needed_at_;  // When the level was last of use.
+  std::array<Instant, kHighestLevel + 1> needed_at_;  // When each level was last of use.
 };
 
 }  // namespace th::replica

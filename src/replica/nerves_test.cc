@@ -47,13 +47,13 @@ TEST_F(NervesTest, OutwaitsTheDeadlineOnlyWhileMostPeersAreLate) {
   EXPECT_EQ(nerves.patience(), 350ms);
   hear_after(3, 500ms);
   for (int count = 0; count < 10; ++count) {
-    run_for(20s);
+    run_for(4s);
     EXPECT_EQ(nerves.patience(), 700ms);
     hear_after(1, 500ms);
   }
   for (std::uint32_t count = 0; count < 100; ++count) hear_after(count % 4 + 1, nerves.patience());
   EXPECT_EQ(nerves.patience(), 2800ms);
-  run_for(2min);
+  run_for(6s);
   EXPECT_EQ(nerves.patience(), 350ms);
 }
 
