@@ -40,9 +40,11 @@ void Groups::touch(Replica& replica) {
   const raft::Raft& raft = replica.raft;
   if (std::exchange(replica.shape, raft.shape()) != raft.shape()) ++shape_;
   raft.leading() ? replica.deadlines.forget_through(raft.commit()) : replica.deadlines.clear();
+  replica.passing_on &= raft.transferring();
   standings_[replica.id.value] = {
-      .hint = {raft.leader().node, raft.term()},
-      .read_index = raft.leading() && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
+      .hint = {replica.passing_on ? NodeId() : raft.leader().node, raft.term()},
+      .read_index =
+          raft.leading() && !replica.passing_on && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
       .applied = replica.health == Health::ready ? replica.applied : LogIndex(),
       .overdue_at = replica.deadlines.earliest()};
   if (std::exchange(replica.dirty, true)) return;

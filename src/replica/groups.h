@@ -70,6 +70,8 @@ struct Replica : std::enable_shared_from_this<Replica> {
   // Steward
   bool had_leader = false;
   bool campaign_awaits_sync = false;
+  bool passing_on =
+      false;  // It was elected only for its longer log. While it hands over, nobody is told that it leads.
   unsigned lost_elections = 0;
   Term led_term;
   Instant leading_since;

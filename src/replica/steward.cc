@@ -1,5 +1,7 @@
 #include "replica/steward.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
@@ -76,6 +78,7 @@ void Steward::review(Replica& replica) {
     (raft.was_handed_over() ? hand_overs_ : elections_).Increment();
     replica.leading_since = env_.loop.now();
     replica.wanted_voters.clear();
+    if (!raft.was_handed_over()) pass_to_successor(replica);
   }
   if (raft.leading() && replica.health == Health::damaged) tended_.insert(replica.id);
   const bool synced = !raft.awaits_sync() && std::exchange(replica.campaign_awaits_sync, false);
@@ -101,6 +104,21 @@ void Steward::review(Replica& replica) {
     const bool listens = !had_leader && raft.members().voters.size() != 1;
     schedule(replica, now + turn_to_stand(replica) + (listens ? 2 * env_.limits.heartbeat_interval : 0us));
   }
+}
+
+// The longest log wins an election, but the planned successor is the one with the warm caches.
+void Steward::pass_to_successor(Replica& replica) {
+  const std::vector<Member>& holders = replica.raft.roster().holders;
+  if (kind_of(replica.id) != GroupKind::partition || holders.size() < 3 ||
+      !contains(holders | std::views::drop(2), replica.raft.self()))
+    return;
+  const Peer& successor = peers_.peer(holders[1]);
+  if (!peers_.peer(holders[0]).suspected || successor.suspected || successor.unwilling || successor.cold ||
+      !replica.raft.members().has_voter(successor.member))
+    return;
+  TH_PROBE("replica.passed_to_successor");
+  replica.passing_on = true;
+  begin_transfer(replica, successor.member, 2 * env_.limits.heartbeat_interval);
 }
 
 void Steward::hold_due_elections() {
@@ -190,11 +208,15 @@ bool Steward::transfer(Replica& replica, Member to, bool even_if_unwilling) {
   raft::Raft& raft = replica.raft;
   if (raft.transferring() || !can_take_over(replica, to, even_if_unwilling)) return false;
   TH_PROBE("replica.hand_over");
-  raft.begin_transfer(to);
-  replica.transfer_deadline = env_.loop.now() + env_.limits.suspect_after;
+  begin_transfer(replica, to, env_.limits.suspect_after);
+  return true;
+}
+
+void Steward::begin_transfer(Replica& replica, Member to, Duration patience) {
+  replica.raft.begin_transfer(to);
+  replica.transfer_deadline = env_.loop.now() + patience;
   tended_.insert(replica.id);
   groups_.touch(replica);
-  return true;
 }
 
 bool Steward::hand_over(Replica& replica, const std::vector<Member>& candidates, bool even_if_unwilling) {
@@ -243,7 +265,10 @@ void Steward::look_after(Replica& replica) {
     raft.resign();
     return groups_.touch(replica);
   }
-  if (raft.transferring() && now >= replica.transfer_deadline) raft.cancel_transfer();
+  if (raft.transferring() && now >= replica.transfer_deadline) {
+    raft.cancel_transfer();
+    groups_.touch(replica);
+  }
   if (!willing_ || replica.health == Health::damaged) hand_over(replica, successors(replica));
   step_towards_wanted(replica);
 }

@@ -46,6 +46,8 @@ class Steward {
   void hold_due_elections();
   bool has_quorum(const Replica& replica, bool counting_self);
   bool can_take_over(Replica& replica, Member to, bool even_if_unwilling);
+  void pass_to_successor(Replica& replica);
+  void begin_transfer(Replica& replica, Member to, Duration patience);
   bool hand_over(Replica& replica, const std::vector<Member>& candidates, bool even_if_unwilling = false);
   void look_after(Replica& replica);
   void step_towards_wanted(Replica& replica);

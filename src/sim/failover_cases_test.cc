@@ -100,6 +100,20 @@ TEST_P(Failover, NodesThatAreAllLateStopElecting) {
   EXPECT_EQ(terms(), before);
 }
 
+TEST_P(Failover, AFollowerThatWinsByItsLongerLogPassesOnToTheSuccessorUnseen) {
+  const NodeId host = bed.leader(kGroup);
+  const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];
+  world.run_for(2s);
+  const Term term = bed.node(host)->replicas().hint(kGroup).term;
+  net.cut(host, successor);
+  write();
+  bed.host(host).crash();
+  EXPECT_THAT(call({}, 800ms), HasStatus(200));
+  EXPECT_EQ(bed.leader(kGroup), successor);
+  EXPECT_EQ(bed.node(successor)->replicas().hint(kGroup).term.value, term.value + 2);
+  EXPECT_EQ(bed.leader_in(kGroup, term.next()), NodeId());
+}
+
 TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOverAndHasRehearsed) {
   const NodeId host = bed.leader(kGroup);
   const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];

@@ -446,7 +446,9 @@ class Examiner {
   }
 
   void in_progress() {
-    about_nodes("notice", "Catching up", "Wait.",
+    const bool any_cold =
+        std::ranges::any_of(report_.nodes, [](const NodeReport& node) { return node.cold && !node.ready; });
+    about_nodes("notice", "Catching up", any_cold ? "Its caches are still cold, so stop no other node yet." : "Wait.",
                 [](const NodeReport& node, NodeState) { return node.reachable && node.joined && !node.ready; });
     const bool has_too_few = eligible(GroupKind::partition).size() < catalog_.replicas;
     about_nodes(
