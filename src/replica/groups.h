@@ -69,6 +69,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
 
   // Steward
   bool had_leader = false;
+  Member known_leader;  // The last.
   bool campaign_awaits_sync = false;
   bool passing_on =
       false;  // It was elected only for its longer log. While it hands over, nobody is told that it leads.

@@ -80,6 +80,7 @@ void Steward::review(Replica& replica) {
     replica.wanted_voters.clear();
     if (!raft.was_handed_over()) pass_to_successor(replica);
   }
+  if (raft.leader().node) replica.known_leader = raft.leader();
   if (raft.leading() && replica.health == Health::damaged) tended_.insert(replica.id);
   const bool synced = !raft.awaits_sync() && std::exchange(replica.campaign_awaits_sync, false);
   if (replica.had_leader) {
@@ -106,15 +107,16 @@ void Steward::review(Replica& replica) {
   }
 }
 
-// The longest log wins an election, but the planned successor is the one with the warm caches.
+// The longest log wins an election, but the planned successor is the one with the warm caches. It gets one chance
+// for each failure, since it may be unable to reach a majority.
 void Steward::pass_to_successor(Replica& replica) {
   const std::vector<Member>& holders = replica.raft.roster().holders;
   if (kind_of(replica.id) != GroupKind::partition || holders.size() < 3 ||
       !contains(holders | std::views::drop(2), replica.raft.self()))
     return;
   const Peer& successor = peers_.peer(holders[1]);
-  if (!peers_.peer(holders[0]).suspected || successor.suspected || successor.unwilling || successor.cold ||
-      !replica.raft.members().has_voter(successor.member))
+  if (replica.known_leader != holders[0] || !peers_.peer(holders[0]).suspected || successor.suspected ||
+      successor.unwilling || successor.cold || !replica.raft.members().has_voter(successor.member))
     return;
   TH_PROBE("replica.passed_to_successor");
   replica.passing_on = true;

@@ -107,11 +107,18 @@ TEST_P(Failover, AFollowerThatWinsByItsLongerLogPassesOnToTheSuccessorUnseen) {
   const Term term = bed.node(host)->replicas().hint(kGroup).term;
   net.cut(host, successor);
   write();
+  net.heal();
   bed.host(host).crash();
-  EXPECT_THAT(call({}, 800ms), HasStatus(200));
-  EXPECT_EQ(bed.leader(kGroup), successor);
+  hold("news of the first", [&](const fake::Packet& packet) {
+    if (!is<cluster::Leaders>(packet)) return false;
+    return std::ranges::any_of(read<cluster::Leaders>(packet)->hints, [&](const auto& news) {
+      return news.first == kGroup && news.second.term == term.next();
+    });
+  });
+  ASSERT_TRUE(world.run_until([&] { return bed.leader(kGroup) == successor; }, 100ms));
+  EXPECT_TRUE(net.held().empty());
   EXPECT_EQ(bed.node(successor)->replicas().hint(kGroup).term.value, term.value + 2);
-  EXPECT_EQ(bed.leader_in(kGroup, term.next()), NodeId());
+  EXPECT_THAT(call({}, 800ms), HasStatus(200));
 }
 
 TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOverAndHasRehearsed) {
