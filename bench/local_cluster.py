@@ -29,6 +29,7 @@ VARIANTS = {
     "flat": ("--account-skew 0 --merchant-skew 0", ""),
     "random-ids": ("--random-ids", ""),
     "odd-zone": ("", "--zone-minutes 345"),
+    "sql": ("", "--sql"),
     "merchant-index": ("--index-merchants", ""),
     "risky-merchants": ("--risky-merchants", ""),
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "in_sql.h"
+
 namespace tallybench {
 namespace {
 
@@ -62,7 +64,8 @@ Caller::FlightPtr Caller::begin(const Call& call, int64_t scheduled_us) {
                                                 .scheduled_us = scheduled_us,
                                                 .lag_us = now_us() - start_us_ - scheduled_us,
                                                 .timed = scheduled_us >= 0});
-  auto request = std::make_shared<Request>(Request{.path = call.path(), .body = traffic_->body(call)});
+  auto request = std::make_shared<Request>(
+      Request{.path = traffic_->is_query(call) ? "/v1/query" : call.path(), .body = traffic_->body(call)});
   request->headers =
       fmt::format("Idempotency-Key: {:x}-{}\r\nTallyhost-Deadline-Ms: {}\r\n", key_prefix_, keys_, policy_.deadline_ms);
   auto flight = std::make_shared<Flight>(Flight{.record = &record, .request = std::move(request)});
@@ -91,6 +94,8 @@ void Caller::arm_hedge(const FlightPtr& flight) {
 void Caller::handle(const FlightPtr& flight, Response response) {
   Record& record = *flight->record;
   --flight->outstanding;
+  if (response.status == 200 && traffic_->is_query(record.question.call))
+    response.body = as_services_answer(record.question.call, response.body);
   if (flight->ended) {
     if (record.answered && response.status == 200 && response.body != record.text) record.replay_differed = true;
     return;

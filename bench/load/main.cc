@@ -92,6 +92,7 @@ void add_mix_option(CLI::App& app, Arguments& args) {
   app.add_option("--mix", args.mix)->check(CLI::IsMember({"recent", "history", "desk"}));
   TrafficShape& traffic = args.run.traffic;
   app.add_option("--menu", traffic.menu, "Filters on the menu of the history mix")->check(CLI::Range(16, 5000));
+  app.add_flag("--sql", traffic.sql, "Ask for summaries and tops in SQL");
   app.add_option("--zone-minutes", traffic.zone_minutes, "By which calendar windows are ahead of UTC")
       ->check(CLI::Range(-1440, 1440));
 }

@@ -4,6 +4,8 @@
 
 #include <unordered_set>
 
+#include "in_sql.h"
+
 namespace tallybench {
 namespace {
 
@@ -74,6 +76,7 @@ std::string Call::path() const { return fmt::format("/services/risk/{}", route_n
 
 Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape)
     : ledger_(&ledger),
+      sql_(shape.sql),
       window_scale_(shape.window_scale),
       zone_us_(shape.zone_minutes * kMinuteUs),
       popularity_(Distribution::zipf(shape.lists, 1.0)),
@@ -184,7 +187,10 @@ void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
   if (call.route == Route::kMovers) call.from_us -= call.to_us - call.from_us;
 }
 
+bool Traffic::is_query(const Call& call) const { return sql_ && has_sql(call); }
+
 std::string Traffic::body(const Call& call) const {
+  if (is_query(call)) return query_body(*ledger_, call, list_texts_[call.list]);
   std::string out = R"({"from":")";
   append_rfc3339(out, call.asked_from_us());
   out += R"(","to":")";

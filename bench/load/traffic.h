@@ -66,6 +66,7 @@ struct TrafficShape {
   double window_scale = 1;  // for the recent mix
   uint32_t menu = 16;       // filters; of any beyond the usual 16, so many have two columns that a tenth of all do
   int zone_minutes = 0;     // by which the calendar is ahead of UTC
+  bool sql = false;         // asks in SQL what in_sql.h can
 };
 
 // The account lists and the filters of one run, and calls drawn over them. Any thread may use it.
@@ -82,6 +83,7 @@ class Traffic {
   uint32_t draw_list(Random& random) const { return popularity_.draw(random.next()); }
   // An amount that is not on the menu, and that the last 20,000 uses of this function did not return.
   int32_t new_threshold() const { return new_thresholds_[thresholds_used_++ % new_thresholds_.size()]; }
+  bool is_query(const Call& call) const;
   std::string body(const Call& call) const;
 
  private:
@@ -91,6 +93,7 @@ class Traffic {
   void draw_desk(Random& random, Call& call, int64_t present_us) const;
 
   const Ledger* ledger_;
+  bool sql_;
   double window_scale_;
   int64_t zone_us_;
   Distribution popularity_, menu_popularity_;
