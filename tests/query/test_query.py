@@ -56,6 +56,7 @@ def test_the_manuals_example(cluster: Cluster, tmp_path: Path) -> None:
         "select count(*) from ledger where ts::date between date '2026-01-31' - 7 and '2026-02-01' limit all",
         "select count(*) from ledger where ts > date '2026-03-31' - interval '1' month and ts < now()",
         "select count(*) from ledger where amount in (- 1, 1e2, .0, 100.) or ratio in (0.125, -0.0, 1e308)",
+        "select ts::date as d, d < '2026-02-01' as old from ledger group by d having d >= '2026-01-05' order by 1",
         "select sum(big), sum(big) * 1000, -sum(big) % 7 from ledger where big > 0",
         "select count(*) from ledger where case when big between -1 and 1 then big * 1000 else 1 end > 0",
         "select kind, count(*) / 0, 0 / 0 from ledger group by 1 order by 1 fetch first 2 rows only",

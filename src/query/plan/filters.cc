@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "query/run/calendar.h"
 #include "rows/column/scan_spec.h"
 
 namespace th::query {
@@ -34,10 +35,25 @@ Filters range_filters(const Column& column, Int128 low, Int128 high) {
   return filters;
 }
 
+// A range of buckets as one of their times, so that `ts::date = '2026-01-31'` is a window.
+Term without_buckets(const Terms& terms, Term test) {
+  while (test.op == Op::within && terms[test.args[0]].op == Op::bucket) {
+    const Term& bucket = terms[test.args[0]];
+    const Int128 step = bucket.low.low;
+    const auto next_start = [&](Int128 time) {
+      return bucket.high.low + (floor_divide(time - bucket.high.low, step) + 1) * step;
+    };
+    test.args = bucket.args;
+    test.low = abi::Wide::of(next_start(test.low.value() - 1));
+    test.high = abi::Wide::of(next_start(test.high.value()) - 1);
+  }
+  return test;
+}
+
 // Those that together say the same as the condition, or none.
 Filters filters_for(const Terms& terms, TermId condition, const Schema& schema) {
   const bool is_negated = terms[condition].op == Op::negation;
-  const Term& test = terms[is_negated ? terms[condition].args[0] : condition];
+  Term test = without_buckets(terms, terms[is_negated ? terms[condition].args[0] : condition]);
   const bool is_flipped = test.op == Op::less && terms[test.args[0]].op == Op::constant;
   const Term& subject = test.args.empty() ? test : terms[test.args[is_flipped ? 1 : 0]];
   if (subject.op != Op::input) return {};
@@ -53,7 +69,7 @@ Filters filters_for(const Terms& terms, TermId condition, const Schema& schema) 
   if (test.op == Op::within) filters = range_filters(column, test.low.value(), test.high.value());
   if (test.op == Op::listed) {
     filters.push_back({column.name, test.list.size() + test.texts.size() == 1 ? eq : in,
-                       test.texts.empty() ? values_of(column, test.list) : test.texts});
+                       test.texts.empty() ? values_of(column, std::move(test.list)) : std::move(test.texts)});
   }
   if (!is_negated) return filters;
   if (filters.size() != 1 || filters[0].compare != eq) return {};

@@ -190,15 +190,6 @@ Result<TermId> Terms::round(TermId id, Rounding rounding, int digits) {
 }
 
 Result<TermId> Terms::within(TermId id, Int128 low, Int128 high) {
-  // So `ts::date = '2026-01-31'` becomes a window.
-  if (const Term& term = terms_[id]; term.op == Op::bucket) {
-    const Int128 step = term.low.low;
-    const auto next_start = [&](Int128 time) {
-      return term.high.low + (floor_divide(time - term.high.low, step) + 1) * step;
-    };
-    return within(term.args[0], low <= -kUnbounded ? low : next_start(low - 1),
-                  high >= kUnbounded ? high : next_start(high) - 1);
-  }
   return add({.op = Op::within, .type = kBoolean, .args = {id}, .low = Wide::of(low), .high = Wide::of(high)});
 }
 
