@@ -83,6 +83,7 @@ TEST_P(Upgrading, ANodeThatWasGivenUpHoldsNothingBackAndIsRefusedWithItsOldProgr
   const auto is_dead = [&] { return bed.node(kGateway)->cluster().catalog()->find(kLast)->state == NodeState::dead; };
   ASSERT_TRUE(world.run_until(is_dead, 2 * world.limits().replace_absent_after));
   finish_upgrade();
+  EXPECT_THAT(fetch(get("/v1/cluster")).body, HasSubstr("too old for the cluster: node 9"));
   ASSERT_TRUE(bed.start(kLast));
   EXPECT_THAT(why_halted(kLast), HasSubstr("too old"));
   ASSERT_TRUE(install(kLast, kNew));

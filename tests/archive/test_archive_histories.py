@@ -211,8 +211,9 @@ def test_every_restored_state_is_one_that_the_cluster_had(
     source.kill(*source.ids)
 
     times = [datetime.fromtimestamp(draw.uniform(began, covered), UTC).isoformat() for _ in range(RESTORES)]
-    for arguments in [[tmp_path / "backup"], [folder], *([folder, "--to", at] for at in times)]:
-        target = start_cluster(nodes=1, partitions=PARTITIONS, limits={"expire_rows_interval": "1000h"})
+    states = [[tmp_path / "backup"], [folder], *([folder, "--to", at] for at in times)]
+    for arguments, partitions in [*((state, PARTITIONS) for state in states), (states[0], 17), (states[-1], 4)]:
+        target = start_cluster(nodes=1, partitions=partitions, limits={"expire_rows_interval": "1000h"})
         at = datetime.fromisoformat(target.cli("restore", *arguments).stdout.split(" of ")[1].split()[0])
         assert (
             at.timestamp() >= covered - SLACK_S

@@ -466,6 +466,10 @@ class Examiner {
   }
 
   void upgrade() {
+    about_nodes("warning", "Last seen with a release that is too old for the cluster",
+                "Install the new release there before you start it.", [&](const NodeReport& node, NodeState state) {
+                  return state == NodeState::dead && catalog_.find(node.id)->profile.release.newest < catalog_.level;
+                });
     if (coming_level(catalog_) == catalog_.level) return;
     const std::vector<NodeId> behind = nodes_to_upgrade(catalog_);
     if (behind.empty()) {
