@@ -61,6 +61,33 @@ TEST(Codec, WritesIntegersOfEveryLengthSevenBitsAByte) {
   EXPECT_FALSE(decode<std::uint64_t>(Bytes(10, '\xff') + '\1'));
 }
 
+TEST(Codec, TakesListsOfIdsAsItTakesEachAlone) {
+  struct Three {
+    NodeId node;
+    std::uint8_t small = 3;
+    std::uint64_t large = 7;
+    bool operator==(const Three&) const = default;
+  };
+  static_assert(abi::shape::Small<Three> && !abi::shape::Small<New>);
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<Three> list(random() % 200);
+    Bytes bytes = encode(list.size());
+    const auto number = [&] { return random() >> (random() % 100 == 0 ? random() % 64 : 50 + random() % 14); };
+    for (Three& one : list) {
+      one = {NodeId(static_cast<std::uint32_t>(number())), static_cast<std::uint8_t>(random()), number()};
+      bytes += encode(one);
+    }
+    ASSERT_EQ(encode(list), bytes);
+    if (round % 2 == 1 && !list.empty()) bytes[2 + random() % (bytes.size() - 2)] = static_cast<char>(random());
+    abi::Reader reader(bytes);
+    list.assign(reader.get<std::size_t>(), {});
+    for (Three& one : list) reader.get(one);
+    const bool is_whole = reader.ok() && reader.rest().empty();
+    ASSERT_EQ(abi::decode<std::vector<Three>>(bytes), is_whole ? std::optional(list) : std::nullopt);
+  }
+}
+
 TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
   const Bytes whole = encode(sample());
   for (std::size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(decode<Everything>(whole.substr(0, size)));

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "call/bound_plan.h"
+#include "call/coordinator.h"
 #include "query/query.h"
 
 namespace th {
@@ -52,12 +53,13 @@ CallKey key_of(const CallRequest& call) {
 
 }  // namespace
 
-Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts)
+Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordinator& coordinator)
     : env_(env),
       bus_(bus),
       cluster_(cluster),
       router_(cluster.router()),
       artifacts_(artifacts),
+      coordinator_(coordinator),
       admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
       early_retries_counter_(Admission::refusals(env, "early_retry")),
@@ -275,9 +277,22 @@ void Calls::forward(Number number, Pending& pending) {
   ++pending.tries;
   const Duration time_left = std::max(pending.deadline - pending.asked_at, Duration{});
   pending.message.time_left_us = (time_left - std::min(kReturnTrip, time_left / 8)).count();
+  pending.own_ask = 0;
+  if (pending.asked == Way{env_.self}) return ask_own_coordinator(number, pending);
   pending.ticket =
       detour::ask(bus_, pending.asked, pending.message, time_left + 1s,
                   [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
+}
+
+// The way through the bus took a sixth of a gateway's loop.
+void Calls::ask_own_coordinator(Number number, Pending& pending) {
+  pending.own_ask = ++own_asks_;
+  coordinator_.serve(pending.message, [this, number, ask = own_asks_](Result<ToCoordinator::Reply> reply) {
+    env_.loop.at_end_of_turn([this, number, ask, reply = std::move(reply)]() mutable {
+      const auto asker = pending_.find(number);
+      if (asker != pending_.end() && asker->second.own_ask == ask) on_reply(number, std::move(reply));
+    });
+  });
 }
 
 void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {

@@ -14,6 +14,8 @@
 
 namespace th {
 
+class Coordinator;
+
 // Where calls enter, on any node: admits each and takes it to its coordinator, across failovers. Loop thread only.
 //
 // A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of
@@ -22,7 +24,7 @@ namespace th {
 // moment while the other nodes are told of them.
 class Calls {
  public:
-  Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts);
+  Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordinator& coordinator);
 
   // Calls `done` by the deadline. The caller has checked that the principal may call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
@@ -52,6 +54,7 @@ class Calls {
     Way asked;  // To no one between tries.
     Instant asked_at;
     Bus::Ticket ticket = 0;
+    std::uint64_t own_ask = 0;  // Like the ticket, if it asks this node.
     unsigned tries = 0;
     std::unique_ptr<Assembly> assembly;
   };
@@ -88,6 +91,7 @@ class Calls {
   void on_verdict(Number number, Admission::Verdict verdict);
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
+  void ask_own_coordinator(Number number, Pending& pending);
   void on_reply(Number number, Result<ToCoordinator::Reply> reply);
   void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
   void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
@@ -102,6 +106,8 @@ class Calls {
   Cluster& cluster_;
   Router& router_;
   Artifacts& artifacts_;
+  Coordinator& coordinator_;
+  std::uint64_t own_asks_ = 0;
   Admission admission_;
   BodyRoom bodies_;
   Number last_number_ = 0;

@@ -27,16 +27,19 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")),
       refusals_(Admission::refusals(env, "running_calls")) {
-  detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
-    if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, {}, std::move(respond));
-    if (const auto* piece = std::get_if<ReadPiece>(&message.wish))
-      return read(piece->id, piece->number, std::move(respond));
-    accept({message.group, env_.loop.now() + Duration(message.time_left_us),
-            std::get<StartCall>(std::move(message.wish)), std::move(respond)});
-  });
+  detour::serve<ToCoordinator>(
+      bus, [this](NodeId, ToCoordinator message, Respond respond) { serve(std::move(message), std::move(respond)); });
   replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (kind_of(group) == GroupKind::results) env_.loop.post([this, group] { open_term(group); });
   });
+}
+
+void Coordinator::serve(ToCoordinator message, Respond respond) {
+  if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, {}, std::move(respond));
+  if (const auto* piece = std::get_if<ReadPiece>(&message.wish))
+    return read(piece->id, piece->number, std::move(respond));
+  accept({message.group, env_.loop.now() + Duration(message.time_left_us), std::get<StartCall>(std::move(message.wish)),
+          std::move(respond)});
 }
 
 void Coordinator::accept(Arrival arrival) {

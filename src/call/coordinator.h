@@ -22,6 +22,9 @@ class Coordinator {
  public:
   Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
 
+  // As if the message had come over the bus, but it may respond at once.
+  void serve(ToCoordinator message, Done<ToCoordinator::Reply> respond);
+
   bool idle() const { return running_calls_ == 0; }
   std::optional<CallId> oldest_running(GroupId group) const;
 

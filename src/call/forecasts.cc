@@ -10,7 +10,8 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 64;
 
 std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
-  return checksum(encode(std::pair(scope.version->native, std::pair(scope.route, plan.stage))));
+  return checksum({reinterpret_cast<const char*>(scope.version->native.data()), sizeof(Digest)},
+                  std::uint64_t{scope.route} << 32 | plan.stage);
 }
 
 // The narrowest comes first.

@@ -35,11 +35,10 @@ Gate::Verdict Gate::judge(std::span<const PartitionId> asked, std::span<const Co
 Gate::Verdict Gate::offer(std::span<const PartitionId> asked, std::span<const Covered> covered) {
   const Verdict verdict = judge(asked, covered);
   if (verdict != Verdict::taken) return verdict;
-  for (const Covered& one : covered) {
-    State& slot = slots_[one.partition.value];
-    missing_ -= slot == State::empty ? 1 : 0;
-    slot = State::filled;
-  }
+  std::size_t filled = 0;
+  for (State* const slots = slots_.data(); const Covered& one : covered)
+    filled += std::exchange(slots[one.partition.value], State::filled) == State::empty ? 1 : 0;
+  missing_ -= filled;
   return verdict;
 }
 
@@ -57,14 +56,16 @@ bool Gate::complete() const { return missing_ <= (planted(PlantedFault::missing_
 Result<> check_coverage(std::span<const PartitionId> expected, std::span<const std::shared_ptr<const Report>> reports) {
   // These faults are planted to show that the checkers of answers catch them.
   if (planted(PlantedFault::slot_filled_twice) || planted(PlantedFault::missing_slot)) return {};
-  std::vector<bool> due(expected.empty() ? 0 : std::ranges::max(expected).value + 1);
-  for (const PartitionId partition : expected) due[partition.value] = true;
+  enum class Due : std::uint8_t { no, yes };
+  std::vector<Due> due(expected.empty() ? 0 : std::ranges::max(expected).value + 1);
+  for (const PartitionId partition : expected) due[partition.value] = Due::yes;
   std::size_t covered = 0;
   for (const std::shared_ptr<const Report>& report : reports) {
     TH_ENSURE(report->partial.has_value(), "each reply that is merged has a partial");
     for (const auto& [partition, epoch] : report->covered) {
-      TH_ENSURE(partition.value < due.size() && due[partition.value], "each partition is of the plan, and merged once");
-      due[partition.value] = false;
+      TH_ENSURE(partition.value < due.size() && due[partition.value] == Due::yes,
+                "each partition is of the plan, and merged once");
+      due[partition.value] = Due::no;
     }
     covered += report->covered.size();
   }

@@ -79,7 +79,7 @@ struct Node::Parts {
   Waves waves{env, bus, cluster};
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
-  Calls calls{env, bus, cluster, artifacts};
+  Calls calls{env, bus, cluster, artifacts, coordinator};
   archive::Archiver archiver{{env, bus, replicas, cluster}, deployer.blobs(), open_archive};
   Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
   Door door{api};

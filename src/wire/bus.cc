@@ -1,5 +1,7 @@
 #include "wire/bus.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/log.h"
 
@@ -53,6 +55,7 @@ void Bus::on_reset(NodeId peer, Lane lane) {
   for (const auto& [ticket, waiting] : waiting_) {
     if (waiting.peer == peer && waiting.lane == lane) lost.push_back(ticket);
   }
+  std::ranges::sort(lost);
   for (auto& listener : reset_listeners_) listener(peer, lane);
   for (const Ticket ticket : lost) {
     settle(ticket, fail(Code::unavailable, "unreachable", "the connection to node {} broke", peer));

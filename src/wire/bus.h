@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -91,6 +93,7 @@ class Bus final : Network::Receiver {
 
  private:
   static constexpr std::uint16_t kReplyNumber = 0;
+  static constexpr std::size_t kMostCopiedBytes = 64_KiB;
   using Handler = Fn<bool(NodeId, Ticket, std::string_view)>;  // False if the bytes did not decode.
 
   struct Waiting {
@@ -102,13 +105,13 @@ class Bus final : Network::Receiver {
 
   template <class Body>
   void transmit(NodeId to, Lane lane, std::uint16_t number, Ticket ticket, const Body& body) {
-    Bytes bytes;
-    abi::Writer writer(bytes);
+    draft_.clear();
+    abi::Writer writer(draft_);
     writer.put(number);
     writer.put(ticket);
     writer.put(epochs_.now());
     writer.put(body);
-    env_.network.send(to, lane, std::move(bytes));
+    env_.network.send(to, lane, draft_.size() <= kMostCopiedBytes ? Bytes(draft_) : std::exchange(draft_, {}));
   }
 
   void add_handler(MessageKind kind, Handler handler);
@@ -121,7 +124,8 @@ class Bus final : Network::Receiver {
   EpochClock epochs_;
   Ticket last_ticket_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   std::unordered_map<std::uint16_t, Handler> handlers_;
-  std::map<Ticket, Waiting> waiting_;
+  absl::flat_hash_map<Ticket, Waiting> waiting_;
+  Bytes draft_;  // Of the last small message. Growing a string from nothing took five allocations for each.
   std::vector<Fn<void(NodeId, Lane)>> reset_listeners_;
 };
 

@@ -6,6 +6,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 #include <unistd.h>
@@ -44,6 +45,27 @@ class NodeLogger final : public rocksdb::Logger {
   }
 };
 
+// An insert into memory starts from the place of the last key with the same first two bytes. Most keys follow that one
+// or replace it, and a search from the top waits for memory at each of twenty levels.
+//
+// In version 7.8 an erased range must not begin with a key that has such a hint, or it lands among the keys. So only
+// keys of even length have one.
+class InsertHints final : public rocksdb::SliceTransform {
+ public:
+  static bool covers(const rocksdb::Slice& key) { return !key.empty() && key.size() % 2 == 0; }
+
+  const char* Name() const override { return "InsertHints"; }
+  bool InDomain(const rocksdb::Slice& key) const override { return covers(key); }
+  rocksdb::Slice Transform(const rocksdb::Slice& key) const override { return {key.data(), 2}; }
+};
+
+rocksdb::Status add_erasure(rocksdb::WriteBatch& batch, rocksdb::Slice from, rocksdb::Slice to) {
+  if (from.compare(to) >= 0) return {};
+  if (!InsertHints::covers(from)) return batch.DeleteRange(from, to);
+  const rocksdb::Status status = batch.Delete(from);
+  return status.ok() ? add_erasure(batch, from.ToString() + '\0', to) : status;
+}
+
 // Unflushed writes need room that no one has measured, so with a small reserve there are fewer of them.
 std::uint64_t write_buffer_bytes(const Limits& limits) {
   return std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 16, 1_MiB, 16_MiB);
@@ -81,6 +103,8 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(limits)));
+  options.memtable_insert_with_hint_prefix_extractor = std::make_shared<InsertHints>();
+  options.allow_concurrent_memtable_write = false;  // It would ignore the hints.
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kLZ4Compression;
@@ -173,7 +197,7 @@ rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   if (!status.ok() || file_bytes(database) == before_bytes) return status;
   // A deleted file may have held the erasure of keys in one that stays.
   rocksdb::WriteBatch again;
-  status = again.DeleteRange(from, to);
+  status = add_erasure(again, from, to);
   if (status.ok()) status = write_batch(database, again);
   return status.ok() ? flush_memory(database) : status;
 }
@@ -363,7 +387,7 @@ Result<> RocksStore::scan_ranges(NextRange next, Visit visit) {
 
 Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
   rocksdb::WriteBatch changes;
-  TH_TRY(to_result(changes.DeleteRange(from, to)));
+  TH_TRY(to_result(add_erasure(changes, from, to)));
   const absl::Cleanup count = [this] { ++removals_; };
   return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return write_batch(database, changes); });
 }

@@ -139,7 +139,9 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
     // On a large table, running late only shows that the host is busy, and scans would make that worse.
     const bool is_small = static_cast<double>(scope.moment->rows()) <= shelf->sizes.most_read;
     const bool out_of_time = (sum.error().code == Code::deadline && is_small) || sum.error().reason == "cpu";
-    if (out_of_time && loop.now() - began > kLongAttempt) family->note_overrun(began, loop.now());
+    // A small one can be busy too, and then the order has spent most of its time in the queue.
+    if (out_of_time && loop.now() - began > std::max(kLongAttempt, Duration(setup.order.time_left_us) / 2))
+      family->note_overrun(began, loop.now());
     return Served::failed;
   }
   family->note_answer();

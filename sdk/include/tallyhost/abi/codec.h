@@ -68,6 +68,18 @@ constexpr char name_fields(std::index_sequence<I...> /*all*/) {
   return kFieldsOf<T, boost::pfr::tuple_element_t<I, T>...>;
 }
 
+template <class T>
+concept Count = std::is_unsigned_v<T> || (Wrapper<T> && std::is_unsigned_v<decltype(T::value)>);
+template <class T, std::size_t... I>
+constexpr bool has_only_counts(std::index_sequence<I...> /*fields*/) {
+  return (Count<boost::pfr::tuple_element_t<I, T>> && ...);
+}
+// A count or an id, or a struct of a few. Long lists are mostly of these.
+template <class T>
+concept Small = Count<T> || (std::is_class_v<T> && std::is_aggregate_v<T> && std::is_trivially_copyable_v<T> &&
+                             !std::is_empty_v<T> && !Wrapper<T> && !byte_array<T> && sizeof(T) <= 32 &&
+                             has_only_counts<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>()));
+
 }  // namespace shape
 
 inline constexpr std::size_t kMostVarintBytes = 10;
@@ -129,24 +141,44 @@ class Writer {
   }
 
  private:
-  // Lists of keys are long, and appending to a string costs more than encoding one.
-  void put_integers(const std::vector<std::int64_t>& values) {
-    std::array<char, 64 * kMostVarintBytes> bytes;
-    char* end = bytes.data();
-    const auto flush = [&] { out_.append(bytes.data(), std::exchange(end, bytes.data()) - bytes.data()); };
-    for (const std::int64_t value : values) {
-      if (end > &bytes[bytes.size() - kMostVarintBytes]) flush();
-      end = put_varint(end, zigzag(value));
+  template <class T>
+  static char* put_small(char* out, const T& value) {
+    if constexpr (std::is_same_v<T, std::int64_t>) {
+      return put_varint(out, zigzag(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      return put_varint(out, value);
+    } else if constexpr (shape::Wrapper<T>) {
+      return put_varint(out, value.value);
+    } else {
+      *out++ = boost::pfr::tuple_size_v<T>;
+      boost::pfr::for_each_field(value, [&out](const auto& field) { out = put_small(out, field); });
+      return out;
     }
-    flush();
+  }
+
+  // Appending to a string costs more than encoding a key or an id.
+  template <class T>
+  void put_list(const std::vector<T>& values) {
+    varint(values.size());
+    if constexpr (shape::Small<T> || std::is_same_v<T, std::int64_t>) {
+      std::array<char, 1024> bytes;
+      char* end = bytes.data();
+      for (const T value : values) {
+        if (end > &bytes[bytes.size() - 2 * sizeof(T) - kMostVarintBytes])
+          out_.append(bytes.data(), std::exchange(end, bytes.data()) - bytes.data());
+        end = put_small(end, value);
+      }
+      out_.append(bytes.data(), end - bytes.data());
+    } else {
+      for (const T& element : values) put(element);
+    }
   }
 
   template <class T>
   void put_composite(const T& value) {
-    if constexpr (std::is_same_v<T, std::vector<std::int64_t>>) {
-      varint(value.size());
-      put_integers(value);
-    } else if constexpr (shape::is<T, std::vector> || shape::Map<T>) {
+    if constexpr (shape::is<T, std::vector>) {
+      put_list(value);
+    } else if constexpr (shape::Map<T>) {
       varint(value.size());
       for (const auto& element : value) put(element);
     } else if constexpr (shape::is<T, std::pair>) {
@@ -280,11 +312,51 @@ class Reader {
     return static_cast<std::size_t>(count);
   }
 
+  // Takes numbers of up to two bytes, without a branch. There are two bytes for each. False for any other encoding.
+  template <class T>
+  static bool get_small(const std::uint8_t*& in, T& value) {
+    if constexpr (std::is_unsigned_v<T>) {
+      const unsigned more = in[0] >> 7;
+      const unsigned high = in[1] & (0 - more);
+      const unsigned number = (in[0] & 0x7fU) | high << 7;
+      in += 1 + more;
+      value = static_cast<T>(number);
+      return high < 0x80 && value == number;
+    } else if constexpr (shape::Wrapper<T>) {
+      return get_small(in, value.value);
+    } else {
+      bool fits = *in++ == boost::pfr::tuple_size_v<T>;
+      boost::pfr::for_each_field(value, [&](auto& field) { fits &= get_small(in, field); });
+      return fits;
+    }
+  }
+
+  // Returns how many it has read.
+  template <class T>
+  std::size_t get_while_small(std::vector<T>& values) {
+    const auto* const begin = reinterpret_cast<const std::uint8_t*>(in_.data());
+    const auto* const end = begin + in_.size();
+    const std::uint8_t* in = begin;
+    std::size_t count = 0;
+    for (T& element : values) {
+      const std::uint8_t* next = in;
+      T value{};
+      if (static_cast<std::size_t>(end - in) <= 2 * sizeof(T) || !get_small(next, value)) break;
+      element = value;
+      in = next;
+      ++count;
+    }
+    in_.remove_prefix(static_cast<std::size_t>(in - begin));
+    return count;
+  }
+
   template <class T>
   void get_composite(T& value) {
     if constexpr (shape::is<T, std::vector>) {
       value.resize(length(sizeof(typename T::value_type)));
-      for (auto& element : value) get(element);
+      std::size_t at = 0;
+      if constexpr (shape::Small<typename T::value_type>) at = get_while_small(value);
+      for (; at < value.size(); ++at) get(value[at]);
     } else if constexpr (shape::Map<T>) {
       value.clear();
       for (std::size_t left = length(sizeof(typename T::value_type)); left > 0 && ok_; --left) {
