@@ -16,11 +16,15 @@ constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
 // second, and the start of a storm and the machines' own swings take up to a quarter.
 constexpr int kCuttingSlowness = 32;
+// A window and a few filters take half of this.
+constexpr std::size_t kMostShortArgumentBytes = 384;
 
 }  // namespace
 
-Admission::Key::Key(FlowId flow_id, Duration time_allowed)
-    : flow(flow_id), deadline_class(static_cast<int>(std::bit_width(static_cast<std::uint64_t>(time_allowed / 1ms)))) {}
+Admission::Key::Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes)
+    : flow(flow_id),
+      deadline_class(static_cast<int>(std::bit_width(static_cast<std::uint64_t>(time_allowed / 1ms)))),
+      has_long_arguments(argument_bytes > kMostShortArgumentBytes) {}
 
 Admission::Admission(Env& env, Fn<void(Number, Verdict)> decided)
     : env_(env),

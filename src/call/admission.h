@@ -23,13 +23,15 @@ class Admission {
  public:
   using Number = std::uint64_t;  // Of a call. They ascend.
 
-  // Calls with very different deadlines have their own lines, so that a patient batch does not shut out a screen.
+  // Calls with very different deadlines have their own lines, so that a patient batch does not shut out a screen. So do
+  // those with long arguments: they mostly list keys, and are served while calls over all rows wait for a cold host.
   struct Key {
-    Key(FlowId flow_id, Duration time_allowed);
+    Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes = 0);
     auto operator<=>(const Key&) const = default;
 
     FlowId flow;
     int deadline_class;
+    bool has_long_arguments;
   };
   enum class Verdict : std::uint8_t { start, wait, refuse };
 

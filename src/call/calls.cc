@@ -86,7 +86,7 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
       then(std::move(outcome));
     };
   }
-  const Admission::Key key(flow, time_left);
+  const Admission::Key key(flow, time_left, request.request.body.size() + request.request.query.size());
   const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
   Arrival arrival{std::move(request), now + time_left, std::move(done), std::move(route)};
   early ? hold(key, std::move(arrival)) : admit(key, std::move(arrival));
