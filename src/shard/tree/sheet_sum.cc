@@ -53,10 +53,6 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
     cover.rest = {window};
     return cover;
   }
-  if (const Family::Axis* axis = family_.axis()) {
-    const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
-    axis_values_ = rows::Predicate(shape, axis->position, axis->filter.compare, axis->filter.values).bounds();
-  }
   std::uint32_t cell_rows = shelf_.sizes.scale;
   for (int width = 1; width < kWidths && 4 * rows < cell_rows; ++width) cell_rows >>= kNarrowerBits;
   const int bits = width_bits_for(moment_, std::max(cell_rows, shelf_.sizes.leaf / 4));
@@ -69,6 +65,15 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
     }
     if (cell.orders.max >= filled.max) break;
   }
+  // Only now, since a string may get its code while a sheet is made.
+  if (const Family::Axis* axis = family_.axis()) {
+    const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
+    const Range values = rows::Predicate(shape, axis->position, axis->filter.compare, axis->filter.values).bounds();
+    for (Piece& piece : cover.pieces) piece.run = piece.sheet->run_of(values);
+  }
+  const auto is_empty = [](const Piece& piece) { return piece.run.size() == 0; };
+  cover.pieces.erase(std::ranges::remove_if(cover.pieces, is_empty).begin(), cover.pieces.end());
+  for (const Piece& piece : cover.pieces) cover.rows += piece.run.size();
   cover.rest.push_back(ahead);
   const auto has_no_rows = [this](Range each) { return !each.overlaps(moment_.orders()); };
   cover.rest.erase(std::ranges::remove_if(cover.rest, has_no_rows).begin(), cover.rest.end());
@@ -94,12 +99,8 @@ bool SheetSum::cover_cell(Cell cell, Cover& cover) {
 }
 
 void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Cover& cover) {
-  const auto add_piece = [&](std::shared_ptr<const Sheet> of, rows::Run run, std::uint64_t its_name) {
-    cover.rows += run.size();
-    if (run.size() > 0) cover.pieces.push_back({std::move(of), run, its_name});
-  };
   const rows::Run run = sheet->run_of(cover.window);
-  if (family_.axis() == nullptr) return add_piece(sheet, run, name);
+  if (family_.axis() == nullptr) return cover.pieces.push_back({sheet, run, name});
 
   const std::uint32_t least = std::bit_floor(kStepsOfTheLeastBlock * shelf_.sizes.step);
   const std::uint32_t all = std::bit_ceil(sheet->rows());
@@ -117,8 +118,7 @@ void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_
     if (auto sorted = block_of(sheet, block, block_name)) {
       read_up_to(begin);
       covered = block.end;
-      const rows::Run passing = sorted->run_of(axis_values_);
-      add_piece(std::move(sorted), passing, block_name);
+      cover.pieces.push_back({std::move(sorted), {}, block_name});
     }
     begin = block.end;
   }

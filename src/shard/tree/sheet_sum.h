@@ -67,7 +67,6 @@ class SheetSum {
   Family& wider_;  // Without the filter of the axis, if there is one.
   const Scope& scope_;
   const Moment& moment_;
-  Range axis_values_;
   std::optional<Cover> cover_;  // The latest.
   bool is_covered_ = false;     // Sheets had all of a window.
   double allowed_rows_;         // What it may yet spend on making things.
