@@ -52,18 +52,6 @@ std::span<const std::uint32_t> FlatTally::locate(const abi::TallyView& tally) {
   return by_entry_;
 }
 
-std::span<const std::uint32_t> FlatTally::locate(std::span<const std::int64_t> keys) {
-  few_ = {};
-  by_entry_.resize(keys.size());
-  keys_.insert(keys, by_entry_);
-  return by_entry_;
-}
-
-void FlatTally::add_located(std::size_t measure, std::span<const std::int64_t> values) {
-  measures_[measure].cells.grow_to(size());
-  measures_[measure].cells.add(by_entry_, values);
-}
-
 std::span<const std::uint32_t> FlatTally::cells_for(Measure& measure, const abi::ColumnView& column) {
   if (!measure.pairs) return by_entry_;
   std::vector<std::int64_t> pairs(column.values.size());

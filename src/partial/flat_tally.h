@@ -34,9 +34,6 @@ class FlatTally {
   std::span<const std::uint32_t> locate(const abi::TallyView& tally);
   void add_located(const abi::TallyView& tally);
   bool subtract_located(const abi::TallyView& tally);
-  // The same for integer keys, and one value for each of them in a dense measure.
-  std::span<const std::uint32_t> locate(std::span<const std::int64_t> keys);
-  void add_located(std::size_t measure, std::span<const std::int64_t> values);
 
   const KeySet& keys() const { return keys_; }
   const FlatColumn& cells(std::size_t measure) const { return measures_[measure].cells; }

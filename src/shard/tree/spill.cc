@@ -79,23 +79,6 @@ Spill::Rows Spill::sift(Rows rows) {
   return {std::span(parted_.keys).first(count), std::span(parted_.values).first(count)};
 }
 
-void Spill::sift(Rows keys, std::vector<std::uint32_t>& kept) {
-  kept.resize(keys.keys.size());
-  const std::int64_t most_gain = spilt_rows_ + kept.size() <= kMostSpiltRows ? sieve_.most_gain : -1;
-  std::uint32_t* out = kept.data();
-  for (std::uint32_t place = 0; place < keys.keys.size(); ++place) {
-    const std::uint64_t bit = Sieve::bit_of(keys.keys[place]);
-    const std::int64_t gain = std::max<std::int64_t>(keys.values[place], 0);
-    const auto is_kept =
-        static_cast<std::int64_t>(sieve_.bits[bit / 64] >> (bit % 64) & 1) | std::int64_t{gain > most_gain};
-    gains_[bit % kBuckets] += gain & (is_kept - 1);
-    *out = place;
-    out += is_kept;
-  }
-  kept.resize(out - kept.data());
-  spilt_rows_ += keys.keys.size() - kept.size();
-}
-
 std::int64_t Spill::bound() const {
   return spilt_rows_ == 0 ? 0 : std::max<std::int64_t>(extremes_of(gains_).highest, 1);
 }

@@ -23,10 +23,6 @@ class Spill {
   // Returns the rows that are kept, which last until the next call.
   Rows sift(Rows rows);
 
-  // The same for the keys of a slice, whose values are what each may have above the slice's floor. Leaves the places of
-  // those that are kept.
-  void sift(Rows keys, std::vector<std::uint32_t>& kept);
-
   // No key has gained more from the other rows. It is 0 only if there were none.
   std::int64_t bound() const;
 

@@ -172,49 +172,16 @@ Result<> Total::add(const Emitted& emitted) {
   return {};
 }
 
-void Total::add_sifted(Tally& tally, const abi::TallyView& listed, std::int64_t floor) {
-  thread_local std::array<std::vector<std::int64_t>, 5> columns;
-  thread_local TallyRows kept;
-  auto& [keys, scores, counts, doubts, gains] = columns;
-  const auto widen = [size = listed.size()](const abi::Ints& ints, std::vector<std::int64_t>& into) {
-    into.resize(size);
-    ints.visit([size, out = into.data()](auto value) {
-      for (std::size_t row = 0; row < size; ++row) out[row] = static_cast<std::int64_t>(value(row));
-    });
-  };
-  widen(listed.keys, keys);
-  widen(listed.columns[0].values, scores);
-  widen(listed.columns[1].values, counts);
-  floor != 0 ? widen(listed.columns[2].values, doubts) : doubts.assign(keys.size(), 0);
-  gains.resize(keys.size());
-  // A key's doubt is at most the floor.
-  for (std::size_t row = 0; row < keys.size(); ++row)
-    gains[row] = std::max<std::int64_t>(scores[row], 0) - (floor - doubts[row]);
-  tally.spill->sift({keys, gains}, kept);
-  for (std::size_t at = 0; at < kept.size(); ++at) {
-    for (auto* column : {&keys, &scores, &counts, &doubts}) (*column)[at] = (*column)[kept[at]];
-  }
-  const std::span<const std::uint32_t> numbers = tally.flat.locate(std::span(keys).first(kept.size()));
-  tally.flat.add_located(0, std::span(scores).first(kept.size()));
-  tally.flat.add_located(1, std::span(counts).first(kept.size()));
-  tally.listed_by.resize(tally.flat.size());
-  for (std::size_t at = 0; at < kept.size(); ++at) tally.listed_by[numbers[at]] += floor - doubts[at];
-}
-
 Result<> Total::add(const Slice& slice) {
   std::vector<abi::TallyView>& views = scratch_views();
   TH_TRY(read_slice(slice, form_, views));
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
     Tally& tally = tallies_[at];
-    const std::int64_t floor = slice.floor(at);
-    if (__builtin_add_overflow(tally.floor, floor, &tally.floor)) return out_of_range();
-    if (tally.spill && views[at].size() <= Emitted::kMostRows && views[at].columns[0].values.width() <= 8) {
-      add_sifted(tally, views[at], floor);
-      continue;
-    }
     const std::span<const std::uint32_t> keys = tally.flat.locate(views[at]);
     tally.flat.add_located(views[at]);
+    const std::int64_t floor = slice.floor(at);
     if (floor == 0) continue;
+    if (__builtin_add_overflow(tally.floor, floor, &tally.floor)) return out_of_range();
     tally.listed_by.resize(tally.flat.size());
     views[at].columns.back().values.visit([&, listed_by = tally.listed_by.data()](auto doubt) {
       for (std::size_t row = 0; row < keys.size(); ++row)
@@ -241,7 +208,7 @@ Result<bool> Total::end_removing() {
   return true;
 }
 
-void Total::begin_spills(Spared spared) {
+void Total::begin_spills() {
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
     Tally& tally = tallies_[at];
     const abi::TallyLayout& layout = form_.tallies[at];
@@ -249,16 +216,15 @@ void Total::begin_spills(Spared spared) {
     TH_PROBE("slices.spilt");
     tally.spill = std::make_unique<Spill>(tally.floor / kFloorOverASpiltGain);
     tally.unspilt.clear();
-    tally.listed_by.resize(tally.flat.size());
     for (std::uint32_t key = 0; key < tally.listed_by.size(); ++key) {
-      if (spared == Spared::exact_keys && tally.listed_by[key] != tally.floor) continue;
+      if (tally.listed_by[key] != tally.floor) continue;
       tally.spill->keep(tally.flat.keys().integer(key));
       tally.unspilt.push_back(key);
     }
   }
 }
 
-// What was spilt is like a slice that lists the spared keys, as absent.
+// The rows that were spilt are like a slice that lists the exact keys, as absent.
 Result<> Total::end_spills() {
   for (Tally& tally : tallies_) {
     const std::unique_ptr<Spill> spill = std::move(tally.spill);

@@ -30,10 +30,9 @@ class Total final : public EmitSink {
   void begin_removing() { removes_ = true; }
   Result<bool> end_removing();
 
-  // Between these two, what is added goes through a Spill for each top that allows it, but for some keys. The second
-  // raises the floors by their bounds.
-  enum class Spared : std::uint8_t { listed_keys, exact_keys };
-  void begin_spills(Spared spared);
+  // Between these two, what is emitted goes through a Spill for each top that allows it. The second raises the floors
+  // by their bounds.
+  void begin_spills();
   Result<> end_spills();
 
   // A key of a local top lies in one partition, so the floors of the others need not add to its doubt. The first says
@@ -69,7 +68,6 @@ class Total final : public EmitSink {
     TallyRows homeless;
   };
 
-  static void add_sifted(Tally& tally, const abi::TallyView& listed, std::int64_t floor);
   void negate_sums(std::span<EmittedValues> measures);
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;

@@ -81,7 +81,6 @@ int expect_true_of(const Slice& slice, const Sales& sales, bool has_spilt_remove
 }
 
 TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
-  using enum Total::Spared;
   int exact = 0;
   int subtractions = 0;
   for (std::uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
@@ -99,9 +98,13 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
         all.insert(all.end(), some.begin(), some.end());
         last = slice_of(form, some,
                         std::array<std::string_view, 1>{random.chance(0.3) ? last.tallies : std::string_view()});
-        if (random.chance(0.4)) total.begin_spills(random.one_of({listed_keys, exact_keys}));
-        ASSERT_TRUE(random.chance(0.2) ? (emit(total, some), true) : total.add(last).has_value());
-        ASSERT_TRUE(total.end_spills());
+        if (random.chance(0.2)) {
+          total.begin_spills();
+          emit(total, some);
+          ASSERT_TRUE(total.end_spills());
+        } else {
+          ASSERT_TRUE(total.add(last));
+        }
       }
       total.end_partition(partition);
     }
@@ -115,7 +118,7 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
       ASSERT_TRUE(next.add(sum));
       const bool spills = random.chance(0.5);
       has_spilt_removed = has_spilt_removed || spills;
-      if (spills) next.begin_spills(exact_keys);
+      if (spills) next.begin_spills();
       const bool removed = remove(next, {all.back()});
       ASSERT_TRUE(next.end_spills());
       if (!removed) break;

@@ -14,8 +14,6 @@ namespace {
 // whole at up to eight times the usual keys, if each of them spares reading this many rows.
 constexpr std::uint64_t kRowsForAWholeKey = 32;
 constexpr std::uint64_t kLongerIfWhole = 8;
-// So few are added in the time that it takes to set up a Spill.
-constexpr std::size_t kMostUnspiltSlices = 3;
 
 }  // namespace
 
@@ -48,26 +46,17 @@ Result<std::uint64_t> Work::run(std::span<const Reading> readings, EmitSink& sin
   return read_rows_ - rows_before;
 }
 
-// No key can be exact that the largest slice leaves out, so the others are spilt beside its keys. Slices lie anywhere
-// in memory, so each is fetched while the one before it is added.
-Result<> Work::add(std::span<const Shared> slices, Total& total) const {
-  constexpr std::size_t kFetchedBytes = 6_KiB;
-  if (slices.empty()) return {};
-  const auto largest = std::ranges::max_element(slices, {}, [](const Shared& kept) { return kept->slice.rows; });
-  TH_TRY(total.add((*largest)->slice));
-  if (slices.size() > kMostUnspiltSlices) total.begin_spills(Total::Spared::listed_keys);
-  for (auto each = slices.begin(); each != slices.end(); ++each) {
-    const std::string_view next = each + 1 != slices.end() ? each[1]->slice.tallies : std::string_view();
-    rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
-    if (each != largest) TH_TRY(total.add((*each)->slice));
-  }
-  return total.end_spills();
-}
-
+// Slices lie anywhere in memory, so each is fetched while the one before it is added.
 Result<bool> Work::add_up(const Terms& terms, Total& total) {
-  TH_TRY(add(terms.slices, total));
+  constexpr std::size_t kFetchedBytes = 6_KiB;
+  for (std::size_t at = 0; at < terms.slices.size(); ++at) {
+    const std::string_view next =
+        at + 1 < terms.slices.size() ? terms.slices[at + 1]->slice.tallies : std::string_view();
+    rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
+    TH_TRY(total.add(terms.slices[at]->slice));
+  }
   if (terms.added.empty() && terms.removed.empty()) return true;
-  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills(Total::Spared::exact_keys);
+  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills();
   const absl::Cleanup forget = [this] { then_removed_ = {}; };
   removing_from_ = &total;
   if (terms.added.empty()) {

@@ -72,7 +72,6 @@ class Work final : RowSource {
 
   Result<bool> next_partition() override;
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
-  Result<> add(std::span<const Shared> slices, Total& total) const;
   Result<> open(const Reading& reading);
 
   Shelf& shelf_;
