@@ -125,6 +125,7 @@ outline that was written before the code.
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
 | [host-profile.md](host-profile.md) | where a host on the stored tree spends its time |
+| [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper |
 | [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |

@@ -1,0 +1,52 @@
+# The edges of windows
+
+The aim was 80 µs of a host's core for each call of `history` on `share`. It was not reached. All figures but those of the last section are from single unchecked runs on a
+machine with a load of 60-160 on 32 cores, where the same build varied by 25% from one minute to the next. So each gain is given as the change in that part's own samples of a
+`perf` profile, in µs for each call of the mix at 4,000 calls/s.
+
+## The budget
+
+| Part | Share of calls | Budget | [Before](host-profile.md) | After |
+|---|---|---|---|---|
+| Windows without a kept sum: class I and the first calls of H | 6-8% | 26 | half the core | 62-95 |
+| Kept windows, with the answer: F, G and H | 53% | 16 | 20, without the answer | 21-24 |
+| Lists of keys: E | 40% | 11 | 22-33 | 16-18 |
+| New thresholds | 1% | 5 | 8 | 8, within the rows above |
+| The loop | | 12 | 32 | 18-20 |
+| The scheduler, the allocator, the log and the background | | 10 | | 15-20 |
+
+A window without a kept sum has eight edges, which hold 35,000-45,000 rows and take three or four columns, and a top has about a hundred slices besides. Its roofline is set by memory:
+about 200 KB of packed columns and 300 KB of slices, none of it in the CPU's cache, which is 50 µs at 10 GB/s. Two dozen reads from the page cache add about 30 µs, and the function with its tally 2 ns a row.
+That makes 170 µs, and the budget allows 450. A summary takes 800-1,000 µs, and a top 1,200-2,300. The profile is flat: no function has over 3% of it.
+
+The prototype with prefix sums takes 10-14 µs because it holds every row unpacked in memory, and knows the function. A host has 30 bytes of memory for each row.
+
+## What helped
+
+| Change | By itself |
+|---|---|
+| The row cache keeps pages on trial in an eighth of itself, once a table is seen to have outgrown it. A restart warms only recent blocks | The row cache went from 900-1,070 MB to 270-300 MB. The edges' columns, 1.8 GB, then fit the page cache. Before, the host was 76% busy at 4,000/s and answered 85-93% on time, since its one thread waited for the disk. Now it answers all |
+| Files stay open | 3.8 µs, all of `openat` |
+| Edges are read by strips of 512 rows, only the frames that they touch are decoded, and a column that is both filtered and read is decoded once | Too little to tell from the noise. It did replace two ways to read part of a page with one |
+| jemalloc keeps larger buffers in its threads' caches, and sweeps them less often | The allocator went from 15.6 µs to 9.3 |
+| Rows are taken out of a sum in place, in the same run of the function that adds the others. A window that has passed no matching row makes no instance | Moving kept windows went from about 20 µs to 13 |
+| In a large table, a cell gets a stack once 16 of 2,048 orders want it, and not 4 | With 4, the stacks of 115 days and their sorted blocks took 590 MB of the 1,280, and about 5 µs to make. Windows of a day cost the same with and without them |
+
+## What did not
+
+| Tried | Result |
+|---|---|
+| Spilling the slices of a top beside the keys of the largest, as its rows are | The same 12 µs, with alternate calls on either path in one profile. The time goes on fetching the slices, and not on the hash table. Removed |
+| Reserving the hash table from the slices' sizes | Nothing measurable. Removed |
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Leaves of 8,192 rows | They would save 22 µs of rows, and add about 11 for twice as many leaves. Slices take 6.4 bytes a row of the disk already, and the whole is at the target of 32 |
+| Bounding a top's edges in place of tallying them | The leaders' own sums must be exact, so the rows still have to be read and put through the function |
+| For each block, a matrix of prefix sums for its leaders at every 1,024 rows | It should halve the cost of these windows, and is the next thing to try. It changes what is made and stored for each block |
+| Mapping the files | A bad sector would become a signal, and a fault costs about what a read of 8 KB does |
+
+Two smaller costs remain. One summary in ten without a kept sum is added up twice, since a subtracted row equals its minimum or maximum, which costs 5 µs. Under a threshold that is often a tie,
+and another slice holds the same value. Looking up contenders and tallying short tops whole cost 11 µs together.
