@@ -101,6 +101,8 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "contest.proved",
     "contest.rivals",
     "contest.shuffle",
+    "contest.sifted_a_shortlist",
+    "contest.sifted_past_a_shortlist",
     "contest.sifted_by_conditions",
     "top_k.ask_for_all",
     "top_k.look_up",

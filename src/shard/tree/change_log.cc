@@ -163,7 +163,7 @@ void ChangeLog::forget(Range orders, std::uint64_t position) {
 }
 
 bool ChangeLog::forgot(Range orders, std::uint64_t since) const {
-  if (last_forgotten_ <= since) return false;
+  if (orders.empty() || last_forgotten_ <= since) return false;
   return std::any_of(std::prev(forgotten_.upper_bound(orders.min)), forgotten_.upper_bound(orders.max),
                      [since](const auto& each) { return each.second > since; });
 }

@@ -34,5 +34,11 @@ TEST(Slices, AFloodOfChangesIsNotCopied) {
   EXPECT_TRUE(log.patch({kRows + 1, 2 * std::int64_t{kRows}}, 0, kRows));
 }
 
+TEST(ChangeLog, NothingIsForgottenOfARangeThatEndsBeforeItBegins) {
+  ChangeLog log(0);
+  for (std::int64_t order = 0; order < 100; order += 10) log.forget({order, order}, 1);
+  EXPECT_TRUE(log.patch({75, 15}, 0, 1));
+}
+
 }  // namespace
 }  // namespace th::slices
