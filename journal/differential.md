@@ -147,3 +147,13 @@ long enough for an idle cache to end. A call that races a write is checked only 
 
 We first suspected tuple keys, ties and the shuffle, since the first difference was a neighbouring key. The second had control characters in a key, which only freed memory explains.
 Strictly, the service was at fault. But a rule with an exception that the compiler does not report is a trap, so we changed the SDK and left the test as it was.
+
+## Fresh seeds while the hosts' read path was rewritten
+
+| Seeds | Answers | CPU, hours | Outcome |
+|---|---|---|---|
+| 20000-20017 | 203,592 | 1.60 | clean |
+| 21000-21016 | 169,453 | 1.45 | 21001: a `503` for as long as a node was away. The winners of a ranking were over `call_bytes`. What a contest spends no longer counts against its shuffle, so that refusal is now the same whoever leads, and final |
+| 22000-22015 | 169,988 | 1.39 | 22002 and 22005: a `504` for ever. In 22002 a worker [spun in the change log](whole-tallies.md#what-went-wrong). 22005 had the same symptom, and did not repeat |
+
+None gave a wrong `200`.

@@ -69,7 +69,7 @@ A warm call has to read each key's cells once. For 130,000 merchants that is abo
 | The contest, on the slices of 0.6.0 | 720 | 717 | 1,611 | 115 |
 | The stored tree, with a moved window's tally amended in place of added up again | 22 | 24 | 29 | 63 |
 
-That is 7 to 20 ms a host, far from the limit. The tally is an encoded partial, so a call copies it twice, checks it three times and passes over it four times. A running tally with its own index and an order by score would remove all of that, and is not built.
+That is 7 to 20 ms a host, far from the limit. The tally is an encoded partial, so a call copies it twice, checks it three times and passes over it four times. A [running tally](whole-tallies.md) has since removed that.
 We did not time the tree without amending.
 
 | Smaller change | By itself |
