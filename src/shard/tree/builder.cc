@@ -53,7 +53,6 @@ void Builder::build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, T
     widen(*chore, window, pace);
     if (fills_gaps) crew.common = crew.common | window;
   }
-  if (pace == Pace::urgent) shelf_->urgent_crews += static_cast<std::uint32_t>(idle.size());
   for (const Name& name : idle) start_turn(name);
 }
 
@@ -63,6 +62,11 @@ void Builder::widen(Chore& chore, Range window, Pace pace) {
   wider.window = wider.window | window;
   if (pace == Pace::urgent) wider.family->note_chore(0, window);
   chore.errand = std::make_shared<const Errand>(std::move(wider));
+}
+
+void Builder::note_pressing(Crew& crew, bool is_pressing) {
+  if (std::exchange(crew.is_pressing, is_pressing) != is_pressing)
+    is_pressing ? ++shelf_->urgent_crews : --shelf_->urgent_crews;
 }
 
 void Builder::start_turn(const Name& name) {
@@ -77,6 +81,8 @@ void Builder::start_turn(const Name& name) {
   const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
   const auto riders = std::ranges::count_if(errands, [](const auto& errand) { return rides_along(*errand); });
   const auto weight = static_cast<unsigned>(std::clamp<std::ptrdiff_t>(riders / kRidersForAQueue, 1, kMostWeight));
+  const bool is_dear = std::ranges::none_of(errands, [](const auto& errand) { return errand->family->repeats(); });
+  note_pressing(crew, !is_dear && std::get<Pace>(name) == Pace::urgent);
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
                progress = std::move(progress),
                first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
@@ -85,7 +91,7 @@ void Builder::start_turn(const Name& name) {
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
                           worked = shelf->env.loop.now() - began] { end_turn(name, errands, progress, worked); });
   };
-  scheduler_.submit(flow, {}, Scheduler::Place::front, std::move(turn), weight);
+  scheduler_.submit(flow, {}, is_dear ? Scheduler::Place::dear : Scheduler::Place::front, std::move(turn), weight);
 }
 
 void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
@@ -107,8 +113,8 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
     return true;
   });
   if (crew.chores.empty()) {
+    note_pressing(crew, false);
     crews_.erase(name);
-    if (std::get<Pace>(name) == Pace::urgent) --shelf_->urgent_crews;
   } else if (std::get<Pace>(name) == Pace::gentle) {
     shelf_->env.loop.start_timer(kGentleRestsForATurn * worked, [this, name] { start_turn(name); });
   } else {

@@ -10,7 +10,8 @@ inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 
 // Makes the slices of long windows in short turns. What one principal wants of one table in one partition is a *crew*,
 // which has one turn at a time among that principal's tasks. So a principal's building slows others no more than its
-// calls could. Loop thread only.
+// calls could. While none of its questions repeats, its turns are dear tasks, like the scans that they replace. Loop
+// thread only.
 class Builder {
  public:
   // Gentle work leaves three quarters of a core to calls.
@@ -45,11 +46,13 @@ class Builder {
     Moment::Member member;  // The latest that was wished for.
     std::vector<Chore> chores;
     std::uint64_t turns = 0;
-    Range common;  // All that repeated questions have waited for. Each such family is made for all of it.
+    bool is_pressing = false;  // It counts among Shelf::urgent_crews.
+    Range common;              // All that repeated questions have waited for. Each such family is made for all of it.
   };
   using Name = std::tuple<PrincipalId, TableId, PartitionId, Pace>;
 
   static void widen(Chore& chore, Range window, Pace pace);
+  void note_pressing(Crew& crew, bool is_pressing);
   void start_turn(const Name& name);
   void end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
                 std::span<const Progress> progress, Duration worked);
