@@ -29,6 +29,7 @@ outline that was written before the code.
 | [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands |
 | [rosters.md](rosters.md) | short windows with any threshold, from flat running totals |
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole |
+| [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |
 | [reference-tables.md](reference-tables.md) | grouping by a column of another table |

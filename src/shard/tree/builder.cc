@@ -100,7 +100,8 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
   Crew& crew = crews_.at(name);
   for (std::size_t at = 0; at < errands.size(); ++at) {
     Chore& chore = crew.chores[at];
-    if (progress[at].made_slices > chore.progress.made_slices) made_(std::get<PartitionId>(name));
+    if (progress[at].made_blocks > chore.progress.made_blocks && chore.errand->family->repeats())
+      made_(std::get<PartitionId>(name));
     chore.progress = progress[at];
     if (chore.errand->window.min < errands[at]->window.min && progress[at].state == Progress::State::done) {
       chore.progress.state = Progress::State::going;

@@ -22,7 +22,7 @@ class Builder {
     Moment::Member member;
   };
 
-  // `made` hears of each turn that has made some slice.
+  // `made` hears of each turn that has made a block's slices for a family that repeats.
   Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Fn<void(PartitionId)> made);
 
   // Calls `done` later, once the slices are made or cannot be. After `wanted_until` it may drop it instead, and then

@@ -87,6 +87,7 @@ void make_block(std::deque<Walk>& walks, Walk& leader) {
   const std::vector<Commission> commissions = TreeSum::make_block(block, trees);
   for (std::size_t at = 0; at < lacking.size(); ++at) {
     ++lacking[at]->progress.made_slices;
+    ++lacking[at]->progress.made_blocks;
     if (!commissions[at].made) lacking[at]->progress.state = failed;
   }
 }

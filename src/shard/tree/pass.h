@@ -20,7 +20,8 @@ struct Progress {
   State state = State::starting;
   std::int64_t reached = INT64_MAX;  // No slice of later orders is missing.
   std::size_t made_slices = 0;
-  std::size_t looked_at = 0;  // The last parts of the outline, which were found complete.
+  std::size_t made_blocks = 0;  // Among those.
+  std::size_t looked_at = 0;    // The last parts of the outline, which were found complete.
 };
 
 enum class First : std::uint8_t { oldest, newest };

@@ -130,14 +130,12 @@ std::vector<StoredSlice> SliceFiles::read_record(const Name& name, const Record&
   return {};
 }
 
-bool SliceFiles::has(const Family& family, PartitionId partition, const Outline::Part& block) const {
+SliceFiles::Stored SliceFiles::stored(const Family& family, PartitionId partition, const Outline::Part& block) const {
   const auto written = find({partition, family.digest()});
-  return written && written->records.contains(block.name);
-}
-
-bool SliceFiles::lacks(const Family& family, PartitionId partition, const Outline::Part& block) const {
-  const auto written = find({partition, family.digest()});
-  return written && !written->records.empty() && !written->records.contains(block.name);
+  if (!written || written->records.empty()) return Stored::no_block;
+  const auto record = written->records.find(block.name);
+  if (record == written->records.end()) return Stored::not_this;
+  return record->second.leaves != 0 ? Stored::with_leaves : Stored::without_leaves;
 }
 
 bool SliceFiles::load(const Family& family, PartitionId partition, const Outline::Part& block,

@@ -28,10 +28,12 @@ class SliceFiles {
 
   // Gives the store what the family's crown has of this outline, and the store lacks.
   void load(const Family& family, PartitionId partition, const Outline& outline);
-  // Whether there is a record of the block.
-  bool has(const Family& family, PartitionId partition, const Outline::Part& block) const;
-  // Whether there is none, though other blocks have theirs.
-  bool lacks(const Family& family, PartitionId partition, const Outline::Part& block) const;
+  enum class Stored : std::uint8_t { no_block, not_this, without_leaves, with_leaves };
+  // What the family's file of records has of the block.
+  Stored stored(const Family& family, PartitionId partition, const Outline::Part& block) const;
+  bool has(const Family& family, PartitionId partition, const Outline::Part& block) const {
+    return stored(family, partition, block) >= Stored::without_leaves;
+  }
   // Gives the store the block's slice from there, and with the number of a leaf that it has, all leaves too. Returns
   // whether it could.
   bool load(const Family& family, PartitionId partition, const Outline::Part& block, std::optional<std::uint32_t> leaf);

@@ -46,8 +46,11 @@ bool TreeSum::needs_all_rows(const Part& part) const {
 
 bool TreeSum::is_incomplete(const Part& part) const {
   if (outline_->leaf_rows(part) == 0) return false;
+  using enum SliceFiles::Stored;
+  const SliceFiles::Stored stored = shelf_.files.stored(family_, partition_, part);
+  if (stored == with_leaves) return false;
   const Shared kept = shelf_.store.find(key_of(part), SliceStore::Use::in_passing);
-  return kept ? !kept->has_leaves && family_.wants_leaves() : shelf_.files.lacks(family_, partition_, part);
+  return kept ? !kept->has_leaves && family_.wants_leaves() : stored == not_this;
 }
 
 bool TreeSum::load() {
