@@ -18,12 +18,14 @@ constexpr std::ptrdiff_t kMostWeight = 6;
 // more than this is losing them to eviction.
 constexpr std::size_t kMostSlicesForABlock = 3;
 
+bool repeats(const std::shared_ptr<const Errand>& errand) { return errand->family->repeats(); }
+
 // A family that joins a block's pass costs a tenth of what its own pass would cost later.
 bool rides_along(const Errand& errand) { return errand.family->wants_leaves() && errand.wanted.partial().empty(); }
 
 }  // namespace
 
-Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Fn<void(PartitionId)> made)
+Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
       made_(std::move(made)),
@@ -81,15 +83,18 @@ void Builder::start_turn(const Name& name) {
   const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
   const auto riders = std::ranges::count_if(errands, [](const auto& errand) { return rides_along(*errand); });
   const auto weight = static_cast<unsigned>(std::clamp<std::ptrdiff_t>(riders / kRidersForAQueue, 1, kMostWeight));
-  const bool is_dear = std::ranges::none_of(errands, [](const auto& errand) { return errand->family->repeats(); });
+  const bool is_dear = std::ranges::none_of(errands, repeats);
   note_pressing(crew, !is_dear && std::get<Pace>(name) == Pace::urgent);
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
                progress = std::move(progress),
                first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
     const Instant began = shelf->env.loop.now();
-    make_pass(*shelf, member, errands, progress, first);
+    auto made = make_pass(*shelf, member, errands, progress, first);
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
-                          worked = shelf->env.loop.now() - began] { end_turn(name, errands, progress, worked); });
+                          made = std::move(made), worked = shelf->env.loop.now() - began] {
+      if (!made.empty() && std::ranges::any_of(errands, repeats)) made_(std::get<PartitionId>(name), made);
+      end_turn(name, errands, progress, worked);
+    });
   };
   scheduler_.submit(flow, {}, is_dear ? Scheduler::Place::dear : Scheduler::Place::front, std::move(turn), weight);
 }
@@ -100,8 +105,6 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
   Crew& crew = crews_.at(name);
   for (std::size_t at = 0; at < errands.size(); ++at) {
     Chore& chore = crew.chores[at];
-    if (progress[at].made_blocks > chore.progress.made_blocks && chore.errand->family->repeats())
-      made_(std::get<PartitionId>(name));
     chore.progress = progress[at];
     if (chore.errand->window.min < errands[at]->window.min && progress[at].state == Progress::State::done) {
       chore.progress.state = Progress::State::going;

@@ -22,8 +22,9 @@ class Builder {
     Moment::Member member;
   };
 
-  // `made` hears of each turn that has made a block's slices for a family that repeats.
-  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Fn<void(PartitionId)> made);
+  // Hears the names of the blocks whose slices a turn has made, if some of its families repeat.
+  using Made = Fn<void(PartitionId, std::span<const std::uint64_t>)>;
+  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made);
 
   // Calls `done` later, once the slices are made or cannot be. After `wanted_until` it may drop it instead, and then
   // goes on only for a family that repeats.
@@ -60,7 +61,7 @@ class Builder {
 
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;
-  Fn<void(PartitionId)> made_;
+  Made made_;
   std::map<Name, Crew> crews_;  // Each has a turn under way, or rests after one.
   prometheus::Counter& worked_s_;
 };

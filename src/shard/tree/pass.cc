@@ -87,18 +87,19 @@ void make_block(std::deque<Walk>& walks, Walk& leader) {
   const std::vector<Commission> commissions = TreeSum::make_block(block, trees);
   for (std::size_t at = 0; at < lacking.size(); ++at) {
     ++lacking[at]->progress.made_slices;
-    ++lacking[at]->progress.made_blocks;
     if (!commissions[at].made) lacking[at]->progress.state = failed;
   }
 }
 
 }  // namespace
 
-void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
-               std::span<Progress> progress, First first) {
+std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
+                                     std::span<const std::shared_ptr<const Errand>> errands,
+                                     std::span<Progress> progress, First first) {
   const Loop& loop = shelf.env.loop;
   std::deque<Walk> walks;
   for (std::size_t at = 0; at < errands.size(); ++at) walks.emplace_back(shelf, member, *errands[at], progress[at]);
+  std::vector<std::uint64_t> made;
   const Instant end = loop.now() + kTurn;
   for (double rows = 0; rows == 0 || (rows < shelf.sizes.turn && loop.now() < end);) {
     Walk* leader = nullptr;
@@ -109,11 +110,13 @@ void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::
       const auto newer = leader != nullptr ? walk.next->orders.max <=> leader->next->orders.max : 0 <=> 0;
       if (leader == nullptr || (first == First::newest ? newer > 0 : newer < 0)) leader = &walk;
     }
-    if (leader == nullptr) return;
+    if (leader == nullptr) break;
+    made.push_back(leader->next->name);
     make_block(walks, *leader);
     shelf.passes.Increment();
     rows += static_cast<double>(leader->next->rows);
   }
+  return made;
 }
 
 }  // namespace th::slices

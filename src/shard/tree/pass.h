@@ -20,16 +20,16 @@ struct Progress {
   State state = State::starting;
   std::int64_t reached = INT64_MAX;  // No slice of later orders is missing.
   std::size_t made_slices = 0;
-  std::size_t made_blocks = 0;  // Among those.
-  std::size_t looked_at = 0;    // The last parts of the outline, which were found complete.
+  std::size_t looked_at = 0;  // The last parts of the outline, which were found complete.
 };
 
 enum class First : std::uint8_t { oldest, newest };
 
 // One turn of the Builder in one partition, on a worker. Each errand goes from its newest block to its oldest. The turn
 // takes the `first` of their next blocks, and makes its slices for all the errands that lack them. If it is short, it
-// goes on.
-void make_pass(Shelf& shelf, const Moment::Member& member, std::span<const std::shared_ptr<const Errand>> errands,
-               std::span<Progress> progress, First first);
+// goes on. Returns the names of those blocks.
+std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
+                                     std::span<const std::shared_ptr<const Errand>> errands,
+                                     std::span<Progress> progress, First first);
 
 }  // namespace th::slices

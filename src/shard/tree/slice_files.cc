@@ -1,5 +1,7 @@
 #include "shard/tree/slice_files.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/check.h"
 #include "base/metrics.h"
 #include "replica/groups.h"
@@ -52,10 +54,11 @@ void SliceFiles::Written::note_crown(const Crown& crown, std::uint64_t size_byte
 
 // Nothing tells what a damaged crown holds, or what lies between the records.
 bool SliceFiles::Written::has_only(const Outline& outline) const {
-  std::set<std::pair<std::uint64_t, std::uint64_t>> now;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> now(outline.parts().size());
   for (const Outline::Part& part : outline.parts()) now.emplace(part.name, part.stamp);
   std::uint64_t fresh_bytes = 0;
-  for (const auto& [name, record] : records) fresh_bytes += now.contains({name, record.stamp}) ? record.size_bytes : 0;
+  for (const auto& [name, record] : records)
+    fresh_bytes += now.contains(std::pair(name, record.stamp)) ? record.size_bytes : 0;
   return is_checked && fresh_bytes == records_bytes && is_sound &&
          std::ranges::all_of(parts, [&](const auto& part) { return now.contains(part); });
 }
@@ -160,7 +163,7 @@ bool SliceFiles::load(const Family& family, PartitionId partition, const Outline
   return true;
 }
 
-void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, Saving saving, std::uint64_t era) {
+void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, const NewBlocks& only, std::uint64_t era) {
   const std::lock_guard lock(changing_);
   if (era != era_) return;
   if (!trees.empty() && env_.disk.free_bytes().value_or(0) < rows::least_free_for_derived(env_.limits)) trees = {};
@@ -170,7 +173,7 @@ void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, Saving
     std::uint64_t& taken = taken_bytes[tree.family->input().table];
     if (taken > tree.table_bytes + kLeastRoomBytes) continue;
     const Name name(partition, tree.family->digest());
-    Result<Written> written = save(name, tree, saving);
+    Result<Written> written = save(name, tree, only);
     if (!written) {
       note(name, nullptr);
       swept_.erase(partition);
@@ -180,21 +183,21 @@ void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, Saving
     taken += written->crown_bytes + written->records_bytes;
     note(name, std::make_shared<const Written>(*std::move(written)));
   }
-  if (saving == Saving::all) remove_others(partition, wanted);
+  if (!only) remove_others(partition, wanted);
 }
 
-Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree, Saving saving) {
+Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree, const NewBlocks& only) {
   if (!find(name)) note(name, std::make_shared<const Written>(read_crown(name, tree.family->form()).second));
   Written written = *find(name);
-  if (saving == Saving::new_records) {
-    TH_TRY(write_records(name, tree, written));
+  if (only) {
+    TH_TRY(write_records(name, tree, only, written));
     return written;
   }
   const Instant now = env_.loop.now();
   if (written.has_only(*tree.outline)) written.at = now;
   const bool is_stale = now > written.at + std::min(kLongestStale, env_.limits.scrub_interval / 2);
   if (is_stale) drop_from_first_stale(name, tree, written);
-  TH_TRY(write_records(name, tree, written));
+  TH_TRY(write_records(name, tree, only, written));
   if (is_stale && written.records_bytes == 0) TH_TRY(env_.disk.remove(path_of(name, kRecords)));
   if (is_stale && written.records_bytes != 0)
     TH_TRY(TH_TRY(env_.disk.open(path_of(name, kRecords), FileSystem::Mode::update))->truncate(written.records_bytes));
@@ -265,10 +268,11 @@ std::vector<StoredSlice> SliceFiles::slices_of(const Name& name, const Tree& tre
 }
 
 // Of the blocks that `written` has none of, or none with the leaves that they have gained since.
-Result<> SliceFiles::write_records(const Name& name, const Tree& tree, Written& written) {
+Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const NewBlocks& only, Written& written) {
   Bytes bytes;
   for (const Outline::Part& block : tree.outline->parts()) {
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
+    if (only && !only->contains(block.name)) continue;
     const auto old = written.records.find(block.name);
     if (leaf_rows == 0 || (old != written.records.end() && old->second.leaves != 0)) continue;
     if (old != written.records.end()) {
@@ -307,6 +311,7 @@ Result<> SliceFiles::write_crown(const Name& name, const Tree& tree, Written& wr
           {part.name, part.stamp, part.dead ? std::optional(*part.dead) : std::nullopt, kept->slice});
   }
   for (const auto& [block, record] : written.records) crown.records.push_back(record);
+  std::ranges::sort(crown.records, {}, &Record::offset);
   const bool is_empty = crown.slices.empty() && crown.records.empty();
   const Bytes file = is_empty ? Bytes() : TH_TRY(file_of(crown, name.second, tree.family->form()));
   written.note_crown(crown, file.size());

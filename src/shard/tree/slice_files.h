@@ -40,10 +40,11 @@ class SliceFiles {
 
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }
-  enum class Saving : std::uint8_t { new_records, all };
-  // Writes the files of these trees that have fallen behind, until they take as much room as their table. Saving all
-  // also removes the partition's others. It does nothing if the era in which the trees were taken has passed.
-  void save(PartitionId partition, std::span<const Tree> trees, Saving saving, std::uint64_t era);
+  using NewBlocks = std::optional<std::set<std::uint64_t>>;
+  // Writes the files of these trees that have fallen behind, until they take as much room as their table, and removes
+  // the partition's others. Or it `only` appends the records of the blocks with those names. It does nothing if the era
+  // in which the trees were taken has passed.
+  void save(PartitionId partition, std::span<const Tree> trees, const NewBlocks& only, std::uint64_t era);
   // The node holds only these partitions, which ascend. The others' folders have gone.
   void keep_track_of(std::span<const PartitionId> partitions);
   // Durably.
@@ -58,7 +59,7 @@ class SliceFiles {
     std::uint64_t crown_bytes = 0;
     std::uint64_t records_bytes = 0;
     std::vector<std::pair<std::uint64_t, std::uint64_t>> parts;  // The names and stamps in the crown, ascending.
-    std::map<std::uint64_t, Record> records;                     // By name.
+    absl::flat_hash_map<std::uint64_t, Record> records;          // By name.
     std::uint64_t unlisted_rows = 0;                             // Of the records that the crown does not know.
     bool is_sound = true;                                        // The crown.
     bool is_checked = false;                                     // The records are known to have their checksums.
@@ -72,9 +73,9 @@ class SliceFiles {
   std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
   std::vector<StoredSlice> read_record(const Name& name, const Record& record, const Form& form);
   void drop_from_first_stale(const Name& name, const Tree& tree, Written& written);
-  Result<Written> save(const Name& name, const Tree& tree, Saving saving);
+  Result<Written> save(const Name& name, const Tree& tree, const NewBlocks& only);
   std::vector<StoredSlice> slices_of(const Name& name, const Tree& tree, const Outline::Part& block);
-  Result<> write_records(const Name& name, const Tree& tree, Written& written);
+  Result<> write_records(const Name& name, const Tree& tree, const NewBlocks& only, Written& written);
   Result<> write_crown(const Name& name, const Tree& tree, Written& written);
   Shared current(const Name& name, const Tree& tree, const Outline::Part& part);
   void remove_others(PartitionId partition, const std::set<Name>& wanted);

@@ -178,8 +178,9 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
   scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, std::move(adopt));
 }
 
-void Slicer::save(PartitionId partition, Task done, SliceFiles::Saving saving) {
-  auto write = [shelf = shelf_, partition, version = versions_(partition), saving, era = shelf_->files.era()] {
+void Slicer::save(PartitionId partition, Task done, SliceFiles::NewBlocks only) {
+  auto write = [shelf = shelf_, partition, version = versions_(partition), only = std::move(only),
+                era = shelf_->files.era()] {
     std::vector<SliceFiles::Tree> trees;
     for (auto& [family, recipe] : shelf->families.standing(shelf->env.loop.now())) {
       const rows::TableVersion* table = member_of(partition, version, family->input().table).table;
@@ -187,16 +188,21 @@ void Slicer::save(PartitionId partition, Task done, SliceFiles::Saving saving) {
       trees.push_back(
           {std::move(family), shelf->outlines.of(partition, table->layout, shelf->sizes), table->layout->size_bytes});
     }
-    shelf->files.save(partition, trees, saving, era);
+    shelf->files.save(partition, trees, only, era);
   };
   offload(env_, Pool::storage, std::move(write), std::move(done));
 }
 
-// The keeper's next round saves any that are made meanwhile, if no others follow.
-void Slicer::save_records_soon(PartitionId partition) {
-  if (!unsaved_.insert(partition).second) return;
+void Slicer::save_records_soon(PartitionId partition, std::span<const std::uint64_t> blocks) {
+  const auto [unsaved, is_new] = unsaved_.try_emplace(partition);
+  unsaved->second.insert(blocks.begin(), blocks.end());
+  if (!is_new) return;
   env_.loop.start_timer(kSaveRecordsAfter, [this, partition] {
-    save(partition, [this, partition] { unsaved_.erase(partition); }, SliceFiles::Saving::new_records);
+    auto saved = [this, partition] {
+      const std::set<std::uint64_t> later = unsaved_.extract(partition).mapped();
+      if (!later.empty()) save_records_soon(partition, std::vector(later.begin(), later.end()));
+    };
+    save(partition, std::move(saved), std::exchange(unsaved_.at(partition), {}));
   });
 }
 

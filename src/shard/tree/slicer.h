@@ -36,7 +36,7 @@ class Slicer {
   // Makes the recipes' families standing ones, and makes or loads their slices of these partitions.
   void build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done);
   // Brings the partition's files up to the slices that the standing families have in memory.
-  void save(PartitionId partition, Task done, SliceFiles::Saving saving = SliceFiles::Saving::all);
+  void save(PartitionId partition, Task done, SliceFiles::NewBlocks only = {});
   // No family is standing any more, until further orders make it so.
   void end_standing();
   const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
@@ -54,7 +54,7 @@ class Slicer {
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);
-  void save_records_soon(PartitionId partition);
+  void save_records_soon(PartitionId partition, std::span<const std::uint64_t> blocks);
   void start_tending();
   void tend();
 
@@ -64,7 +64,7 @@ class Slicer {
   std::function<void(Setup, Done)> run_plainly_;
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
-  std::set<PartitionId> unsaved_;  // Their new records are about to be saved.
+  std::map<PartitionId, std::set<std::uint64_t>> unsaved_;  // By name. Each partition has a save coming or under way.
   Timer tender_;
   bool tending_ = false;
   std::uint64_t purges_ = 0;  // Calls of end_standing().

@@ -487,7 +487,7 @@ TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
   slice_by(host, 4);
   host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
   for (int i = 0; i < kSpan; ++i) host.insert(0);
-  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler(), [](PartitionId) {});
+  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler(), [](auto&&...) {});
   Families families{Sizes(host.world().limits())};
   const auto version = host.versions()[0];
   const Moment::Member member{PartitionId(0), version, version->find(kTable)};
