@@ -100,6 +100,15 @@ From `bench/archiving`, into a folder, without encryption. Three nodes and the d
 | `day` in 1,200 partitions of one replica | A base of 1,880 MiB in 16 s. A restore of 110.7 M rows, with 30 s of logs, in 19 s |
 | Its second base, after 0.57% more rows | 52.5 MiB, or 2.8% of the first |
 
+A later run had `day` in 1,200 partitions of one replica on three nodes, with 2,000 calls/s of class B as above. Other work shared its nine cores, and swamped them from the second base on.
+
+| Run | Result |
+|---|---|
+| Three pairs of 15 s | A median lag of 0.6-0.7 s, and at most 1.2 s. 2.23-2.32 cores with the archive and 2.07-2.49 without. All calls on time, so this bounds the cost at that rate, and is no measure of goodput |
+| One run while swamped, with 4% of the calls on time | A lag of at most 3.9 s |
+| A second base after 0.29% more rows | 94 MiB of rows beside the first one's 1,932, and 64 MiB of results beside 93 |
+| A restore of 112.3 M rows | 110 s, with 8 s of the command's CPU |
+
 The guess was that a second base is small because blocks are shared. It overlooked the results, which each base dumped anew: after 20 s at 2,000 calls/s, 137 MiB for some 17 MiB of new ones.
 Dumps are now cut where the hash of a result's key says, about once a mebibyte, and the archive names their files by content. The same run then stored 92 MiB. That is still far above 17, as each of the 24 groups had only 5 MiB,
 and its first and last files always change. The records of idempotency keys are in the order of their hashes, so every base stored all of them again: 150 GB after 30 days at 2,000 calls/s.

@@ -24,3 +24,14 @@ The rows took a tenth of the thought. A partition also remembers things by ids t
 | What a partition has taken of a file or a feed beyond the record | It holds for that partition's rows alone | Refused. A planned change stops its writers anyway, and after a disaster the same count still works. Keeping the old notes by old partition would put a second layout into every write for a day |
 
 A first guess was that a claim could be told from a share's outcome by decoding it. An outcome of ten small counts is also a valid string of ten bytes, which may decode as a note. No write has both replaced and skipped rows, which settles it.
+
+## Measured
+
+`bench/archiving --also-into 2400` restored an archive of `day`, with 112.3 M rows in 1,200 partitions and 2.0 GiB, into three nodes with one replica. Other work swamped the nine cores, so only the comparison counts. Each ran once.
+
+| Into | Time, s | The command's CPU, s |
+|---|---|---|
+| 1,200 partitions, block by block | 110 | 8 |
+| 2,400, row by row | 142 | 37 |
+
+At 0.33 µs of the command's CPU a row, 40 billion rows would take its four threads an hour, and a terabyte of `TMPDIR`. That was not run. The next step would be to let several machines each take a range of the new partitions.
