@@ -138,8 +138,9 @@ def test_a_half_restored_cluster_answers_nothing_and_a_second_run_finishes_it(st
     cluster.cli("backup", tmp_path / "other")
     steps = []
 
-    def until_inside_a_block(_, path, body):
-        steps.append((path, body))
+    def until_inside_a_block(method, path, body):
+        if method != "GET":
+            steps.append((path, body))
         return "step=1" not in path
 
     def assert_closed():

@@ -70,7 +70,7 @@ def test_a_client_tries_a_large_body_twice_at_an_overloaded_node(tmp_path: Path,
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             if self.path.endswith("/sources"):
-                self.answer(200, {"encoded": "AA=="})  # No records.
+                self.answer(200, {"encoded": "AQA="})  # Only the mark of a table that has no files to adopt.
                 return
             tries.append(self.connection.getsockname()[1])
             refusal = {"status": 503, "code": "unavailable", "reason": "overloaded", "detail": "", "retryable": True}

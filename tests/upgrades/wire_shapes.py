@@ -1,7 +1,7 @@
 """Lists what a program decodes, from the symbols that the codec and the bus leave in it.
 
-`python tests/upgrades/wire_shapes.py LEVEL` records the list of build/bin/tallyhost as that of a new level. To record
-a level again that no release has yet, delete its file first.
+`python tests/upgrades/wire_shapes.py LEVEL` records the list of the programs in build/ as that of a new level. To
+record a level again that no release has yet, delete its file first.
 """
 
 import re
@@ -67,6 +67,10 @@ def of_program(program: Path) -> set[Encoding]:
     return found
 
 
+def of_build(folder: Path) -> set[Encoding]:
+    return of_program(folder / "bin" / "tallyhost") | of_program(folder / "bin" / "tallyhost-follow")
+
+
 def spell(encodings: set[Encoding]) -> str:
     return "".join(f"{name} = {', '.join(fields)}\n" for name, fields in sorted(encodings))
 
@@ -90,6 +94,6 @@ def broken(before: set[Encoding], after: set[Encoding], level: int) -> set[Encod
 if __name__ == "__main__":
     if len(sys.argv) != 2:
         sys.exit(__doc__)
-    listed = spell(of_program(Path(__file__).parents[2] / "build" / "bin" / "tallyhost"))
+    listed = spell(of_build(Path(__file__).parents[2] / "build"))
     with (RECORDS / f"{int(sys.argv[1])}.txt").open("x") as record:
         record.write(listed)
