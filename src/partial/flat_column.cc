@@ -78,10 +78,36 @@ void FlatColumn::add(std::uint32_t cell, std::span<const std::int64_t> values) {
   add_each([cell](std::size_t /*i*/) { return cell; }, values);
 }
 
+// Few values beat their group's best, so the others store nothing, and none waits for the one before it.
+template <class Beats>
+void FlatColumn::add_records(const Groups& groups, std::span<const std::int64_t> values) {
+  constexpr std::int64_t kWorst = Beats()(0, 1) ? INT64_MAX : INT64_MIN;
+  const auto [of, base, cells] = groups;
+  std::array<std::int64_t, kMostGroups> best;  // NOLINT(*-member-init): written before it is read
+  for (std::size_t group = 0; group < cells.size(); ++group)
+    best[group] = cells[group] < lows_.size() ? lows_[cells[group]] : kWorst;
+#pragma GCC unroll kLanes
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const auto group = static_cast<std::size_t>(of[i] - base);
+    if (Beats()(values[i], best[group])) [[unlikely]] {
+      // Two groups may share a cell.
+      best[group] = lows_[cells[group]] = std::min(lows_[cells[group]], values[i], Beats());
+      has_value_[cells[group]] = Flag::yes;
+    }
+  }
+  // The worst value beats nothing, but is a value too.
+  for (std::size_t group = 0; group < cells.size(); ++group) {
+    if (cells[group] >= lows_.size() || has_value_[cells[group]] == Flag::yes) continue;
+    if (std::ranges::count(of, static_cast<std::int64_t>(group) + base) > 0) has_value_[cells[group]] = Flag::yes;
+  }
+}
+
 void FlatColumn::add(const Groups& groups, std::span<const std::int64_t> values) {
   const auto [of, base, cells] = groups;
   TH_CHECK(of.size() == values.size() && cells.size() <= kMostGroups);
-  if (merge_ != abi::Merge::sum || !cannot_overflow(values)) {
+  if (merge_ == abi::Merge::min) return add_records<std::less<>>(groups, values);
+  if (merge_ == abi::Merge::max) return add_records<std::greater<>>(groups, values);
+  if (!cannot_overflow(values)) {
     return add_each([groups](std::size_t i) { return groups.cells[groups.of[i] - groups.base]; }, values);
   }
   const auto add_sums = [&](const auto& sums) {

@@ -57,6 +57,8 @@ class FlatColumn {
 
   template <class CellOf>
   void add_each(CellOf cell_of, std::span<const std::int64_t> values);
+  template <class Beats>
+  void add_records(const Groups& groups, std::span<const std::int64_t> values);
   void add_wide(std::size_t cell, Int128 value);
   void carry(std::size_t cell, std::int64_t value);
 

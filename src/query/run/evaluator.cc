@@ -333,7 +333,8 @@ Evaluator<Number>::Evaluator(std::span<const Term> terms, Meter& meter)
 
 template <class Number>
 Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size_t rows, Dictionaries& dictionaries) {
-  if (rows > room_) {
+  const bool has_grown = rows > room_;
+  if (has_grown) {
     room_ = std::bit_ceil(rows);
     const std::size_t computed = terms_.size() - std::ranges::count(terms_, Op::input, &Term::op);
     values_ = std::make_unique_for_overwrite<Number[]>(computed * room_);
@@ -346,14 +347,15 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
       cells_[id] = inputs[term.low.low];
       continue;
     }
-    const std::span<Number> values(&values_[used], rows);
+    const std::span<Number> values(&values_[used], term.args.empty() ? room_ : rows);
     std::uint8_t* const flags = &flags_[std::exchange(used, used + room_)];
+    if (term.args.empty() && term.texts.empty() && !has_grown) continue;
     bool has_flags = false;
     if (term.args.empty()) {
       const Int128 value = term.texts.empty() ? term.low.value() : next_code++;
       has_flags = term.op == Op::null || value != static_cast<Number>(value);
       std::ranges::fill(values, static_cast<Number>(value));
-      if (has_flags) std::fill_n(flags, rows, term.op == Op::null ? kNull : kOverflow);
+      if (has_flags) std::fill_n(flags, room_, term.op == Op::null ? kNull : kOverflow);
     } else {
       has_flags = TH_TRY(Step<Number>(term, terms_, cells_, values, flags, dictionaries.texts(), meter_).run());
     }
