@@ -180,4 +180,4 @@ The ids are those of [the check of 0.3.0](promise-check-0.3.md). One without che
 
 Each directed check ran once its feature had landed, between bae39aa0 and fe07d3dc, and only G1, G2 and S1 ran again at 0d09ed7f. V9 is an upgrade and a restore from b837c4a.
 One more record, at 0c33882f, came after the last fixes. Its 178,272 checks raised three flags: the known refusal after a grown copy, the next load of that file, which was refused too, and the 11 rows that this load did not store.
-One `./dev faults` with eight nodes on four starved cores broke the promise of detours in 20 of 688 checks. Calls timed out at every node in that run, but the cause was not proved. Not tried: Kafka, a follower across a restore, exports to S3, and records with TLS or full disks.
+One `./dev faults` with eight nodes on four starved cores broke the promise of detours in 20 of 688 checks. Calls timed out at every node in that run, and [as many fail there without any cut](failover-at-peak.md#the-fault-runs-detours). Not tried: Kafka, a follower across a restore, exports to S3, and records with TLS or full disks.

@@ -107,9 +107,8 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   ShardHost& host = parts_->shard_host;
-  parts_->cluster.on_warmth([&host](PartitionId partition) {
-    return host.keeper().is_warm(partition) && host.rehearsal().is_warm(partition);
-  });
+  parts_->cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &host.keeper()));
+  parts_->cluster.on_warmth(std::bind_front(&Rehearsal::is_warm, &host.rehearsal()));
   // Rehearsals would make the stored slices piecemeal, so those come first.
   parts_->cluster.on_coming_partitions([&host](std::span<const PartitionId> partitions) {
     return host.keeper().prepare_to_lead(partitions) || host.rehearsal().prepare_to_lead(partitions);

@@ -21,6 +21,7 @@ constexpr unsigned kLagPenalty = 8;
 constexpr unsigned kSlowScore = 30;
 constexpr std::int64_t kTimesTheMedian = 8;
 constexpr std::size_t kNodesPerSlowNode = 10;
+constexpr std::uint32_t kLeastSlackPercent = 10;
 
 std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* field) {
   std::vector<std::int64_t> values;
@@ -91,7 +92,9 @@ void Liveness::judge_lag(const std::vector<Beat>& beats) {
   room -= std::min(room, slow().size());
   for (const Beat& beat : beats) {
     Record& record = records_[beat.member.node];
-    if (beat.lag_us > lag_bar_us || beat.trip_us > trip_bar_us) {
+    // A node that lags for its work would only pass that on, to a replica with colder caches.
+    const bool is_full = beat.slack_percent < kLeastSlackPercent;
+    if (!is_full && (beat.lag_us > lag_bar_us || beat.trip_us > trip_bar_us)) {
       record.lag_score = std::min(record.lag_score + kLagPenalty, kSlowScore);
     } else if (record.lag_score > 0) {
       --record.lag_score;

@@ -18,6 +18,7 @@ class Reclaimer {
   using Preparer = Fn<bool(std::span<const PartitionId>)>;
   void set_preparer(Preparer preparer) { preparer_ = std::move(preparer); }
 
+  bool preparing() const { return preparing_ && willing_; }
   void tick(bool willing);
   // The placement is about to give these nodes these groups. Returns whether this one is still warming up for that.
   bool prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead);

@@ -196,14 +196,19 @@ void Steward::update_willing() {
 void Steward::update_cold() {
   const Catalog& catalog = *context_.catalog;
   const Instant now = context_.env.loop.now();
-  std::erase_if(cold_until_, [this](const auto& each) { return !context_.replicas.machine(each.first); });
+  std::vector<GroupId> settled = context_.replicas.groups();
+  std::erase_if(settled, [&](GroupId group) {
+    return kind_of(group) != GroupKind::partition || group.value >= catalog.placement.size() ||
+           !contains(catalog.placement[group.value], context_.env.self) || catalog.moving.contains(group);
+  });
   cold_ = false;
-  for (const GroupId group : context_.replicas.groups()) {
-    if (!is_warm_ || kind_of(group) != GroupKind::partition || group.value >= catalog.placement.size()) continue;
-    if (!contains(catalog.placement[group.value], context_.env.self) || catalog.moving.contains(group)) continue;
-    Instant& until = cold_until_.try_emplace(group, now + context_.env.limits.slicing_patience).first->second;
-    if (now < until && context_.replicas.status(group)->caught_up && is_warm_(partition_of(group))) until = now;
-    cold_ |= now < until;
+  for (auto& [is_warm, cold_until] : caches_) {
+    std::erase_if(cold_until, [this](const auto& each) { return !context_.replicas.machine(each.first); });
+    for (const GroupId group : settled) {
+      Instant& until = cold_until.try_emplace(group, now + context_.env.limits.slicing_patience).first->second;
+      if (now < until && context_.replicas.status(group)->caught_up && is_warm(partition_of(group))) until = now;
+      cold_ |= now < until;
+    }
   }
   context_.replicas.set_cold(cold_);
 }

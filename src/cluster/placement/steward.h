@@ -21,7 +21,7 @@ class Steward {
 
   bool slow() const;
   // Whether the rows that calls read before a restart are loaded, and it could lead any of its replicas.
-  bool warm() { return !heat_keeper_.rewarm() && !cold_; }
+  bool warm() { return !heat_keeper_.rewarm() && !cold_ && !reclaimer_.preparing(); }
   // Whether it is a voter that has caught up in every group that is placed here, but for those that are moving.
   bool holds_its_groups() const;
   // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new
@@ -32,7 +32,7 @@ class Steward {
   bool leaving() const { return leaving_; }
   void set_warm(bool warm);
   void on_coming_partitions(Reclaimer::Preparer preparer) { reclaimer_.set_preparer(std::move(preparer)); }
-  void on_warmth(Fn<bool(PartitionId)> is_warm) { is_warm_ = std::move(is_warm); }
+  void on_warmth(Fn<bool(PartitionId)> is_warm) { caches_.push_back({std::move(is_warm)}); }
   // Whether some replica here has not been warm since it came, or since the node started. One that a new kind of call
   // leaves cold does not count, as its leader is no warmer.
   bool cold() const { return cold_; }
@@ -67,8 +67,12 @@ class Steward {
   // A node that starts on an empty disk leads nothing while it is copying the groups that it had before.
   enum class Disk : std::uint8_t { empty, rebuilding, whole };
   Disk disk_ = context_.replicas.groups().empty() ? Disk::empty : Disk::whole;
-  Fn<bool(PartitionId)> is_warm_;
-  std::map<GroupId, Instant> cold_until_;  // At the latest.
+  // Each need only have been warm once, as they are seldom all so at one moment.
+  struct Cache {
+    Fn<bool(PartitionId)> is_warm;
+    std::map<GroupId, Instant> cold_until;  // At the latest.
+  };
+  std::vector<Cache> caches_;
   bool cold_ = false;
   bool warm_ = true;
   bool leaving_ = false;

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/metrics.h"
 #include "cluster/placement/succession.h"
+#include "shard/run/find_program.h"
 
 namespace th {
 namespace {
@@ -14,7 +15,7 @@ constexpr std::size_t kMostRequests = 64;
 constexpr std::size_t kMostSampledKeys = 4096;
 
 // The figures are in journal/rehearsal.md.
-// A role is learnt once it has had the orders of this long a time, or this many. The next second then holds few news.
+// A role is learnt once it has had the orders of this long a time, or this many, without falling far behind its leader.
 constexpr Duration kSpanToLearn = 2s;
 constexpr std::size_t kOrdersToLearn = 4096;
 constexpr std::size_t kMostInheritedRoles = 5;  // A host keeps caches for eight sets, and its own must stay.
@@ -119,7 +120,7 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
 }
 
 bool Rehearsal::is_learnt(const Role& role) const {
-  return role.is_quiet || role.span >= kSpanToLearn || role.orders >= kOrdersToLearn ||
+  return role.is_quiet || role.progress.span >= kSpanToLearn || role.progress.orders >= kOrdersToLearn ||
          env_.loop.now() >= role.began + env_.limits.slicing_patience;
 }
 
@@ -174,8 +175,7 @@ void Rehearsal::begin_turn() {
     if (!reply) return end_turn(*role, {});
     role->is_quiet = reply->samples.empty();
     role->next_at = role->is_quiet ? now + kQuietRest : now;
-    role->orders += reply->samples.size();
-    role->span += Duration(reply->span_us);
+    role->progress.span += Duration(reply->span_us);
     std::ranges::reverse(reply->samples);
     run_next(role, std::move(reply->samples), now);
   });
@@ -190,16 +190,17 @@ void Rehearsal::run_next(RolePtr role, std::vector<AskOrders::Sample> samples, I
     if (!setup) continue;
     TH_PROBE("order_rehearsed");
     rehearsed_.Increment();
+    ++role->progress.orders;
     return runner_.run(*std::move(setup), [this, role = std::move(role), samples = std::move(samples), began, allowed,
                                            sent = env_.loop.now()](const OrderRun::Outcome& outcome) mutable {
       // An order's own work leaves out the slices that were made while it waited.
       const Duration took = env_.loop.now() - sent;
       const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
       role->excess = std::clamp(role->excess + cost - allowed, 0us, kMostExcess);
+      if (role->excess == kMostExcess) role->progress = {};
       run_next(std::move(role), std::move(samples), began);
     });
   }
-  role->orders -= samples.size();
   end_turn(*role, env_.loop.now() - began);
 }
 
@@ -209,7 +210,7 @@ std::optional<OrderRun::Setup> Rehearsal::set_up(const Role& role, AskOrders::Sa
                         .deadline = env_.loop.now() + kSampleWithin,
                         .worth_a_worker = kSampleWithin};
   setup.job.flow = slices::kUpkeepFlow;
-  setup.program = artifacts_.find(setup.job.native);
+  setup.program = find_program(artifacts_, setup.job);
   Targets& targets = setup.order.targets;
   if (!targets.keys) targets.partitions = role.partitions;
   const auto versions = std::make_shared<std::vector<std::shared_ptr<const PartitionVersion>>>();

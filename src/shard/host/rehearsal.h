@@ -49,10 +49,12 @@ class Rehearsal {
     std::vector<PartitionId> partitions;
     Instant began;
     std::size_t turns = 0;
-    std::size_t orders = 0;  // That it has run,
-    Duration span{};         // and the time in which leaders got those.
-    Duration excess{};       // By how much they have lately taken longer than they should.
-    bool is_quiet = false;   // The last leader that was asked had none to give.
+    struct Progress {
+      std::size_t orders = 0;  // That it has run,
+      Duration span{};         // and the time in which leaders got those.
+    } progress;
+    Duration excess{};      // By how much they have lately taken longer than they should.
+    bool is_quiet = false;  // The last leader that was asked had none to give.
     Instant next_at;
   };
   using RolePtr = std::shared_ptr<Role>;

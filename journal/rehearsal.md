@@ -1,0 +1,51 @@
+# A new leader that is warm
+
+With slices stored on every replica, a killed host still cost 4,233 of 69,822 calls on `rack` at 2,000 calls/s. The stand-in stayed at a full core for seconds, and so did the host when it came back.
+The method of the figures is that of [failover-at-peak.md](failover-at-peak.md).
+
+A profile of the stand-in's first second had no one cause: 29% in sheets, 13% in making slices, and the rest in rows, edges and merges that a kept sum would have spared. A follower lacks decoded pages, leaves, the keys that a top had to look up,
+whole tallies, sheets and the sums of windows. The last two belong to the exact set of partitions in an order, so a host that gained one partition also lost them for its own.
+
+The floor is the failed host's own work, done elsewhere, and nothing more.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep each cache warm by its own rule, as with slices and heat | Six rules, and a seventh with the next cache. Three of the six were being rewritten |
+| Send the leader's caches | Replicas cut their blocks differently, so most would not fit |
+| Run every order on a follower too | Twice the CPU |
+| **Run a sample of the orders on one follower** | Chosen. It warms whatever the orders use, in proportion to their use |
+| The stand-in merges what it inherits into its own order | One order less, but it would have to rehearse each such union, and its own sums would go unused |
+| **The coordinator keeps it in an order of its own** | Chosen. The host's own caches never notice. The price is an order's fixed cost, which we put at 15% of a core at this rate |
+
+## Who takes over
+
+Rehearsing on both followers would double the cost, so one must be sure to win.
+
+- **The plan** is a function of the catalog. The ring gave a host's four partitions to three peers, and a zone's loss gave some hosts three more and others one. One window in four now lies behind the leader, so four hosts get one each, and after a zone's loss each gets two.
+  A fence round then needs two peers where it needed one. Large clusters use witnesses and no rounds.
+- **The longest log wins,** and all of a host's partitions used to send their entries first to one peer. They now send them to the successor. A host's small writes so go to four peers in place of one. That cost was not measured.
+- **That was not enough.** A successor that is 15 ms late with one sync becomes the spare for 250 ms. In one run a pause then cost 7,388 calls where the next cost 4. We think that the other follower had won, but had no record of it. Such a winner now hands over before it serves.
+  Its first form did so after every election, and never served if the successor could not reach a majority, which an older test showed at once.
+
+## How much
+
+A successor asks the leader for its next 32 orders that turn out cheap there. A dear order owes little to the caches, and a greedy caller's would take all the time.
+
+The first form took a tenth of a core for all four roles. The common orders were then warm within seconds, but on the busiest partition a rare one costs 100 ms and more the first time, and at 30 orders a second those never ran out: 2,535 calls missed after a kill.
+So the pace is a third of a core for as long as orders cost over twice what they cost the leader, and a twentieth after that. That alone changed nothing (3,359), because the store of slices was full and evicted what had been rehearsed.
+Once the store kept its entries on trial, no call missed. So these two gains cannot be told apart from that one.
+
+Before a planned change, a host rehearses the whole set that it will lead, for two seconds' worth of orders or 4,096. By that count alone, hosts that returned with their zone still cost 769 calls in the second in which they took over.
+The count now starts again whenever the rehearsal falls half a second behind twice the leader's work, for `slicing_patience` at most.
+
+## Sets that last for a moment
+
+Partitions change leaders one by one, so for some milliseconds a host leads a set that nobody has rehearsed. A returning host therefore asks for all its partitions together. And once a coordinator has heard of one,
+its calls without keys wait up to 60 ms for the others of that host. Neither was measured apart.
+
+## What it cannot do
+
+The busiest partition of `rack` has a third of all rows and a host of its own, which it keeps 60% busy. Its successor has 45% of its own to do. No warmth helps if the sum passes one core, as it did after the loss of a zone.
+A stand-in could pass its own partitions on to their successors. That was not built, since after a zone's loss all four hosts that are left were nearly full.
