@@ -95,6 +95,27 @@ that its clients would have moved elsewhere, so trust is now lost one call at a 
 
 That explains these spells. It does not show what happened on 300 machines.
 
+## One cold host shut out the lists
+
+On 50 machines, while one host made its slices, the gateways refused 95% of all calls. Lists of keys would have been served, but they share a route with calls over all rows, whose timeouts closed its window.
+Only the handler knows which kind a call is, and running it is what a refusal is meant to save. So the door goes by the size of the arguments: over 384 bytes have their own window. This has not run on those machines again.
+
+## Storms on a rack
+
+`bench/scenarios --size rack --only 3x 3x_retries 10x 10x_retries` with `history`, one run of each. No rule of admission was changed for these, and **no election was held in any**.
+
+| Set-up | Storm | Of the goodput: held; in the worst second | Normal after |
+|---|---|---|---|
+| 48 hours of ledger on six cores of a busy machine, two of them for all six hosts. The goodput was 2,140 calls/s | 3x | 135%; 54% | 0.5 s |
+| | 3x with retries | 119%; 77% | 1.4 s |
+| | 10x, which the driver's one core sent a second late | 56%; 0% | 2.9 s |
+| The whole rack on 32 cores, after 25 s of warm-up. A goodput of 8,000 was assumed, and was too high | 3x | 63%; 26% | 0.3 s |
+| | 3x with retries | 30%; 20% | 1.4 s |
+| | 10x with retries | 21%; 13% | 3.6 s |
+
+Only the first two rows measure the cluster against its goodput, and the first misses the 70%. In the last two the driver made over a million attempts a second. A call that is retried keeps a connection until its deadline, which at
+24,000 calls/s is about all of the driver's 20,000 descriptors, so most attempts probably failed on its own machine. Such storms need several drivers.
+
 ## Constants
 
 Counting every named or inline number, admission has 12, waves and relays 13, and balancing 21: 46, against 89 at dd4aff7 and 59 at 50e48d5. The planner's six numbers for rests became

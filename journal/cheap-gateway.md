@@ -68,4 +68,46 @@ The longer beat was chosen for its fifth less CPU, and costs 64 such clients a f
 | Patience for `apply` | 200-228 µs against 210-230, which is within the noise |
 | A beat from four requests on | 210-250 µs, and about 8% fewer calls for eight waiting clients |
 
-Not built: passing a call to a coordinator on the same node without encoding it, which saves the loop about 3 µs for only one call in three of a real cluster; and one task for the merge and the reducer, which saves two of the 16 passes.
+Not built: one task for the merge and the reducer, which saves two of the 16 passes.
+
+## A second pass
+
+The same set-up ran on three cores of a busy Intel Xeon virtual machine, where stalls batch the calls, so it shows the work and not the waking. Each build ran twice, in turn, at 10,000 calls/s.
+The two changes lie on different threads, which tells them apart.
+
+| Change | Thread | µs a call: before; after |
+|---|---|---|
+| A call for the node's own coordinator skips the bus. With it came lists of ids that are encoded through a buffer, one allocation for each message, and a hash map of tickets | the loop | 45, 48; 38, 38 |
+| An insert into the memtable starts from the last one with the same two bytes | `apply` | 20, 17; 17, 14 |
+| | all | 140, 135; 127, 119 |
+
+Skipping the bus had been estimated at 3 µs, and the profile gave it 6. It helps only one call in three of a cluster with three gateways. The hints help on every replica. They had failed before on erased
+ranges, which RocksDB 7.8 inserts under the hint of their first key. Now only keys of even length have hints, and a range that starts with one is split into that key and the rest.
+
+**Both targets are still missed.** These are runs of 6 s with checked answers, on a 32-core AMD EPYC virtual machine whose host was busy:
+
+```sh
+bench/run product --size share --ledger='--hours 2 --one-in 1200' --gateway-cores 8 --mix history --warmup 2 --seconds 6 --threads 4 --rate 10000
+```
+
+| Offered | On time | µs a call on time | p50, ms |
+|---|---|---|---|
+| 10,000 | all; all | 184; 176 | 5.2; 4.9 |
+| 25,000 | 91%; 81% | 136; 148 | 308; 285 |
+| 30,000 | 98% | 116 | 28 |
+
+The earlier build did not run on that machine, so no gain is shown there. That 30,000 did better than 25,000 tells how much its speed varied.
+
+What is left of the loop is flat: copying short strings as requests and outcomes move from closure to closure takes a sixth, and reading the clock a fourteenth. At 10,000 calls/s the 60 µs above the cost of
+full batches are wake-ups. A beat of 6 ms would halve them by arithmetic, but was not tried, since 3 ms already costs waiting clients a fifth of their rate.
+
+### For each partition
+
+A gateway before 24 hosts with 1,200 partitions, through relays, at 1,000 calls/s of `recent`. These are the loop's µs for a mean call, before the lists were encoded through a buffer. They were not measured again.
+
+| Splitting the partitions by host | Encoding orders | Decoding reports | Counting witnesses | The gate |
+|---|---|---|---|---|
+| 21 | 12 | 14 | 19 | 4 |
+
+That is as much as all the rest of the call. A call over all rows could reuse the last split, and name its partitions by a number that the host has seen. Neither was built: with four gateways at 2,000 calls/s
+all this takes a twentieth of a loop, and the busiest host is the limit.

@@ -57,6 +57,22 @@ Both builds then ran side by side, from a cold start. In brackets is the share o
 
 So the regression has gone, and at high rates an order costs about 90 µs. **That misses the 60.** Under the weak skew, tops of accounts cost a third more than before: they try the roster, and then visit more and smaller sheets.
 
+## On twelve real nodes
+
+`day` on 12 nodes with `--cores 2`, which shared 28 cores of an AMD EPYC virtual machine. Its host was very busy: in the two runs its CPUs waited 1,212 and 427 s, beside 1,772 and 1,252 s of running. Each line is 5 s after a warm-up of seconds,
+and only the last had its answers checked, with none wrong.
+
+| Offered | On time | CPU a call offered, µs: all; scans; loops |
+|---|---|---|
+| 8,000 of class A | all | 2,424; 1,389; 656 |
+| 6,000 of B | all | 2,585; 987; 924 |
+| 3,000 of C; of D | all; 99.99% | 4,243; 1,704; 1,597 and 5,817; 2,674; 1,640 |
+| The mix, seconds after a start: 4,000; 8,000; 20,000 | 74%; 49%; 17% | 4,192 at 4,000 |
+| The mix, warm: 8,000 | 51% | 2,247; 1,065; 642 |
+
+**The target of 20,000 calls/s is missed by more than half.** It allows 1,400 µs a call. Lists of keys alone take that in scans, and they are 60% of the mix. The loops take about four cores at any rate, for 20,000 rows a second that are
+nearly as many entries of logs. With 18 of 28 cores busy the cluster was already refusing, so the busiest node was the limit, or the machine's host.
+
 ## Wrong guesses
 
 - **That rows and terms were the cost.** They fell to a third, and the time only to 0.6. A summary by country reads 300 rows and still takes 69 µs: each of ten pieces is a chain of about fifteen misses of the

@@ -91,5 +91,5 @@ The profile is flat. On the 2,000 rows of the unit test a threshold reads 240, w
 
 - Long windows still need a family for each filter. One pass shares the decoding, the function and the hashing, but not the memory, so 500 filters do not fit.
 - [Making slices](making-slices.md) has what became of their cost, their memory and their disk.
-- A kept sum could move along its threshold as well as in time, as the partials of table copies did. That would spare a threshold of `recent` most of its sheets.
+- The cost of wide orders in `recent` was mended later, by [flat sums](rosters.md).
 - The simulator's service has no minimum or maximum, so only the unit tests require a subtraction that fails.

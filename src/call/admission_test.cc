@@ -83,6 +83,18 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   Duration free_at_{};
 };
 
+TEST(Admission, CallsWithListsStartWhileTheRoutesOthersHang) {
+  fake::World world(1);
+  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
+  auto next = [&, number = Admission::Number()](std::size_t argument_bytes) mutable {
+    return admission.arrive({flow_of(PrincipalId(1), "risk", 0), kDeadline, argument_bytes}, ++number, kDeadline);
+  };
+  for (int call = 0; call < 1000; ++call) next(100);
+  world.run_for(500ms);
+  EXPECT_EQ(next(150), Admission::Verdict::refuse);
+  EXPECT_EQ(next(1000), Admission::Verdict::start);
+}
+
 TEST_P(AdmissionTest, NothingIsRefusedBelowTheCapacity) {
   run(0.2 * capacity_, 1s);
   EXPECT_EQ(run(0.9 * capacity_, 5s).refused, 0);

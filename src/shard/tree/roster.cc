@@ -18,6 +18,8 @@ constexpr std::uint64_t kMultipliersTried = 128;
 // A new roster ends all the family's step sums, which costs as much as some tens of windows without it.
 constexpr std::uint64_t kLeastPatience = 4;
 constexpr std::uint64_t kTriesThatRepay = 64;
+// Ranking a top's sum takes a tenth of the time of its order.
+constexpr std::uint64_t kLookAtOneIn = 4;
 constexpr std::uint32_t kRememberedTries = 1024;
 constexpr std::uint32_t kProbeOneIn = 64;
 
@@ -176,7 +178,8 @@ void Roster::note_miss(double rows) const {
 
 bool Roster::is_outdated_by(const Slice& sum) const {
   thread_local std::vector<abi::TallyView> views;
-  if (!is_usable() || !read_slice(sum, form_, views)) return false;
+  if (!is_usable() || (form_.abridges_any && looks_++ % kLookAtOneIn != 0) || !read_slice(sum, form_, views))
+    return false;
   for (std::size_t at = 0; at < views.size(); ++at) {
     const Tally& tally = tallies_[at];
     if (form_.tallies[at].scalar || (tally.is_top && sum.rows < source_rows_ / 2)) continue;

@@ -77,6 +77,7 @@ class Roster final : public Keepable {
 
   mutable std::array<Record, 24> records_;
   mutable std::atomic<std::uint64_t> tries_ = 0;
+  mutable std::atomic<std::uint64_t> looks_ = 0;
   mutable std::atomic<std::uint64_t> lacks_ = 0;
 };
 
