@@ -29,6 +29,13 @@ std::array<Range, 2> outside(Range some, Range other) {
           some.max > other.max ? Range{other.max + 1, some.max} : Range()};
 }
 
+struct InStore final : Keepable {
+  explicit InStore(std::shared_ptr<const Followed> shared) : followed(std::move(shared)) {}
+  std::uint64_t size_bytes() const override { return followed->partial.size_bytes(); }
+
+  std::shared_ptr<const Followed> followed;
+};
+
 }  // namespace
 
 Following::Following(std::shared_ptr<Shelf> shelf, const OrderRun::Setup& setup, std::vector<Job::Window> windows)
@@ -89,18 +96,18 @@ Following::Found Following::find_nearest() {
   for (std::uint64_t slot = 0; slot < kSlots; ++slot) {
     const Shared kept = shelf_->store.find(key_of(slot), SliceStore::Use::in_passing);
     if (!kept) free_slot_ = slot;
-    if (!kept || !std::ranges::equal(kept->followed->windows, windows_, {}, &Families::Question::family,
+    if (!kept || !std::ranges::equal(kept->as<InStore>().followed->windows, windows_, {}, &Families::Question::family,
                                      &Families::Question::family)) {
       continue;
     }
     double rows = 0;
     for (std::size_t window = 0; window < windows_.size(); ++window) {
-      const Range was = kept->followed->windows[window].window & moment.orders();
+      const Range was = kept->as<InStore>().followed->windows[window].window & moment.orders();
       const Range is = windows_[window].window & moment.orders();
       for (const Range range : outside(was, is)) rows += moment.guess_rows(range);
       for (const Range range : outside(is, was)) rows += moment.guess_rows(range);
     }
-    if (rows < nearest.moved_rows) nearest = {kept->followed, slot, rows};
+    if (rows < nearest.moved_rows) nearest = {kept->as<InStore>().followed, slot, rows};
   }
   return nearest;
 }
@@ -149,8 +156,7 @@ Result<std::shared_ptr<const Followed>> Following::move(const Followed& old) {
 void Following::put(std::uint64_t slot, SliceStore::Use use) {
   double cost_rows = 0;
   for (std::size_t window = 0; window < windows_.size(); ++window) cost_rows += guess_rows(window);
-  shelf_->store.put(key_of(slot), {.followed = followed_, .followed_bytes = followed_->partial.size_bytes()}, cost_rows,
-                    use);
+  shelf_->store.put(key_of(slot), {.other = std::make_unique<InStore>(followed_)}, cost_rows, use);
 }
 
 Following::Name Following::name() const {

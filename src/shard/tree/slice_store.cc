@@ -53,7 +53,7 @@ Shared SliceStore::find(const Key& key, Use use) {
 Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   Bytes& tallies = kept.slice.tallies;
   if (tallies.capacity() > tallies.size() + tallies.size() / 16 + kUsualPartialBytes) tallies.shrink_to_fit();
-  const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() + kept.followed_bytes +
+  const std::uint64_t size_bytes = kEntryBytes + tallies.capacity() +
                                    (kept.dead && key.kind == Kind::part ? std::span(*kept.dead).size_bytes() : 0) +
                                    (kept.other ? kept.other->size_bytes() : 0);
   auto shared = std::make_shared<const Kept>(std::move(kept));

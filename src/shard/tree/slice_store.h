@@ -15,8 +15,6 @@
 
 namespace th::slices {
 
-struct Followed;
-
 // A slice, a sheet or a running partial, and what it is of beyond its key. Immutable.
 struct Kept {
   template <class Other>
@@ -31,8 +29,6 @@ struct Kept {
   DeadList dead;  // Of a block or a leaf.
   Range window;
   bool has_leaves = false;  // Of a block: they were made with it.
-  std::shared_ptr<const Followed> followed;
-  std::uint64_t followed_bytes = 0;
   std::unique_ptr<const Keepable> other;
 };
 using Shared = std::shared_ptr<const Kept>;
