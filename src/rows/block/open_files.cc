@@ -12,7 +12,7 @@ constexpr std::uint64_t kMostOpen = 4096;
 
 Result<std::shared_ptr<File>> OpenFiles::open(Env& env, const std::string& path,
                                               const std::shared_ptr<OpenFile>& into) {
-  const auto file = TH_TRY(env.disk.open(path, FileSystem::Mode::read));
+  auto file = TH_TRY(env.disk.open(path, FileSystem::Mode::read));
   into->set(file);
   std::unique_lock lock(mutex_);
   opened_.push_back(into);
