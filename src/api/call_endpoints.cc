@@ -143,6 +143,17 @@ Result<CallRequest> take_call(Exchange& exchange, const Env& env) {
                      .wants_receipt = receipt.has_value()};
 }
 
+void log_refusal(const Caller& caller, const std::string& service, const CallOutcome& outcome) {
+  const Error& error = outcome.result.error();
+  if (error.reason == "overloaded") return;
+  const bool is_query = service == query::kService;
+  if (is_query && error.code == Code::forbidden)
+    return audit_refusal({"POST", "/v1/query"}, caller.name, problem(error));
+  const bool quotes_sql = is_query && (error.code == Code::bad_request || error.code == Code::not_found);
+  log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason,
+            quotes_sql ? "(not logged)" : error.detail);
+}
+
 void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
   if (!call) {
     count_unstarted_call(parts, exchange.parameters[0], call.error());
@@ -153,11 +164,7 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
                     caller = exchange.caller, respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
                      const Duration took = parts.env.loop.now() - start;
                      count_call(parts, service, outcome, took);
-                     if (!outcome.result && outcome.result.error().reason != "overloaded") {
-                       const Error& error = outcome.result.error();
-                       log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route,
-                                 error.reason, error.detail);
-                     }
+                     if (!outcome.result) log_refusal(caller, service, outcome);
                      const Counts counts = counts_for(caller, service, outcome);
                      respond(render_outcome(std::move(outcome), took, counts));
                    });

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 import tallyhost
 from exports import example, run_line
-from harness import Cluster
+from harness import Cluster, eventually
 from small_tables import create_with
 from sql_questions import Twins, ask
 
@@ -122,6 +122,7 @@ REFUSALS = {
     "select sum(" + "id+" * 2000 + "1) from ledger": "64 deep",
     "select count(*) from ledger where " + "(" * 4000 + "flag" + ")" * 4000 + " isnull" * 10_000: "too long",
     "select count(*) from ledger where id in (" + "1," * 450_000 + "1)": "too long",
+    "select count(*) from ledger where id in (" + "1e0," * 1000 + "1)": "not of the type before IN",
     "select 1 a0, " + ", ".join(f"a{n} * a{n} a{n + 1}" for n in range(60)) + " from ledger": "too long",
 }
 
@@ -134,6 +135,7 @@ def test_refusals_name_their_cause(twins: Twins) -> None:
         assert twins.cluster.retrying("POST", "/v1/query", body).json()["reason"] == "bad_body"
     assert ask(twins.cluster, "select count(*) from nothing").json()["reason"] == "unknown_table"
     assert ask(twins.cluster, "select sum(big + 1) from ledger").json()["reason"] == "overflow"
+    assert "yesterday" not in "".join(map(twins.cluster.log, twins.cluster.ids))
 
 
 def test_it_needs_the_right_to_read(twins: Twins) -> None:
@@ -151,6 +153,7 @@ def test_it_needs_the_right_to_read(twins: Twins) -> None:
     assert ask(cluster, sql, token="").status == 401
     for hidden in (sql, "select count(nothing) from ledger", "select count(*) from nothing"):
         assert ask(cluster, hidden, token=stranger).status == 403
+    eventually(lambda: "audit: POST /v1/query by Ledger: 403" in "".join(map(cluster.log, cluster.ids)), "an audit")
     assert cluster.call("(sql)/", {"sql": sql}, token=stranger).status == 404
     assert cluster.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}", token=stranger).status == 404
 

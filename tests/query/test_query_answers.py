@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster
+from harness import Cluster, eventually
 from sql_questions import Questions, Twins, ask
 
 # For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
@@ -41,6 +41,19 @@ def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) ->
     others = [node for node in cluster.ids if node != leader]
     assert sum(cluster.metric("slice_orders_total", node) for node in others) > 0
     assert sum(cluster.metric("reuse_differences_total", node) for node in cluster.ids) == 0
+
+
+def test_a_restarted_node_reads_the_slices_of_a_query_from_its_disk(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=2, limits=LIMITS)
+    twins = Twins(cluster, "t", seed=1, rows=20_000)
+    sql = "select kind, sum(price), count(*) filter (where flag or score > 50) as n from t group by 1 order by 1"
+    eventually(lambda: twins.compare(sql) and cluster.metric("slice_file_bytes", 1) > 0, "files")
+    rounds = cluster.metric("slice_rounds_total", 1)
+    eventually(lambda: cluster.metric("slice_rounds_total", 1) > rounds, "the end of the round")
+    cluster.stop(1)
+    cluster.start(1)
+    assert twins.compare(sql) == "rows"
+    eventually(lambda: cluster.metric("slice_files_read_total", 1) > 0, "files to be read")
 
 
 def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:

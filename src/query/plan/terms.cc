@@ -11,6 +11,7 @@ using abi::Wide;
 
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
+constexpr std::size_t kMostOddItems = 100;  // Each is looked up among all terms.
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
 
@@ -225,6 +226,8 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
     if (item.value && subject.kind == Kind::text && item.type == subject) {
       list.texts.push_back(std::move(item.text));
     } else if (low != static_cast<std::int64_t>(low)) {
+      if (others.size() == kMostOddItems)
+        return bad_sql("a list may have {} items that are not of the type before IN, or beyond 64 bits", kMostOddItems);
       others.push_back(TH_TRY(compare("=", id, TH_TRY(constant(std::move(item))))));
     } else if (low == high) {
       list.list.push_back(static_cast<std::int64_t>(low));
