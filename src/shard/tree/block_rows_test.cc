@@ -1,0 +1,71 @@
+#include "shard/tree/block_rows.h"
+
+#include "shard/host/test_host.h"
+
+namespace th::slices {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+// With few labels they have shared codes, with more the block's, and with the most each chunk has its own.
+TEST(BlockRows, PortionsHaveTheCellsOfTheirRows) {
+  constexpr std::int64_t kRows = 70'000;
+  for (const std::int64_t labels : {5L, 3000L, kRows}) {
+    fake::World world(1);
+    world.limits().memory_table_rows = 2 * kRows;
+    Env& env = world.boot(NodeId(1));
+    PartitionStore store(env);
+    rig::Replica replica(env, store, "0");
+    ASSERT_TRUE(replica.apply(PutTable{kTable, 1, schema()}));
+    const auto label_of = [labels](std::int64_t id) { return fmt::format("label {}", id % labels); };
+    std::vector<rig::Row> rows;
+    for (std::int64_t id = 0; id < kRows; ++id) {
+      rig::Row& row = rows.emplace_back(
+          rig::Row{id % 3, id, id, id * 37 % 100, label_of(id), {}, rig::Real::of(-0.5 * double(id))});
+      if (id % 7 != 0) row[5] = id % 1000;
+    }
+    ASSERT_TRUE(replica.apply(WriteRows{{}, kTable, OnConflict::replace, rig::batch_of(schema(), rows)}));
+    ASSERT_TRUE(replica.checkpoint());
+    const auto layout = replica.partition().version()->find(kTable)->layout;
+    ASSERT_EQ(layout->segments.size(), 1);
+
+    BlockRows block(layout->segments[0], *layout->shape);
+    const auto from = [&](std::int64_t least) {
+      return block.select({{ColumnId(4), abi::Compare::ge, std::vector{least}}}).value();
+    };
+    const std::array<Portions::Portion, 3> portions{
+        {{{0, kRows}, from(98)}, {{1001, 40'003}, from(30), from(98)}, {{77, 5000}, from(0)}}};
+    const std::array<Range, 3> amounts{{{98, 99}, {30, 97}, {0, 99}}};
+    std::vector<std::int64_t> got;
+    std::size_t ended = 0;
+    const auto check = [&](std::size_t at, std::uint32_t count) {
+      std::vector<std::int64_t> expected;
+      for (std::int64_t id = portions[at].run.begin; id < portions[at].run.end; ++id) {
+        if (amounts[at].contains(id * 37 % 100)) expected.push_back(id);
+      }
+      EXPECT_EQ(std::pair(at, count), std::pair(ended++, static_cast<std::uint32_t>(expected.size())));
+      EXPECT_EQ(std::exchange(got, {}), expected);
+      return Result<>();
+    };
+    Portions source(portions, check);
+    ASSERT_TRUE(source.open(block, std::array{ColumnId(2), ColumnId(5), ColumnId(6), ColumnId(7)}));
+    std::array<CellColumn, 4> cells;
+    while (const std::uint32_t count = source.next_columns(0, cells).value()) {
+      const auto& [ids, texts, grades, weights] = cells;
+      ASSERT_EQ(texts.edition == 0, labels == kRows);
+      for (std::uint32_t row = 0; row < count; ++row) {
+        const std::int64_t id = got.emplace_back(static_cast<const std::int64_t*>(ids.values)[row]);
+        const std::uint16_t code = static_cast<const std::uint16_t*>(texts.values)[row];
+        ASSERT_LT(code, texts.codes);
+        ASSERT_EQ(std::string_view(texts.text + texts.bounds[code], texts.text + texts.bounds[code + 1]), label_of(id));
+        ASSERT_EQ(grades.nulls[row], id % 7 == 0 ? 1 : 0);
+        ASSERT_EQ(static_cast<const std::int32_t*>(grades.values)[row], id % 7 == 0 ? 0 : id % 1000);
+        ASSERT_EQ(static_cast<const double*>(weights.values)[row], -0.5 * double(id));
+      }
+    }
+    EXPECT_EQ(ended, portions.size());
+  }
+}
+
+}  // namespace
+}  // namespace th::slices
