@@ -37,7 +37,10 @@ The first form took a tenth of a core for all four roles. The common orders were
 So the pace is a third of a core for as long as orders cost over twice what they cost the leader, and a twentieth after that. That alone changed nothing (3,359), because the store of slices was full and evicted what had been rehearsed.
 Once the store kept its entries on trial, no call missed. So these two gains cannot be told apart from that one.
 
-Before a planned change, a host rehearses the whole set that it will lead, for two seconds' worth of orders or 4,096. By that count alone, hosts that returned with their zone still cost 769 calls in the second in which they took over.
+Then sheets came to be made only after several orders had wished for them, and a kill cost 3,600 calls again. The stand-in spent a second of CPU on sheets that its 3,500 rehearsed orders had not called for.
+The pace had counted an order's time from end to end, most of which is waiting behind real orders, so a third of a core was 200 orders a second. It now counts the work alone, takes a quarter of a core, and keeps that up for a role's first 32,768 orders.
+
+Before a planned change, a host rehearses the whole set that it will lead, for four seconds' worth of orders or 8,192. By half that count alone, hosts that returned with their zone still cost 769 calls in the second in which they took over.
 The count now starts again whenever the rehearsal falls half a second behind twice the leader's work, for `slicing_patience` at most.
 
 ## Sets that last for a moment

@@ -16,13 +16,14 @@ constexpr std::size_t kMostSampledKeys = 4096;
 
 // The figures are in journal/rehearsal.md.
 // A role is learnt once it has had the orders of this long a time, or this many, without falling far behind its leader.
-constexpr Duration kSpanToLearn = 2s;
-constexpr std::size_t kOrdersToLearn = 4096;
+constexpr Duration kSpanToLearn = 4s;
+constexpr std::size_t kOrdersToLearn = 8192;
 constexpr std::size_t kMostInheritedRoles = 5;  // A host keeps caches for eight sets, and its own must stay.
-constexpr int kLearningPercent = 33;            // Of a core, on a node that leads. One that does not takes it all.
+constexpr int kLearningPercent = 25;            // Of a core, on a node that leads. One that does not takes it all.
 constexpr int kBusyPercent = 75;                // A node with more to do prepares for no failure.
 // The rare orders take far longer to learn. So the pace stays up while they cost clearly more here than on the leader.
 constexpr int kTimesTheLeadersWork = 2;
+constexpr std::size_t kOrdersToSettle = 32768;  // Sheets and step sums are made only after several orders for each.
 constexpr Duration kWaitedForSlices = 50ms;
 constexpr Duration kMostExcess = 500ms;
 constexpr Duration kLongestLearning = 5min;  // Caches that are too small never get there.
@@ -124,6 +125,11 @@ bool Rehearsal::is_learnt(const Role& role) const {
          env_.loop.now() >= role.began + env_.limits.slicing_patience;
 }
 
+bool Rehearsal::meets_news(const Role& role) const {
+  return (role.excess > kWaitedForSlices || role.orders < kOrdersToSettle) &&
+         env_.loop.now() < role.began + kLongestLearning;
+}
+
 bool Rehearsal::is_warm(PartitionId partition) const {
   const auto leaves_cold = [&](const RolePtr& role) {
     return role && std::ranges::binary_search(role->partitions, partition) && !is_learnt(*role);
@@ -153,8 +159,9 @@ Rehearsal::RolePtr Rehearsal::choose_role() {
   if (coming_) roles.push_back(coming_);
   std::erase_if(roles, [&](const RolePtr& role) { return role->next_at > now; });
   if (roles.empty() || !has_time) return nullptr;
-  return std::ranges::min(roles, {},
-                          [this](const RolePtr& role) { return std::pair(is_learnt(*role), role->next_at); });
+  return std::ranges::min(roles, {}, [this](const RolePtr& role) {
+    return std::tuple(is_learnt(*role), !meets_news(*role), role->next_at);
+  });
 }
 
 void Rehearsal::begin_turn() {
@@ -191,11 +198,13 @@ void Rehearsal::run_next(RolePtr role, std::vector<AskOrders::Sample> samples, I
     TH_PROBE("order_rehearsed");
     rehearsed_.Increment();
     ++role->progress.orders;
+    ++role->orders;
     return runner_.run(*std::move(setup), [this, role = std::move(role), samples = std::move(samples), began, allowed,
                                            sent = env_.loop.now()](const OrderRun::Outcome& outcome) mutable {
       // An order's own work leaves out the slices that were made while it waited.
       const Duration took = env_.loop.now() - sent;
       const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
+      turn_cost_ += cost;
       role->excess = std::clamp(role->excess + cost - allowed, 0us, kMostExcess);
       if (role->excess == kMostExcess) role->progress = {};
       run_next(std::move(role), std::move(samples), began);
@@ -224,13 +233,12 @@ std::optional<OrderRun::Setup> Rehearsal::set_up(const Role& role, AskOrders::Sa
   return setup.program && !setup.shards.empty() ? std::optional(std::move(setup)) : std::nullopt;
 }
 
-// The time includes waiting behind real orders, so a busy node rehearses less.
 void Rehearsal::end_turn(const Role& role, Duration took) {
   in_turn_ = false;
   int percent = std::min<int>(static_cast<int>(env_.limits.rehearsal_percent), 100);
-  const bool meets_news = role.excess > kWaitedForSlices && env_.loop.now() < role.began + kLongestLearning;
-  if (!is_learnt(role) || meets_news) percent = leads_any(held_) ? std::max(percent, kLearningPercent) : 100;
-  timer_.start(std::min(took * (100 - percent) / percent, kLongestRest), [this] { begin_turn(); });
+  if (!is_learnt(role) || meets_news(role)) percent = leads_any(held_) ? std::max(percent, kLearningPercent) : 100;
+  const Duration rest = std::exchange(turn_cost_, {}) * 100 / percent - took;
+  timer_.start(std::clamp(rest, 0us, kLongestRest), [this] { begin_turn(); });
 }
 
 }  // namespace th

@@ -53,6 +53,7 @@ class Rehearsal {
       std::size_t orders = 0;  // That it has run,
       Duration span{};         // and the time in which leaders got those.
     } progress;
+    std::size_t orders = 0;
     Duration excess{};      // By how much they have lately taken longer than they should.
     bool is_quiet = false;  // The last leader that was asked had none to give.
     Instant next_at;
@@ -72,6 +73,7 @@ class Rehearsal {
 
   void follow(const Catalog& catalog);
   bool is_learnt(const Role& role) const;
+  bool meets_news(const Role& role) const;
   bool leads_any(std::span<const PartitionId> partitions) const;
   bool has_time_to_spare();
   RolePtr choose_role();
@@ -96,6 +98,7 @@ class Rehearsal {
   std::vector<RolePtr> inherited_;
   RolePtr coming_;  // May be null.
   bool in_turn_ = false;
+  Duration turn_cost_{};
   Timer timer_;
   Instant looked_at_;
   Duration busy_then_{};
