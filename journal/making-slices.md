@@ -65,13 +65,25 @@ A restart would have read 17,000 records one by one, to add up again the groups 
 
 Equal shares of memory alone would have halved the usual principal's. What protects it from a stream of new questions is the trial, and the shares only decide between principals who both repeat theirs.
 
+Saving after each pass first looked at every block of every family, and took 15% of a host with 256 of them and 10% of one that made a new filter's slices, which are never saved. It now gets the names of the new blocks. That was not timed again.
+
 ## Groups by time
 
 Groups followed the order of arrival, and left out any block that began before its two predecessors. After a load by three clients that was most of a hot partition's 3,223 blocks, so each window and each turn of the builder visited them one by one: a third of that host's CPU.
 Blocks are now grouped by their first orders, and only one that is eight times as wide as its neighbours stays outside. A unit test shows it on shuffled blocks. It was not run on many machines again.
 
+## Where that leaves a host
+
+On an otherwise idle machine, `share` now [holds 6,772 calls/s](edges.md#the-goodput) after 60 s from no slices, with the gains of the edges in it. That run lacked the dear turns and the cheaper saves.
+
+A new filter costs 7 to 17 ns a row here, against targets of 2.3 and 5.3. Its profile is flat: reading and decoding 29%, numbering keys 16%, adding 9%, copying the rows that pass 9%, the guest 8%. Reading and decoding alone take 3 ns,
+so the summary's target needs a pass that adds up packed frames without a guest between.
+
 ## What is left
 
-- **500 filters do not fit.** Cells of all bands would be as large as one slice for each threshold, since the bands are the menu's 400 thresholds. Fewer bands need the rows of one band for the whole window, so a copy sorted by each filtered column. Groups alone for 1,000 tops take 1.5 GB.
+- **`hot-share` is not warm after 60 s, nor after 140.** Its pass has 2.75 times the rows, its blocks do not fit the page cache, so that each late family reads them from the disk again, and it writes 2.4 GB. We did not profile it.
+  Leaves could wait until the groups of all families are made.
+- Flat keys need whole tallies, for which nothing here helps. String keys take the new pass, but were not timed.
+- **500 filters do not fit.** 57% of 2,000 calls/s were on time in the first 70 s. Cells of all bands would be as large as one slice for each threshold, since the bands are the menu's 400 thresholds. Fewer bands need the rows of one band for the whole window, so a copy sorted by each filtered column. Groups alone for 1,000 tops take 1.5 GB.
 - A block that the scrub rewrites has its slices made again. That is a third of a pass in an hour, or 0.2% of a core, so it stays.
 - A correction changes a block and three groups above it. Subtracting it from the highest group alone would spare followers and restarts the blocks.
