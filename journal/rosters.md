@@ -45,9 +45,22 @@ The stored tree had dropped rosters, as a stored slice must need nothing beside 
 | Stacks, blocks, rosters and step sums, which need each other (the same) | 1.36 | 0.52; 1.33 | 0.98; 2.59; 3.35 |
 | Few keys summed by vectors; fences counted and not bisected; a local top lists nothing below its floor; no slices under 8,192 rows (four hosts) | 1.12 | 0.45; 1.02 | 0.86; 2.17; 3.11 |
 
-The four changes of the last line were not timed apart. Rows read fell from 3,000 to 450 without a filter, and from 7,500 to 2,300 for a summary with a threshold.
+Rows read fell from 3,000 to 450 without a filter, and from 7,500 to 2,300 for a summary with a threshold.
 
-Both builds then ran side by side, from a cold start. In brackets is the share of a plain scan, by which they compare with the table copies' figures from another day.
+One part at a time was then switched off, in six runs side by side with four hosts played.
+
+| Without | Mean | Where it shows |
+|---|---|---|
+| Nothing | 1.09 | |
+| The two small sheets of a stack, so that changes bring a new base | 3.45 | Every filter, about fourfold. Blocks are too dear to make without them |
+| Rosters and step sums | 1.68 | Twice the time without a filter, and 1.5 to 2 times with a threshold. **Tops by country were a fifth quicker,** so they now skip the roster |
+| Summing few keys by vectors | 1.19 | Summaries with a threshold: 1.3 against 1.0 |
+| Reading all rows of a top under 8,192 | 1.12 | The later rounds of tops by country: 1.05 and 0.53 against 0.64 and 0.37 |
+| The nearest step, with subtraction | 1.10 | Nowhere, though it was meant to halve a top's rows at the steps |
+
+Counting the fences and the shorter list of a local top were not timed apart.
+
+Both builds also ran side by side, from a cold start. In brackets is the share of a plain scan, by which they compare with the table copies' figures from another day.
 
 | ms a call | Table copies | Before | After |
 |---|---|---|---|

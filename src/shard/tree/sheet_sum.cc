@@ -158,7 +158,15 @@ std::shared_ptr<const Sheet> SheetSum::block_of(const std::shared_ptr<const Shee
 
 SliceStore::Key SheetSum::roster_key() const { return {SliceStore::Kind::roster, wider_.id(), scope_.timeline->id()}; }
 
+bool SheetSum::is_of_a_value() const {
+  return family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
+}
+
+// One value has leaders of its own, which the slices of its runs list.
+bool SheetSum::shuns_roster() const { return is_of_a_value() && wider_.form().abridges_any; }
+
 Result<std::optional<Slice>> SheetSum::sum_by_roster(Range window) {
+  if (shuns_roster()) return std::nullopt;
   const Cover& covered = cover(window);
   is_covered_ = covered.rest.empty();
   const Shared kept = is_covered_ ? shelf_.store.find(roster_key(), SliceStore::Use::lasting) : nullptr;
@@ -174,6 +182,7 @@ Result<std::optional<Slice>> SheetSum::sum_by_roster(Range window) {
 }
 
 void SheetSum::note_too_loose(Range window) {
+  if (shuns_roster()) return;
   const Cover& covered = cover(window);
   is_covered_ = covered.rest.empty();
   if (const Shared kept = is_covered_ ? shelf_.store.find(roster_key(), SliceStore::Use::in_passing) : nullptr)
@@ -233,7 +242,7 @@ Result<Shared> SheetSum::steps_of(const Piece& piece, const Roster& roster) {
 Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted& wanted, Terms& terms) {
   const Cover& covered = cover(window);
   // The run of one value is the same for all who ask for it, so its slice needs no steps.
-  const bool is_of_a_value = family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
+  const bool is_of_a_value = this->is_of_a_value();
   // The slices of a top would list most keys of so few rows, and still prove less.
   if (wider_.form().abridges_any && covered.rest.empty() && covered.rows <= shelf_.sizes.leaf / 2.0)
     slices = Using::none;

@@ -53,6 +53,8 @@ class SheetSum {
   std::shared_ptr<const Sheet> block_of(const std::shared_ptr<const Sheet>& sheet, rows::Run block, std::uint64_t name);
   bool is_due(const Shared& old, std::initializer_list<std::uint64_t> wanted, std::uint32_t wishes, double cost_rows);
 
+  bool is_of_a_value() const;
+  bool shuns_roster() const;
   SliceStore::Key roster_key() const;
   Result<Slice> add_steps(const Cover& cover, const Roster& roster);
   Result<Shared> steps_of(const Piece& piece, const Roster& roster);
