@@ -111,6 +111,8 @@ Result<> Lifted::take_token(std::string_view& rest) {
     if (!shape_.ends_with(' ')) shape_ += ' ';
     return {};
   }
+  if (has_ended_) return bad_sql("give one SELECT, and nothing after its semicolon");
+  has_ended_ = rest[0] == ';';
   const bool may_open_list = std::exchange(follows_in_, false);
   if (rest[0] == '\'' || number_size(rest) != 0) {
     if (rest[0] == '\'' && (absl::EndsWithIgnoreCase(shape_, " e") || absl::EndsWithIgnoreCase(shape_, "u&")))

@@ -37,6 +37,7 @@ class Lifted {
   std::vector<Literal> literals_;
   std::vector<std::size_t> ends_{0};
   bool follows_in_ = false;
+  bool has_ended_ = false;
 };
 
 }  // namespace th::query

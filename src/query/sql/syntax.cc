@@ -279,19 +279,25 @@ std::unexpected<Error> explain(std::string message, const Lifted& text) {
   return bad_sql("{}", message);
 }
 
+// So the parser gets to see none of its other hundred kinds of statement.
+Result<> check_start(const std::string& shape) {
+  const std::string start = absl::AsciiStrToLower(absl::StripLeadingAsciiWhitespace(shape).substr(0, 20));
+  const std::string word = start.substr(0, start.find_first_not_of("abcdefghijklmnopqrstuvwxyz"));
+  if (word == "select") return {};
+  if (word == "with") return beyond("withClause");
+  if (word.empty()) return bad_sql("it must start with SELECT");
+  return unsupported(fmt::format("a statement other than SELECT ({})", absl::AsciiStrToUpper(word)));
+}
+
 Result<Select> parse_shape(const Lifted& text) {
+  TH_TRY(check_start(text.shape()));
   const PgQueryParseResult parsed = pg_query_parse(text.shape().c_str());
   const absl::Cleanup free_parsed = [&parsed] { pg_query_free_parse_result(parsed); };
   if (parsed.error != nullptr) return explain(parsed.error->message, text);
   const Tree tree = Tree::parse(parsed.parse_tree, nullptr, /*allow_exceptions=*/false);
-  // Its printer cuts a long name anywhere, and has no text for some statements other than SELECT.
+  // Its printer may cut a long name within a character.
   if (tree.is_discarded()) return bad_sql("it cannot be read as a SELECT");
-  const std::span<const Tree> statements = list_at(tree, "stmts");
-  if (statements.size() != 1) return bad_sql("give one SELECT, and not {} statements", statements.size());
-  const Tree& statement = statements[0].at("stmt");
-  if (statement.contains("SelectStmt")) return read_select(statement.at("SelectStmt"));
-  const std::string type = statement.empty() ? "" : statement.begin().key();
-  return unsupported(fmt::format("a statement other than SELECT ({})", type.substr(0, type.rfind("Stmt"))));
+  return read_select(*TH_TRY(open(tree.at("stmts").at(0).at("stmt"), "SelectStmt")));
 }
 
 }  // namespace
