@@ -1,4 +1,4 @@
-#include "cluster/placement/succession.h"
+#include "cluster/routing/succession.h"
 #include "sim/test_script.h"
 
 namespace th::sim {

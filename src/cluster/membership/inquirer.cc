@@ -4,7 +4,7 @@
 
 #include "base/contains.h"
 #include "base/log.h"
-#include "cluster/placement/succession.h"
+#include "cluster/routing/succession.h"
 
 namespace th::cluster {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/metrics.h"
-#include "cluster/placement/succession.h"
+#include "cluster/routing/succession.h"
 #include "shard/run/find_program.h"
 
 namespace th {

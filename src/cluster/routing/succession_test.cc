@@ -1,4 +1,4 @@
-#include "cluster/placement/succession.h"
+#include "cluster/routing/succession.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/placement/succession.h"
+#include "cluster/routing/succession.h"
 
 #include <absl/container/flat_hash_map.h>
 
