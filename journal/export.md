@@ -54,3 +54,7 @@ A manifest that is written last stops nobody who reads `*.parquet`, and S3 canno
 
 - A whole block that was older than a column got an empty column. Only the first test of a run saw it, since compaction then merged the block. `row_page_test` now has that case without timers.
 - Debian's libpg-query prints no integer below 1 in its JSON, so `amount > -5` would have meant `> 0`. Such constants are read from the statement.
+
+## A later run
+
+`bench/export formats --size hour --nodes 3 --partitions 12`, once, on nine shared cores at a load of about 70: Parquet and CSV ran at 6.4 M rows/s, and NDJSON at 4.2. That ledger has only 4.6 M rows, so each took about a second. Calls at peak beside it were not measured.

@@ -75,6 +75,8 @@ Rotation was the hard part for tables with a key, and these came from reading th
 
 With 120 and 1,200 partitions, the p99 from PostgreSQL was 67 and 112 ms, and a change took the nodes 24 and 45 µs. Seeds 2 to 4 also ended equal for each kind, after 15 faults at 5,000 changes/s.
 
+A later run, with `--seconds 10 --rounds 2` on nine shared cores at a load of about 100 to 150, did not reach 20,000 changes/s. PostgreSQL had a p99 of 539 ms at 15,482, and Kafka's mock one of 79 ms at 16,906. Both ended equal after ten faults at 15,800.
+
 Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a second in each partition. No other gap was measured.
 
 ## What went wrong

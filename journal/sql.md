@@ -45,6 +45,11 @@ I had expected the parser to be the cost. It is not seen: the gateway took 0 to 
 The adder stored each row's, so each waited for the last, which was 23% of the profile. It now stores only a value that beats its group's best. Filling the constant of `count(*)` for every chunk was another 2%.
 My first version of that loop kept a best for each code, though two codes can be one group. The random queries caught it, and the adder's own test had not.
 
+## Bad and huge statements
+
+Two runs of the fuzzer under ASan and UBSan, of 80,000 and 54,000 inputs with six statements each, found nothing. Debian's parser is not instrumented, so only a crash would show there.
+The dearest statement tried, a list of 390,000 constants, took its handler 103 ms. The handler is bounded by sizes and not by `cpu_ms`. Queries of 230 products or 250 sums over 5.8 M rows ended with `budget` in under a second.
+
 ## What went wrong
 
 - The range of a bucket was turned into one of times in every clause, so `HAVING day >= …` seemed to name a column that is not grouped. The random queries had no such `HAVING`; a second reader's did.
@@ -55,3 +60,4 @@ My first version of that loop kept a best for each code, though two codes can be
 All queries of a principal are one flow for admission, so one dear question makes its cheap ones wait. A flow for each plan would let a caller multiply its share.
 
 `count(DISTINCT x)` is a second tally by group and value. It is exact and uses slices, but its pairs all reach the coordinator. The risk service counts distinct accounts by a `key` function, which sends no pairs and reads every row; that is not built for SQL.
+So merchants by distinct accounts, over 5.8 M rows of the ledger, passes `partial_bytes` as a query.
