@@ -155,5 +155,6 @@ Strictly, the service was at fault. But a rule with an exception that the compil
 | 20000-20017 | 203,592 | 1.60 | clean |
 | 21000-21016 | 169,453 | 1.45 | 21001: a `503` for as long as a node was away. The winners of a ranking were over `call_bytes`. What a contest spends no longer counts against its shuffle, so that refusal is now the same whoever leads, and final |
 | 22000-22015 | 169,988 | 1.39 | 22002 and 22005: a `504` for ever. In 22002 a worker [spun in the change log](whole-tallies.md#what-went-wrong). 22005 had the same symptom, and did not repeat |
+| 24000-24007, with all those fixes | 27,217 | 0.21 | Two seeds ended, both clean. The other six were stopped after 15 minutes, and are not counted |
 
-None gave a wrong `200`.
+None gave a wrong `200`. Five clean hours of CPU on one version are still to be run.

@@ -5,7 +5,7 @@
 A ranking by a rate, the lowest sums, movers, the top of each country and a `TallyVia` need every key of a host ([rankings.md](rankings.md)). A warm call copied that tally twice, checked it three times
 and passed over it four times: 31 to 55 ms where DuckDB took 131 to 524. The top of each country passed the default caps. And the slices of such a family are nearly as large as its rows.
 
-All figures here but the last table's are from a machine with a load of 90 to 150 on 32 cores, where a miss of the CPU's cache costs several times the usual. Each is one run.
+All figures but those [of an idle machine](#on-an-idle-machine) are from a machine with a load of 90 to 150 on 32 cores, where a miss of the CPU's cache costs several times the usual. Each is one run.
 
 ## The roofline
 
@@ -47,6 +47,38 @@ Single calls over 30 days of `rack`, in ms of CPU on an ordinary host and on the
 
 The scan did nothing for the busy host's first call. Its gain there is that the family no longer becomes a standing one. Before, every replica made its slices, and they filled the store's 1,280 MiB and pushed out the
 base that had just been made. The scan also applies the cap on CPU to a few blocks at a time, where a plain run of the busiest partition would pass it.
+
+## On an idle machine
+
+One run each of 465e4bbc on 16 cores of an AMD EPYC, whose other 16 ran another cluster. The old version was not run there.
+
+`bench/questions` on four cores, with three nodes and the default caps. Times are in ms, and every answer equalled DuckDB's. The output had no line for the last route, `drill`, and the run had a time limit.
+
+| Route | Cold | Warm | DuckDB | DuckDB / warm |
+|---|---|---|---|---|
+| `mcc` | 27 | 3.1 | 16 | 5.1 |
+| `series` | 38 | 4.5 | 352 | 78 |
+| `category` | 204 | 4.7 | 118 | 25 |
+| `usd` | 67 | 4.3 | 129 | 30 |
+| `top` | 65 | 3.1 | 97 | 31 |
+| `bottom` | 80 | 4.2 | 85 | 20 |
+| `movers` | 69 | 4.7 | 51 | 11 |
+| `rate` | 93 | 10.2 | 86 | 8.5 |
+| `per-country` | 176 | 5.7 | 123 | 22 |
+| `cards` | 658 | 443 | 229 | 0.5 |
+| `velocity` | 146 | 3.3 | 35 | 10 |
+
+Eight of the eleven are ten times as fast as DuckDB when warm, and four are no slower when cold.
+
+`bench/run product --size rack --mix desk --variant risky-merchants` under the default caps, for 30 s after a warm-up of 60 s. No checked answer was wrong.
+
+| Offered | On time | K: p50 | Hosts' cores, of 6 |
+|---|---|---|---|
+| 2,000 calls/s of `history`, 20 of K and one of L | 75.8% of all, 71.7% of K, 40.6% of L | 118 ms | 5.3 |
+| 20 calls/s of K alone, after a restart | 87.3% | 12 ms | 2.6 |
+
+**The aim, all on time, is missed by far.** Warm calls of K alone should take about 0.4 cores. So we think that the hosts were still making first tallies, of which there are some 270, but we took no profile.
+Nor did we run `history` alone there, so its own misses cannot be told from those that K causes.
 
 ## What went wrong
 
