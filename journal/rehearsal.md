@@ -48,6 +48,27 @@ The count now starts again whenever the rehearsal falls half a second behind twi
 Partitions change leaders one by one, so for some milliseconds a host leads a set that nobody has rehearsed. A returning host therefore asks for all its partitions together. And once a coordinator has heard of one,
 its calls without keys wait up to 60 ms for the others of that host. Neither was measured apart.
 
+## All runs
+
+Calls missed. Other work changed the hosts' code between the rows, and the load of the machine was 70 to 360, so only the last pair shows one change by itself.
+
+| Code | Kill | Pause | Slow host | Stalls | Zone | Rolling |
+|---|---|---|---|---|---|---|
+| Before, 35 s | 4,233 | 2,375 | 13,803 | 6,155 | 14, with leaders moved by the faults before it | |
+| A tenth of a core, 30 s | 2,535 | 6,197 | 4,028 | 0 | | |
+| Paced by cost, 25 s | 3,359 | 1,449 | | | | |
+| The store with entries on trial | 0 | 7,388 | 0 | | | |
+| The winner passes on | | 4, and 0 for a cut | | | 4,942 | |
+| New sheets, 45 s | | | | | 24,013, 8,774 | 15,672 |
+| The same with relays, 25 s | 9,056 | 2,147 | | 2,770 | | |
+| The same without, 20 s | about 3,600 | | | | | |
+| Paced by work, [on a quiet machine](../docs/performance.md#faults) with gateways of two cores | 0, and 46 with relays | 0, 0 | 548 | 0 | 4,531 | 0 |
+| The same on the busy one, 25 s | 4,948 | | | | | |
+| That with `rehearsal_percent=0` | 7,569 | | | | | |
+
+In the last pair, rehearsing cut the calls that ran out of time from 825 to 9. What is left are refusals by a stand-in that was full. The hosts took 1,799 µs a call during the warm-up with rehearsals, which lasted 120 s, and 1,573 in one of 70 s without.
+The cost once all roles have settled was not measured. Nor did we find out why the first run lost so little with a zone.
+
 ## What it cannot do
 
 The busiest partition of `rack` has a third of all rows and a host of its own, which it keeps 60% busy. Its successor has 45% of its own to do. No warmth helps if the sum passes one core, as it did after the loss of a zone.
