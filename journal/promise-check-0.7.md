@@ -4,6 +4,7 @@ A tester, a model that wrote none of the product, ported its checker to `row` an
 and judges the record by a model. "Held" means only that these checks saw no violation. All ran on four cores of a machine whose load was 60 to 150 on 32, so they say nothing of speed, and few calls overlapped.
 
 **No record lost a confirmed row or had a wrong answer.** Directed checks found two wrong answers and a false report of the archive, which are fixed. A reading of the code then found [two more that all these checks had missed](#what-it-missed).
+[A second check](#the-second-check) covers the later changes, and has the verdicts on the last commit.
 
 ## Records
 
@@ -24,7 +25,7 @@ and judges the record by a model. "Held" means only that these checks saw no vio
 | the same | Default limits and 1.5 M rows | 2,084 | |
 | 7f30a4c7 | **50 nodes and 1,200 partitions** on the tree, without faults of links | 1,548 | |
 | 0d09ed7f | All clients, with faults of derived files and promotions | 3,100 | 2 for E2, 3 of a grown copy |
-| 927e5f76, the last | The same seed, after two fixes | 3,708 | the same |
+| 927e5f76 | The same seed, after two fixes | 3,708 | the same |
 
 They hold 2.6 M checks. The answers counted above are those about the ledger; 26,084 more, about a table of every type, were compared with an exact model between bursts of writes. 1,668 overlapped too many writes to be judged.
 The faults included 78 kills, 41 pauses, 46 isolations, 35 reboots, 16 empty and 14 old disks, 65 losses of unsynced bytes, and 27 attacks on the derived files of one node or of all.
@@ -45,7 +46,7 @@ The trap for a change of members sprang 9 times in 10 tries. In the six records 
 
 ## What it missed
 
-Another model read the code at the end, and proved two wrong answers by tests. Only the last record ran after their fixes, 638b177c and 927e5f76.
+Another model read the code at the end, and proved two wrong answers by tests. Only the last record above ran after their fixes, 638b177c and 927e5f76.
 
 - A `TallyVia` could read its labels from an older moment than its tally. The checker changes labels only between bursts, and never asks while a label and then its row are written.
 - A crash between writing a joined key file and removing its sources could bring deleted rows back in calls by key or index. The checker does put old derived files back, but no record showed it.
@@ -181,3 +182,68 @@ The ids are those of [the check of 0.3.0](promise-check-0.3.md). One without che
 Each directed check ran once its feature had landed, between bae39aa0 and fe07d3dc, and only G1, G2 and S1 ran again at 0d09ed7f. V9 is an upgrade and a restore from b837c4a.
 One more record, at 0c33882f, came after the last fixes. Its 178,272 checks raised three flags: the known refusal after a grown copy, the next load of that file, which was refused too, and the 11 rows that this load did not store.
 One `./dev faults` with eight nodes on four starved cores broke the promise of detours in 20 of 688 checks. Calls timed out at every node in that run, and [as many fail there without any cut](failover-at-peak.md#the-fault-runs-detours). Not tried: Kafka, a follower across a restore, exports to S3, and records with TLS or full disks.
+
+## The second check
+
+After all the above, the read path of the tree, elections and placement changed, and SQL and upgrades node by node came. So the check ran again, on nine cores of a machine whose load was 100 to 285 on 32.
+**No record lost a confirmed row or had a wrong answer.** A reading of the changes found one wrong answer that no record showed. It is fixed.
+
+| Commit | Aimed at | Answers | Orders that slices served | Flags |
+|---|---|---|---|---|
+| c7d5c1d2 | Light faults; a backup and two times of the archive restored | 2,348 | 13,082 | |
+| c7d5c1d2 | Changes of members; old, moved and empty disks; four restores | 8,822 | 40,918 | |
+| 1eeff141 | Spoilt derived files, with larger slices | 5,062 | 26,947 | |
+| 52473ab4 | The same, with rankings that follow their windows | 5,560 | 20,854 | |
+| eeb8c949 | Sheets and step sums; the ledger's writers were off by a slip | 13,745 | 56,439 | |
+| c931783d | Sheets and SQL | 10,145 | 38,584 | 406 of the checker's own |
+| f2eb26b5 | A backup and an archive of 12 partitions restored into 31 | 1,970 | 4,553 | 4 for E2, 1 of the checker's own |
+| f2eb26b5 | **50 nodes and 1,200 partitions**, without faults of links | 1,719 | 90,422 | 1 for E2 |
+| cab25342 | The new failover, with changes of members, cut links and relays | 10,759 | 96,647 | |
+| d6fc894f | An upgrade node by node under faults, and its finish | 11,596 | 97,056 | |
+| a1010fd5 | **50 nodes and 1,200 partitions** with the new failover, without faults of links | 3,003 | 187,854 | |
+| c45eb481 | Losses of power; a backup and the archive restored | 7,106 | 54,252 | |
+| **d69ee7a8, the last** | All clients, changes of members, old and empty disks, relays; a backup and the archive restored | 12,200 | 143,729 | |
+| **the same** | Larger slices, SQL and spoilt derived files | 12,166 | 108,489 | |
+
+They hold 3.2 M checks, and 3,059 answers overlapped too many writes to be judged. The faults included 89 kills, 53 pauses, 47 isolations, 20 empty and 8 old disks,
+29 losses of unsynced bytes, and 34 attacks on derived files. The trap for a change of members sprang 13 times in 15 tries.
+The checker caught 2,467 of 2,502 lies that were put into its records, and all of them in the last two. In the one record where the misses were examined, each had changed nothing or hit an answer that is not judged.
+
+### Finds and flags
+
+| What | Explained by | Outcome |
+|---|---|---|
+| **Wrong answer:** a ranking that follows its windows, with a filter on an indexed column, lost a key after one of its rows was deleted | A script, whose control has no index. Kept sums came back as one row each | Came in 53494335, fixed in e34179b5 |
+| After a storm of new filters, a call that took 0.3 s waited 48 s and more | The reproduction `slice_backlog` | Failed at c7d5c1d2; 0.4 s at eeb8c949 and c45eb481 |
+| SQL refused `HAVING` on a grouped date | Odd queries beside DuckDB | Fixed in 7f9cb2f5 |
+| A filter's string could get its code after it had been looked up | Only by reading | Fixed in c557541f |
+| E2: one `504` came 1.3 s late among 50 nodes | No client got any answer from any node in those 1.28 s | Probably the checker's own stall; not proved |
+| E2: four answers came 0.7 to 0.9 s late while those 50 nodes started on the same cores | The whole record stalled too, and the node's loop ran 654 ms late | Probably starvation; not proved |
+| 406 answers to SQL about the table of every type | The checker had not unwrapped `rows` | Mended; those answers were not judged |
+| B2: a write after the cut ran again, and its `409` counted other rows | It counts one partition's rows, and the partitions were others | The check was wrong |
+| The archive announced two gaps, with a `scrub_interval` of 10 s and old disks | Not explained | The times that it listed restored rightly |
+
+### Verdicts
+
+| Id | Promise | Verdict | Checks | At the last commit |
+|---|---|---|---|---|
+| K14 | A tally by labels sees every label that was confirmed before its rows | held | 11,913 | 2,754 |
+| Y1 | A SQL answer is exact and fresh | held | 14,059 | 5,409 |
+| Y2 | A query that is repeated under its key gives the first answer | held | 1,203 | 458 |
+| B8 | A restore into another count of partitions keeps rows, versions and positions | held at f2eb26b5 | 84 | 0 |
+| V10 | The other promises hold during an upgrade node by node | held at d6fc894f | one record | 0 |
+| E2 | An answer comes by its deadline | held at the last commit; see the flags | 131,863 | 31,008 |
+
+These held too, at the last commit and in the records before it: B1, B2, B3, B4, B6, B7, C1, C2, C3, C4, C5, D1, E1, F1, F2, F3, F4, I1, I2, I3, I4, I5, K1, K2, K3, K4, K5, K6, K7, K8, K9, K10, K11, K12, M1, O1, O2, O3, O4, P1, Q1, R1, R2, R4, S3, T1, T2, V1, V2, V4, V5, W1, W2, W3, W4, W5, W6, W7, W8, W9, W10, W12, X1, X3.
+Q2 held in an earlier record, and had no check in the last two. K11 was broken between 53494335 and e34179b5, as above.
+
+I6 is now mostly met: the original's rows can be deleted by its name, and what remains is a [known issue](../docs/known-issues.md). The project's test shows that, and no record does.
+The gap in K5 and K8 that the first check missed is now K14, which `./dev faults` also checks as [`labels`](../docs/guarantees.md).
+
+Of the 213 reproductions of earlier faults, 204 were right at c7d5c1d2. Three are the known issues and two need old programs, as before. One uses removed marks and two `Rows`, and one is the backlog above.
+The burst of writes, which wants three idle cores, failed at a load above 100, and that is not explained. The stale leader's could not be set up, since its successor was lost.
+
+Every change to an existing test since 365c0680 was read. One had dropped the check of a refusal's cause, which 2b48c1d5 restored. Two checks went with the design: a top's count is no longer a lower bound once a removed row was spilt, and `INT64_MIN` is no longer subtracted.
+The others are as strict as before.
+
+**Not checked again:** the directed checks, and so each promise above that rests on them alone; `follow`, S3, TLS and full disks; going back from an upgrade; links that fail among 50 nodes.
