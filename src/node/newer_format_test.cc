@@ -152,8 +152,8 @@ TEST_F(NewerFormat, ABlockFailsItsReaderAndIsNotReportedAsDamage) {
                                    .sum = checksum(bytes),
                                    .head_bytes = static_cast<std::uint32_t>(bytes.size()),
                                    .head_sum = checksum(bytes)};
-  const rows::Block block(home, WriteMemory::shape(shapes), summary, "block");
-  const Error error = block.read_column(0, ColumnType::int64).error();
+  const auto block = std::make_shared<const rows::Block>(home, WriteMemory::shape(shapes), summary, "block");
+  const Error error = block->read_column(0, ColumnType::int64).error();
   EXPECT_EQ(error.reason, kNewerFormat);
   EXPECT_THAT(error.detail, HasSubstr("has format 2"));
 }

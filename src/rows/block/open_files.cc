@@ -25,4 +25,15 @@ Result<std::shared_ptr<File>> OpenFiles::open(Env& env, const std::string& path,
   return file;
 }
 
+void OpenFiles::close_all() {
+  std::deque<std::weak_ptr<OpenFile>> all;
+  {
+    const std::lock_guard lock(mutex_);
+    all.swap(opened_);
+  }
+  for (const auto& each : all) {
+    if (const auto file = each.lock()) file->set(nullptr);
+  }
+}
+
 }  // namespace th::rows

@@ -31,6 +31,8 @@ class OpenFile {
 class OpenFiles {
  public:
   Result<std::shared_ptr<File>> open(Env& env, const std::string& path, const std::shared_ptr<OpenFile>& into);
+  // A file that was removed takes its room on the disk for as long as it is open. Readers open theirs again.
+  void close_all();
 
  private:
   std::mutex mutex_;

@@ -22,7 +22,7 @@ struct Sizes {
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.
   double cached;
   // 512. Fewer rows are tallied in the time that it takes to set up a Spill.
-  std::uint32_t spilt = leaf / 32;
+  std::uint32_t spilt = std::max(leaf / 32, 1U);
   // 256. The slices of a sheet start and end at multiples of this, or of a 64th of its rows.
   std::uint32_t step = std::max(leaf / 64, 2U);
   // 256. An abridged top lists at least this many keys.

@@ -57,8 +57,8 @@ Sales draw(fake::Random& random, std::int64_t first_key, std::uint64_t count) {
   return sales;
 }
 
-// Returns how many keys are exact.
-int expect_true_of(const Slice& slice, const Sales& sales, bool has_spilt_removed) {
+// `spilt` counts the removed rows of each key that were spilt. Returns how many keys are exact.
+int expect_true_of(const Slice& slice, const Sales& sales, std::map<std::int64_t, std::int64_t> spilt) {
   std::map<std::int64_t, std::vector<std::int64_t>> amounts;
   for (const Sale& sale : sales) amounts[sale.key].push_back(sale.amount);
   const auto sum_of = [](const auto& all) { return std::accumulate(all.begin(), all.end(), std::int64_t{0}); };
@@ -67,7 +67,7 @@ int expect_true_of(const Slice& slice, const Sales& sales, bool has_spilt_remove
   int exact = 0;
   for (std::uint32_t row = 0; row < views[0].size(); ++row) {
     const std::vector<std::int64_t> own = std::exchange(amounts[views[0].keys.narrow(row)], {});
-    EXPECT_TRUE(has_spilt_removed || listing.count(row) <= std::ssize(own));
+    EXPECT_TRUE(listing.count(row) <= std::ssize(own) + spilt[views[0].keys.narrow(row)]);
     EXPECT_TRUE(sum_of(own) <= listing.upper(row));
     if (listing.doubt(row) != 0) continue;
     ++exact;
@@ -110,14 +110,14 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
     }
     total.end_partitions();
     Slice sum = total.abridged();
-    bool has_spilt_removed = false;
+    std::map<std::int64_t, std::int64_t> spilt;
     for (int step = 0; step < 5 && !all.empty(); ++step) {
-      exact += expect_true_of(sum, all, has_spilt_removed);
+      exact += expect_true_of(sum, all, spilt);
       std::swap(all[random.below(all.size())], all.back());
       Total next(form, kBudget);
       ASSERT_TRUE(next.add(sum));
       const bool spills = random.chance(0.5);
-      has_spilt_removed = has_spilt_removed || spills;
+      if (spills) ++spilt[all.back().key];
       if (spills) next.begin_spills();
       const bool removed = remove(next, {all.back()});
       ASSERT_TRUE(next.end_spills());
