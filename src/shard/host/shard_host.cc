@@ -36,6 +36,8 @@ struct ShardHost::FencedWave {
 
   std::vector<std::uint32_t> slots;  // By partition: its entry, counted from 1.
   std::vector<Entry> entries;
+  // Such a wave is taken whole. One call can have several orders here, and must not be refused for those alone.
+  bool found_host_idle = false;
 };
 
 ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster)
@@ -101,9 +103,10 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
 }
 
 void ShardHost::fence(NodeId from, std::vector<Order> orders) {
-  open_orders_ += orders.size();
   const Majority majority = orders.front().witnessed ? Majority::witnessed : Majority::asked_here;
   auto wave = std::make_shared<FencedWave>();
+  wave->found_host_idle = open_orders_ == 0;
+  open_orders_ += orders.size();
   std::vector<GroupId> groups;
   for (const Order& order : orders) {
     for (const PartitionId partition : order.targets.partitions) {
@@ -162,7 +165,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   if (shards.empty()) return reply(accepted.coordinator, std::move(report));
 
   const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
-  if (open_orders_ > env_.limits.queued_orders) {
+  if (open_orders_ > env_.limits.queued_orders && !accepted.wave->found_host_idle) {
     report.partial = fail(Code::unavailable, "overloaded", "node {} has too much work queued", env_.self);
     return reply(accepted.coordinator, std::move(report));
   }
