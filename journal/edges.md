@@ -69,3 +69,8 @@ The mix at 2,000/s took 301 µs after 40 s, and 289 µs a minute later. The clas
 Class I alone is 68 µs of each call of the mix, so no work on the others can reach 80.
 
 Before this work, at 2,000/s after 120 s, the mix took 345 µs with a p99 of 109 ms, and `odd-zone` took 307 µs. `string-ids` had 66% on time, `500-filters` 62% after 200 s, and `flat` 62% after 60 s. J answered 6,500 of 10,000 calls/s, at 154 µs.
+
+## Open files kept the disk full
+
+A replica that lacks room for a copy removes its blocks first. Their files were now still open, so the room never came: six runs of six of that test hung, each with 8 to 10 removed files open.
+Closing them where files are removed would have to be repeated at every such place, so the node closes all of them every ten seconds. Six runs of six then passed. We calculate 20 ms to open them again, and did not time it.

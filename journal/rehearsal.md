@@ -73,3 +73,8 @@ The cost once all roles have settled was not measured. Nor did we find out why t
 
 The busiest partition of `rack` has a third of all rows and a host of its own, which it keeps 60% busy. Its successor has 45% of its own to do. No warmth helps if the sum passes one core, as it did after the loss of a zone.
 A stand-in could pass its own partitions on to their successors. That was not built, since after a zone's loss all four hosts that are left were nearly full.
+
+## A call that refused itself
+
+A stand-in gets the partitions that it inherits in orders of their own, so one call can be three orders on one host. In seed 1840 of the simulator that host had `queued_orders = 2`. It refused one of the three
+in every call, and a healthy cluster never answered. We first suspected an order that never ends, but a trace showed that all had ended. A wave that finds the host idle is now taken whole.
