@@ -202,12 +202,13 @@ After all the above, the read path of the tree, elections and placement changed,
 | d6fc894f | An upgrade node by node under faults, and its finish | 11,596 | 97,056 | |
 | a1010fd5 | **50 nodes and 1,200 partitions** with the new failover, without faults of links | 3,003 | 187,854 | |
 | c45eb481 | Losses of power; a backup and the archive restored | 7,106 | 54,252 | |
-| **d69ee7a8, the last** | All clients, changes of members, old and empty disks, relays; a backup and the archive restored | 12,200 | 143,729 | |
-| **the same** | Larger slices, SQL and spoilt derived files | 12,166 | 108,489 | |
+| d69ee7a8 | All clients, changes of members, old and empty disks, relays; a backup and the archive restored | 12,200 | 143,729 | |
+| the same | Larger slices, SQL and spoilt derived files | 12,166 | 108,489 | |
+| **0b42cb00, the last** | The seed of the first of these, after a fix of open files | 13,832 | 202,183 | |
 
-They hold 3.2 M checks, and 3,059 answers overlapped too many writes to be judged. The faults included 89 kills, 53 pauses, 47 isolations, 20 empty and 8 old disks,
-29 losses of unsynced bytes, and 34 attacks on derived files. The trap for a change of members sprang 13 times in 15 tries.
-The checker caught 2,467 of 2,502 lies that were put into its records, and all of them in the last two. In the one record where the misses were examined, each had changed nothing or hit an answer that is not judged.
+They hold 3.7 M checks, and 3,173 answers overlapped too many writes to be judged. The faults included 95 kills, 58 pauses, 55 isolations, 21 empty and 10 old disks,
+29 losses of unsynced bytes, and 35 attacks on derived files. The trap for a change of members sprang 16 times in 18 tries.
+The checker caught 2,673 of 2,708 lies that were put into its records, and all of them in the last three. In the one record where the misses were examined, each had changed nothing or hit an answer that is not judged.
 
 ### Finds and flags
 
@@ -227,15 +228,15 @@ The checker caught 2,467 of 2,502 lies that were put into its records, and all o
 
 | Id | Promise | Verdict | Checks | At the last commit |
 |---|---|---|---|---|
-| K14 | A tally by labels sees every label that was confirmed before its rows | held | 11,913 | 2,754 |
-| Y1 | A SQL answer is exact and fresh | held | 14,059 | 5,409 |
-| Y2 | A query that is repeated under its key gives the first answer | held | 1,203 | 458 |
+| K14 | A tally by labels sees every label that was confirmed before its rows | held | 13,294 | 1,381 |
+| Y1 | A SQL answer is exact and fresh | held | 17,179 | 3,120 |
+| Y2 | A query that is repeated under its key gives the first answer | held | 1,448 | 245 |
 | B8 | A restore into another count of partitions keeps rows, versions and positions | held at f2eb26b5 | 84 | 0 |
 | V10 | The other promises hold during an upgrade node by node | held at d6fc894f | one record | 0 |
-| E2 | An answer comes by its deadline | held at the last commit; see the flags | 131,863 | 31,008 |
+| E2 | An answer comes by its deadline | held at the last commit; see the flags | 159,229 | 27,366 |
 
 These held too, at the last commit and in the records before it: B1, B2, B3, B4, B6, B7, C1, C2, C3, C4, C5, D1, E1, F1, F2, F3, F4, I1, I2, I3, I4, I5, K1, K2, K3, K4, K5, K6, K7, K8, K9, K10, K11, K12, M1, O1, O2, O3, O4, P1, Q1, R1, R2, R4, S3, T1, T2, V1, V2, V4, V5, W1, W2, W3, W4, W5, W6, W7, W8, W9, W10, W12, X1, X3.
-Q2 held in an earlier record, and had no check in the last two. K11 was broken between 53494335 and e34179b5, as above.
+Q2 held in an earlier record, and had no check in the last. K11 was broken between 53494335 and e34179b5, as above.
 
 I6 is now mostly met: the original's rows can be deleted by its name, and what remains is a [known issue](../docs/known-issues.md). The project's test shows that, and no record does.
 The gap in K5 and K8 that the first check missed is now K14, which `./dev faults` also checks as [`labels`](../docs/guarantees.md).
@@ -243,7 +244,9 @@ The gap in K5 and K8 that the first check missed is now K14, which `./dev faults
 Of the 213 reproductions of earlier faults, 204 were right at c7d5c1d2. Three are the known issues and two need old programs, as before. One uses removed marks and two `Rows`, and one is the backlog above.
 The burst of writes, which wants three idle cores, failed at a load above 100, and that is not explained. The stale leader's could not be set up, since its successor was lost.
 
-Every change to an existing test since 365c0680 was read. One had dropped the check of a refusal's cause, which 2b48c1d5 restored. Two checks went with the design: a top's count is no longer a lower bound once a removed row was spilt, and `INT64_MIN` is no longer subtracted.
-The others are as strict as before.
+Every change to an existing test since 365c0680 was read. One had dropped the check of a refusal's cause, which 2b48c1d5 restored. One had waived a bound on a top's counts after a spill; this check let that pass, and 0b42cb00 bounds them again.
+`INT64_MIN` is no longer subtracted, by design. The others are as strict as before.
+
+The records missed that removed blocks stayed open and kept their room, since none had a full disk. The project's own tests found it. One change came after the last record, 01a000db, which admits orders; it was only read.
 
 **Not checked again:** the directed checks, and so each promise above that rests on them alone; `follow`, S3, TLS and full disks; going back from an upgrade; links that fail among 50 nodes.
