@@ -1,9 +1,9 @@
 # What the design of 0.7.0 cost, against 0.6.0
 
 `row`, `key` and the stored tree replaced the audits and the table copies. They were meant to leave neither mix slower than 0.6.0, and had only been timed on busy machines.
-Here 0.6.0 (b837c4a) and 365c0680 ran in turn, three times each, on an idle machine with 32 cores. 365c0680 is before all tuning of the tree.
+Here 0.6.0 (b837c4a) and 365c0680 ran in turn, three times each, on an idle machine with 32 cores. 365c0680 is before all tuning of the tree. [The last section](#after-the-tuning) compares the tuned one.
 
-**The aim was missed.** On a freshly loaded host `history` is faster. On a host that starts from its files it is two to three times slower, and `recent` costs about 7% more CPU.
+**365c0680 missed the aim.** On a freshly loaded host `history` is faster. On a host that starts from its files it is two to three times slower, and `recent` costs about 7% more CPU.
 
 ## Method
 
@@ -57,3 +57,75 @@ The host's core was full in every run but the one at 100%, which used 0.65 of it
 - `bench/run` builds its driver first, and the three commands did so at once in one folder. In run 2 of 0.6.0 one link failed. Its message pushed the first cluster's lines out of the kept output.
 - During run 3 of 0.6.0 the machine's virtual CPUs waited 31 s for real ones, against 0.2 to 7 s in the other runs.
 - b4b186c was not run, so how much of its speed is back is not measured here.
+
+## After the tuning
+
+0.6.0 and d69ee7a8 ran in turn, three times each, on a 32-core virtual machine (AMD EPYC) that ran nothing else. No checked answer was wrong.
+
+**The aim is met for `history` and missed for `recent`.** `history` holds 2,000 calls/s in all six runs, also from files, where 0.6.0 holds it in none. It held 6,000 calls/s in two runs of three.
+`recent` is worse in every pair: it has 2.3 times the memory, higher latencies and 3-6% more CPU a call, and fewer calls were on time in two pairs.
+
+Four clusters ran side by side, all with the driver of d69ee7a8, which was built beforehand. `d2` and `d4` were loaded anew for each run. `d1` and `d3` were kept, so their runs 2 and 3 start from files, with a new menu.
+
+```sh
+rm -rf d2 d4
+R="bench/run product --build BUILD --warmup 60 --seconds 20"
+H="--size share --mix history --gateway-cores 2"
+$R $H --rate 2000 --cpus 0-3 --base-port 20000 --dir d1 &
+$R $H --rate 6000 --cpus 4-8 --base-port 21000 --dir d2 &
+$R $H --rate 2000 --cpus 9-12 --base-port 23000 --dir d4 &
+$R --size day --mix recent --nodes 12 --rate 4000 --cpus 13-31 --base-port 22000 --dir d3
+```
+
+The machine's own host was busy at times. The virtual CPUs waited this long for real ones, over a whole run with its loading and checking:
+
+| Run | 0.6.0: wait, s | Length, s | d69ee7a8: wait, s | Length, s |
+|---|---|---|---|---|
+| 1 | 16 | 246 | 46 | 339 |
+| 2 | 6 | 209 | 263 | 250 |
+| 3 | 182 | 221 | 147 | 251 |
+
+### `history` on one host's share
+
+| Calls/s | Start | Run | Commit | On time | p50 ms | p99 ms | Host µs | Host MiB | Gateway µs |
+|---|---|---|---|---|---|---|---|---|---|
+| 2,000 (`d4`) | loaded | 1 | 0.6.0 | 84.4% | 15 | 649 | 590 | 2,122 | 502 |
+| | | 1 | d69ee7a8 | 100% | 3.1 | 15 | 248 | 1,598 | 414 |
+| | | 2 | 0.6.0 | 91.2% | 8.5 | 79 | 547 | 2,378 | 405 |
+| | | 2 | d69ee7a8 | 100% | 2.5 | 11 | 219 | 1,766 | 382 |
+| | | 3 | 0.6.0 | 90.5% | 13 | 154 | 553 | 2,310 | 452 |
+| | | 3 | d69ee7a8 | 100% | 2.7 | 9.4 | 225 | 1,658 | 389 |
+| 2,000 (`d1`) | loaded | 1 | 0.6.0 | 90.2% | 11 | 603 | 551 | 2,222 | 473 |
+| | | 1 | d69ee7a8 | 100% | 3.2 | 18 | 247 | 1,729 | 413 |
+| | from files | 2 | 0.6.0 | 88.8% | 9.3 | 202 | 561 | 2,219 | 515 |
+| | | 2 | d69ee7a8 | 100% | 5.9 | 36 | 297 | 1,731 | 390 |
+| | | 3 | 0.6.0 | 83.2% | 13 | 94 | 589 | 2,120 | 550 |
+| | | 3 | d69ee7a8 | 100% | 5.2 | 40 | 290 | 1,826 | 432 |
+| 6,000 (`d2`) | loaded | 1 | 0.6.0 | 45.8% | 159 | 474 | 365 | 2,067 | 405 |
+| | | 1 | d69ee7a8 | **73.7%** | 167 | 778 | 223 | 1,796 | 214 |
+| | | 2 | 0.6.0 | 51.9% | 154 | 414 | 320 | 2,154 | 360 |
+| | | 2 | d69ee7a8 | 100% | 7.5 | 37 | 134 | 1,856 | 180 |
+| | | 3 | 0.6.0 | 55.4% | 156 | 730 | 300 | 2,127 | 337 |
+| | | 3 | d69ee7a8 | 100% | 7.2 | 145 | 132 | 1,686 | 179 |
+
+The host's core was full in every run that missed calls. d69ee7a8 used 0.44 to 0.60 of it at 2,000 calls/s, and 0.8 when it held 6,000. These runs do not show why its first at 6,000 failed.
+
+### `recent` on a day and 12 nodes, at 4,000 calls/s
+
+| Run | Commit | On time | p50 ms | p99 ms | p99.9 ms | µs a call | MiB |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.6.0 | 100% | 44 | 97 | 114 | 3,614 | 15,302 |
+| 1 | d69ee7a8 | 100% | 111 | 294 | 427 | 3,742 | 35,285 |
+| 2 | 0.6.0 | 100% | 57 | 197 | 276 | 3,769 | 13,765 |
+| 2 | d69ee7a8 | **96.4%** | 154 | 333 | 399 | 3,877 | 31,608 |
+| 3 | 0.6.0 | 98.6% | 156 | 380 | 466 | 3,730 | 13,781 |
+| 3 | d69ee7a8 | **93.7%** | 183 | 681 | 788 | 3,967 | 32,378 |
+
+The nodes had 19 cores with their driver, against 22 above, and used 14.4 to 15.1. The three runs that missed calls are those with the long waits, so the misses cannot be laid to the commit alone.
+But in pair 3 the waits were alike, and d69ee7a8 was still worse. Its memory is high in every run, and about twice that of 365c0680. The cause was not looked for.
+
+### How much of b4b186c's speed is back
+
+For `history`, all of it and more. An earlier measurement gave b4b186c a goodput of 2,472 to 2,710 calls/s on `share`. [The present 6,772](../docs/performance.md#one-host), from one run, is 2.5 to 2.7 times that.
+**These two were not timed in turn**, and their searches had different options, so the ratio is rough. The miss at 6,000 calls/s above also shows that 6,772 is not reached in every run.
+b4b186c's goodput of `recent` was not compared.
