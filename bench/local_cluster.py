@@ -20,6 +20,7 @@ import risk_sources
 BENCH = Path(__file__).resolve().parent
 DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
 PATIENCE_S = 120
+SORTING_PATIENCE_S = 600  # `hot-share` takes half of this, if its loaders were far apart
 WARM_UP_S = 5
 IDLE_CORES = 0.1
 # Each changes one thing, by options of the ledger and of the calls.
@@ -229,7 +230,7 @@ class Cluster:
     def await_idle(self) -> None:
         """Waits for the compaction that follows a load, which would otherwise go on during the first run."""
         files = [Path(f"/proc/{node['pid']}/stat") for node in self._read("cluster.json")["nodes"]]
-        before, deadline = 0, time.monotonic() + PATIENCE_S
+        before, deadline = 0, time.monotonic() + SORTING_PATIENCE_S
         while time.monotonic() < deadline:
             ticks = sum(int(field) for file in files for field in file.read_text().rsplit(")")[-1].split()[11:13])
             if ticks - before < IDLE_CORES * os.sysconf("SC_CLK_TCK"):

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "lockstep.h"
 
 namespace tallybench {
@@ -38,6 +40,15 @@ Json confirm_counts(const Response& response, int64_t rows, std::initializer_lis
     throw std::runtime_error(fmt::format("a write of {} rows got status {}: {}", rows, response.status, response.body));
   }
   return counts;
+}
+
+// Of three loaders who each take every third body, when the last lags `apart` bodies behind the first.
+std::vector<size_t> order_of_bodies(size_t bodies, size_t apart) {
+  constexpr size_t kLoaders = 3;
+  std::vector<size_t> order(bodies);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t body) { return body + (body % kLoaders * apart / (kLoaders - 1)); });
+  return order;
 }
 
 }  // namespace
@@ -113,7 +124,9 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
     const auto round_rows = static_cast<int64_t>(options.parts) * options.body_rows;
     lockstep.emplace(target, options.part, options.parts, end - first, kLeadRows + round_rows);
   }
-  parallel_for(bodies, options.parallel, [&](size_t body) {
+  const std::vector<size_t> order = order_of_bodies(bodies, options.apart_rows / options.body_rows);
+  parallel_for(bodies, options.parallel, [&](size_t turn) {
+    const size_t body = order[turn];
     if (body % options.parts != options.part) return;
     thread_local Client client(target);  // the threads end with this load
     const int64_t begin = first + (static_cast<int64_t>(body) * options.body_rows);

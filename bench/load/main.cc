@@ -203,6 +203,8 @@ void add_load(CLI::App& app, Arguments& args, Json& result) {
   command.add_option_function<std::pair<size_t, size_t>>("--part", set_part, "I/N: load share I of N, from 0")
       ->delimiter('/');
   command.add_flag("--in-step", args.load.in_step, "Keep pace with the other parts; --part N/N only waits for them");
+  command.add_option("--apart-rows", args.load.apart_rows, "Send the bodies as would three loaders this far apart")
+      ->check(CLI::NonNegativeNumber);
   command.callback([&] { result = load(args); });
 }
 
