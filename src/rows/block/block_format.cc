@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/stored.h"
 #include "rows/block/key_filter.h"
+#include "rows/block/strip_map.h"
 #include "rows/column/column_codec.h"
 
 namespace th::rows {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::string_view kMagic = "THBK";
 constexpr std::uint32_t kFormat = 1;
 constexpr std::uint32_t kLeastRowsForFilter = 8192;
+// A column of fewer is read whole about as quickly as its map, and its block is soon merged.
+constexpr std::uint32_t kLeastRowsForMaps = 32768;
 
 struct Head {
   std::uint32_t format = kFormat;
@@ -71,6 +74,9 @@ void BlockWriter::add(const ColumnValues& column) {
   const std::size_t offset = body_.size();
   encode_column(column, shape_.type(position), body_);
   sections_.push_back({offset, body_.size() - offset, checksum(std::string_view(body_).substr(offset))});
+  if (summary_.rows < kLeastRowsForMaps) return;
+  const std::string_view stored = std::string_view(body_).substr(offset);
+  append_map(map_strips(stored, summary_.rows, shape_.type(position), position == shape_.order).value(), body_);
 }
 
 void BlockWriter::add_key(const ColumnValues& column) {

@@ -1,9 +1,11 @@
-// Decodes any bytes as the head of a block and as a column, as if their checksums were right.
+// Decodes any bytes as the head of a block, as a column and as its map, as if their checksums were right.
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/hash.h"
 #include "rows/block/block_format.h"
 #include "rows/block/key_index.h"
+#include "rows/block/strip_map.h"
 #include "rows/column/column_codec.h"
 
 namespace th::rows {
@@ -19,6 +21,14 @@ void fuzz(std::string_view bytes) {
   for (const Section& section : parse_head(bytes, summary).value_or(std::vector<Section>())) {
     TH_CHECK(section.offset + section.size_bytes <= summary.size_bytes);
   }
+
+  Bytes stored;
+  if (const auto map = map_strips(bytes, rows, type, /*is_order=*/false)) {
+    append_map(*map, stored);
+    TH_CHECK(parse_map(stored, bytes.size(), rows, type, /*is_order=*/false));
+  }
+  if (const auto map = parse_map(encode(checksum(bytes)) + encode(bytes), rows, rows, type, /*is_order=*/true))
+    TH_CHECK(map->values.back().offset <= rows && map->values.size() == map->firsts.size() + 1);
 
   const auto keys = decode_tokens(bytes, rows, type);
   if (keys) TH_CHECK(KeyIndex(*keys).find(keys->tokens[keys->codes[0]]).size() > 0);

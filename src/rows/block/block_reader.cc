@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "rows/block/key_filter.h"
+#include "rows/block/strip_map.h"
 #include "rows/column/search.h"
 
 namespace th::rows {
@@ -12,8 +13,6 @@ namespace {
 constexpr std::uint32_t kMostPageFrames = 31;
 // A block that is not full has about this many pages.
 constexpr std::uint32_t kUsualPages = 16;
-
-std::uint32_t sum_of(std::string_view extent) { return static_cast<std::uint32_t>(checksum(extent)); }
 
 // From this row on, which starts a frame, among the `bytes` of the strips from the row `first`. They were checked, so
 // their frames are sound.
@@ -169,22 +168,21 @@ Run BlockReader::rows_of(Run strips) const {
 Result<std::shared_ptr<const StripMap>> BlockReader::map_of(std::uint32_t position) {
   const PartId id{PartKind::map, position};
   if (auto map = block_.find<StripMap>(id)) return map;
-  const std::uint32_t rows = block_.summary().rows;
-  const std::uint64_t offset = TH_TRY(section_of(position)).offset;
+  const BlockSummary& summary = block_.summary();
+  const Section column = TH_TRY(section_of(position));
   const ColumnType type = block_.shape().type(position);
-  const std::string_view bytes = TH_TRY(read_column(position));
-  StripMap map{TH_TRY(blamed(map_column(bytes, rows, type, kStripRows))), offset};
-  std::size_t size_bytes = sizeof map + kPartBytes;
-  for (const std::span extents : {std::span(map.dictionary), std::span(map.nulls), std::span(map.values)}) {
-    for (std::size_t at = 0; at + 1 < extents.size(); ++at) extents[at].sum = sum_of(bytes_of(extents, at, bytes));
-    size_bytes += extents.size_bytes();
-  }
-  if (position == block_.shape().order) {
-    std::vector<std::uint32_t> first_rows;
-    for (std::uint32_t row = 0; row < rows; row += kStripRows) first_rows.push_back(row);
-    map.firsts = TH_TRY(blamed(decode_column(bytes, rows, type, first_rows))).numbers;
-    size_bytes += std::span(map.firsts).size_bytes();
-  }
+  const bool is_order = position == block_.shape().order;
+  const std::uint64_t begin = column.offset + column.size_bytes;
+  const std::uint64_t end = position + 1 < summary.columns
+                                ? sections_[position + 1].offset
+                                : summary.size_bytes - summary.filter_lines * key_filter::kLineBytes;
+  const std::string_view bytes = TH_TRY(begin < end ? read(begin, end - begin, values_) : read_column(position));
+  StripMap map = TH_TRY(blamed(begin < end ? parse_map(bytes, column.size_bytes, summary.rows, type, is_order)
+                                           : map_strips(bytes, summary.rows, type, is_order)));
+  map.offset = column.offset;
+  const std::size_t extents = map.dictionary.size() + map.nulls.size() + map.values.size();
+  const std::size_t size_bytes =
+      sizeof map + kPartBytes + extents * sizeof(Extent) + std::span(map.firsts).size_bytes();
   return block_.keep(id, std::move(map), size_bytes);
 }
 

@@ -211,6 +211,24 @@ TEST_F(PagedBlock, R4_DamageAfterTheMapWasMadeIsFoundInThePageThatHasIt) {
   EXPECT_EQ(damages, 2);
 }
 
+TEST_F(PagedBlock, ALargeBlockIsReadByItsStoredMapsWhichAreChecked) {
+  constexpr std::uint32_t kRows = 33'000;
+  for (int round = 0; round < 4; ++round) check_columns(store(draw_columns(kRows)));
+
+  // The first row is read beside a damaged last one, so the column was not read whole.
+  const std::array<std::uint32_t, 1> first{0};
+  for (const int beyond_the_column : {-5, 50}) {
+    const Sample sample = store(plain_columns(kRows));
+    const BlockSummary& summary = sample.block->summary();
+    const std::string path = fmt::format("t/{}", files);
+    const Bytes head = read_file(env.disk, path).value().substr(0, summary.head_bytes);
+    const Section column = parse_head(head, summary).value()[kNumber];
+    world.host(NodeId(1)).disk().flip_bit(path, column.offset + column.size_bytes + beyond_the_column);
+    EXPECT_EQ(sample.block->read_column(kNumber, ColumnType::int64, first).has_value(), beyond_the_column < 0);
+  }
+  EXPECT_EQ(damages, 1);
+}
+
 TEST_F(PagedBlock, FewFilesStayOpenAndTheScrubMissesOneThatHasGone) {
   world.limits().http_connections = 4;
   const std::array<std::uint32_t, 1> row{0};
