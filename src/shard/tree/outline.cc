@@ -25,7 +25,10 @@ std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
 }  // namespace
 
 Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes& sizes, const Outline* earlier)
-    : layout_(layout), least_block_(sizes.least_block), leaf_rows_(sizes.leaf) {
+    : layout_(layout),
+      least_block_(sizes.least_block),
+      leaf_rows_(sizes.leaf),
+      most_leaves_(static_cast<double>(layout->live_rows) > sizes.leafless ? 1 : kMostLeaves) {
   const auto blocks = static_cast<std::uint32_t>(layout->segments.size());
   parts_.reserve(2 * std::size_t{blocks});
   Earlier known;
@@ -98,14 +101,14 @@ std::uint32_t Outline::add_group(std::span<const std::uint32_t> children) {
 
 std::uint32_t Outline::leaf_rows(const Part& block) const {
   return block.is_block() && block.rows > leaf_rows_
-             ? std::max(leaf_rows_, static_cast<std::uint32_t>(block.rows) / kMostLeaves)
+             ? std::max(leaf_rows_, static_cast<std::uint32_t>(block.rows) / most_leaves_)
              : 0;
 }
 
 absl::InlinedVector<rows::Run, 8> Outline::leaves(const Part& block) const {
   absl::InlinedVector<rows::Run, 8> runs;
   const std::uint32_t size = leaf_rows(block);
-  for (std::uint32_t begin = 0; size != 0 && begin < block.rows; begin += size)
+  for (std::uint32_t begin = 0; size != 0 && size < block.rows && begin < block.rows; begin += size)
     runs.push_back(rows::Run{begin, static_cast<std::uint32_t>(block.rows)}.first(size));
   return runs;
 }

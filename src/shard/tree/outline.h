@@ -52,9 +52,10 @@ class Outline {
   // The blocks in the order of the layout, and then the groups.
   std::span<const Part> parts() const { return parts_; }
   Cover cover(Range window) const;
-  // Of each leaf of the block but its last. Zero if it is no larger than one.
+  // Of each leaf of the block but its last. Zero if it is no larger than one. In a very large partition, a block stands
+  // in for its leaves, and this is all its rows.
   std::uint32_t leaf_rows(const Part& block) const;
-  // At most 64. None if it is no larger than one.
+  // At most 64, and none in those two cases.
   absl::InlinedVector<rows::Run, 8> leaves(const Part& block) const;
 
  private:
@@ -67,6 +68,7 @@ class Outline {
   std::weak_ptr<const rows::Layout> layout_;
   std::uint32_t least_block_;
   std::uint32_t leaf_rows_;
+  std::uint32_t most_leaves_;
   std::vector<Part> parts_;
   std::vector<rows::DeadRows> dead_;  // By block.
   std::vector<std::uint32_t> roots_;

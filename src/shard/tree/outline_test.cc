@@ -68,5 +68,21 @@ TEST(Outline, GroupsBlocksThatCameInAnyOrderOfTime) {
   EXPECT_LT(cover.inside.size() + cover.cut.size(), segments.size() / 5);
 }
 
+TEST(Outline, AVeryLargePartitionHasNoLeaves) {
+  Host host(1);
+  Limits& limits = host.world().limits();
+  limits.slice_rows = limits.block_rows = limits.memory_table_rows = 32;
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  const auto layout = host.versions()[0]->find(kTable)->layout;
+  Sizes sizes(limits);
+  for (const bool is_large : {false, true}) {
+    sizes.leafless = static_cast<double>(layout->live_rows) - (is_large ? 1 : 0);
+    const Outline outline(layout, sizes, nullptr);
+    const Outline::Part& block = outline.parts()[0];
+    EXPECT_EQ(outline.leaves(block).empty(), is_large);
+    EXPECT_EQ(outline.leaf_rows(block) == block.rows, is_large);
+  }
+}
+
 }  // namespace
 }  // namespace th::slices

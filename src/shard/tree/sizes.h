@@ -17,6 +17,9 @@ struct Sizes {
   std::uint32_t scale;
   // 16,384. With 4 KiB for each, all the leaves of twenty tops over a host's year fit the default budget.
   std::uint32_t leaf = std::max(scale / 16, 4U);
+  // 100 million. A partition with more has no leaves. Its host leads little else, so a window has two edges there in
+  // place of eight, and leaves would take most of the time and room of its slices (journal/hot-partition.md).
+  double leafless = scale * 384.0;
   // 4,096. A smaller block is soon merged, and is read in about the time that it takes to open it.
   std::uint32_t least_block;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.

@@ -26,7 +26,7 @@ TreeSum::TreeSum(Work& work, Family& family, PartitionId partition, const rows::
       outline_(shelf_.outlines.of(partition, table.layout, shelf_.sizes)) {}
 
 SliceStore::Key TreeSum::key_of(const Part& part, rows::Run leaf) const {
-  return SliceStore::Key::in_tree(family_.id(), partition_, part.name, leaf);
+  return SliceStore::Key::in_tree(family_.id(), partition_, part.name, leaf.size() < part.rows ? leaf : rows::Run());
 }
 
 bool TreeSum::serves(const Shared& kept, const Part& part) const {
@@ -50,7 +50,8 @@ bool TreeSum::is_incomplete(const Part& part) const {
   const SliceFiles::Stored stored = shelf_.files.stored(family_, partition_, part);
   if (stored == with_leaves) return false;
   const Shared kept = shelf_.store.find(key_of(part), SliceStore::Use::in_passing);
-  return kept ? !kept->has_leaves && family_.wants_leaves() : stored == not_this;
+  if (!kept) return stored == not_this;
+  return !kept->has_leaves && family_.wants_leaves() && outline_->leaf_rows(part) < part.rows;
 }
 
 bool TreeSum::load() {
@@ -179,7 +180,7 @@ Shared TreeSum::find(const Part& part, rows::Run leaf) const {
   const SliceStore::Key key = key_of(part, leaf);
   const std::uint32_t leaf_rows = outline_->leaf_rows(part);
   if (Shared kept = shelf_.store.find(key, use_of(part)); kept || leaf_rows == 0) return kept;
-  const auto number = leaf.size() != 0 ? std::optional(leaf.begin / leaf_rows) : std::nullopt;
+  const auto number = key.kind == SliceStore::Kind::leaf ? std::optional(leaf.begin / leaf_rows) : std::nullopt;
   return shelf_.files.load(family_, partition_, part, number) ? shelf_.store.find(key, use_of(part)) : nullptr;
 }
 
