@@ -134,6 +134,28 @@ TEST(PlanningLeaders, GuessesFromRowsBeforeAnyCall) {
   EXPECT_EQ(plant.run(10min), 0) << "the calls bear the guess out";
 }
 
+TEST(PlanningLeaders, ALonePartitionThatIsDearStaysUntilItsHostSuddenlySlowsDown) {
+  for (const std::uint32_t nodes : {50, 51, 300}) {
+    Plant plant(nodes, 4 * nodes, 10);
+    plant.busy = 0;
+    plant.run(8s);
+    plant.stored = 1e5;
+    plant.run(8s);
+    const NodeId host = plant.leader(plant.hottest());
+    ASSERT_EQ(plant.led_by(host), 1);
+    plant.busy = 0.2;
+    plant.restless = true;
+    plant.dearness[plant.hottest()] = 3;
+    plant.run(1min);
+    EXPECT_EQ(plant.leader(plant.hottest()), host) << nodes;
+    plant.run(10min);
+    EXPECT_EQ(plant.leader(plant.hottest()), host) << nodes;
+    plant.slowness[host] = 4;
+    plant.run(1min);
+    EXPECT_NE(plant.leader(plant.hottest()), host) << nodes;
+  }
+}
+
 TEST(PlanningLeaders, ANewPlannerKeepsTheLeadersOfAnIdleCluster) {
   Plant plant(12, 48, 10);
   plant.busy = 0;

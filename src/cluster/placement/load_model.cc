@@ -19,6 +19,7 @@ constexpr double kBeyondWandering = 2.2;
 // typical one, and one with less than this share of the typical work never gets slower.
 constexpr double kLeastSlowness = 0.8;
 constexpr double kLeastTellingWork = 0.7;
+constexpr std::size_t kFewestToCompare = 3;  // Of a host's partitions. The median of two is one of them.
 // In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not
 // free.
 constexpr double kGuessedRunCost = 0.25;
@@ -109,8 +110,7 @@ double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, doub
   double total = 0;
   for (const auto& [id, work] : counted) {
     Partition& partition = partitions_[id.value];
-    // The median of two is one of them.
-    if (work > 0 && paces.size() > 2) {
+    if (work > 0 && paces.size() >= kFewestToCompare) {
       partition.dearness.add(time_of(host.led.at(id)) / work / usual_pace);
     }
     const double weight = work * partition.dearness.get_or(1);
@@ -118,6 +118,20 @@ double LoadModel::weigh(const HostSample& host, const std::map<PartitionId, doub
     total += weight;
   }
   return total;
+}
+
+// The busiest partition has a host to itself, so nothing shows which of the two is slow. Moving it to find out would
+// put the partition that bounds the cluster on colder caches. So it takes the blame, unless the change is sudden.
+bool LoadModel::blame_lone_partitions(const HostSample& host, double times_expected) {
+  const auto is_known = [this](PartitionId id) { return id.value < partitions_.size(); };
+  if (host.led.size() >= kFewestToCompare || !std::ranges::all_of(host.led | std::views::keys, is_known)) return false;
+  const auto is_weighed = [this](PartitionId id) { return partitions_[id.value].dearness.get_or(0) > 0; };
+  if (times_expected > kBeyondWandering && std::ranges::all_of(host.led | std::views::keys, is_weighed)) return false;
+  for (const auto& [id, led] : host.led) {
+    Level& dearness = partitions_[id.value].dearness;
+    dearness.add(times_expected * dearness.get_or(1));
+  }
+  return true;
 }
 
 bool LoadModel::observe(const Samples& samples, std::size_t partitions, double least_busy) {
@@ -151,7 +165,13 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
   for (const auto& [node, cost] : costs) {
     Host& host = hosts_[node];
     const double seeming = std::max(cost.slowness / typical_.slowness, kLeastSlowness);
-    host.slowness.add(amounts[node] < telling ? std::min(seeming, host.slowness.get_or(seeming)) : seeming);
+    const double believed = host.slowness.get_or(kLeastSlowness);
+    if (amounts[node] < telling) {
+      host.slowness.add(std::min(seeming, host.slowness.get_or(seeming)));
+    } else {
+      const bool is_theirs = blame_lone_partitions(samples.at(node), cost.slowness / typical_.slowness / believed);
+      host.slowness.add(is_theirs ? believed : seeming);
+    }
     host.extra_base.add((cost.base - typical_.base) / typical_.slowness);
     host.window = window_;
   }

@@ -57,6 +57,7 @@ class LoadModel {
   };
 
   double weigh(const HostSample& host, const std::map<PartitionId, double>& counted);
+  bool blame_lone_partitions(const HostSample& host, double times_expected);
 
   std::vector<Partition> partitions_;  // By PartitionId.
   std::map<NodeId, Host> hosts_;
