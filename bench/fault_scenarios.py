@@ -17,11 +17,11 @@ from peak_scenarios import BETWEEN_STAGES_S, STUTTER_S, Report, describe, recove
 from pinned_cluster import Pinned
 
 HEDGE_MS = 400
-MINUTE_S = 60
+LONGEST_S = 4000  # allows a gateway an hour away
 FAULT_AT_S = 10
 SHORT_FAULT_S, LONG_FAULT_S = 3, 20
 STORM_S = 15
-RESTART_S = 15  # allowed for a node to go, come back and lead again
+AFTERMATH_S = 4  # of load after the leaders are back
 ON_TIME_SHARE = 0.999
 
 
@@ -46,21 +46,20 @@ def warm_up(cluster: Pinned) -> None:
 
 
 @contextlib.contextmanager
-def at_peak(cluster: Pinned, *options: object, seconds: float = 0) -> Iterator[Load]:
-    """The block begins after some seconds of undisturbed load."""
-    seconds = max(seconds, cluster.args.seconds)
-    rate = ["--rate", cluster.args.peak, "--seconds", seconds, "--warmup", 4]
+def at_peak(cluster: Pinned, *options: object) -> Iterator[Load]:
+    """The block begins after some seconds of undisturbed load, which outlasts it and the leaders' return."""
+    rate = ["--rate", cluster.args.peak, "--seconds", LONGEST_S, "--end-on-signal", "--warmup", 2]
     with cluster.under_load(*traffic(cluster), *rate, "--timeline", *options) as load:
         load.sleep_until(FAULT_AT_S)
         yield load
-        outlasted = load.elapsed_s() > seconds + 1
-    load.report["outlasted"] = outlasted
+        cluster.await_settled()
+        load.sleep_until(max(load.elapsed_s() + AFTERMATH_S, cluster.args.seconds - 0.5))
+        load.end()
 
 
 def outcome(report: Report) -> str:
-    late = "; THE FAULT OUTLASTED THE LOAD: raise --seconds" if report["outlasted"] else ""
     share = report["overall"]["on_time_share"]
-    return f"{share:.3%} on time, {recovery(report, FAULT_AT_S, FAULT_AT_S)}; {describe([report])}{late}"
+    return f"{share:.3%} on time, {recovery(report, FAULT_AT_S, FAULT_AT_S)}; {describe([report])}"
 
 
 def busiest_host(cluster: Pinned) -> int:
@@ -132,7 +131,7 @@ def pause_host(cluster: Pinned) -> str:
 
 def stalls(cluster: Pinned) -> str:
     with at_peak(cluster) as load:
-        while load.elapsed_s() < cluster.args.seconds - 2:
+        while load.elapsed_s() < max(cluster.args.seconds - 2, FAULT_AT_S + LONG_FAULT_S):
             freeze(cluster, random.choice(cluster.hosts), random.uniform(0.1, 0.3))
             time.sleep(random.uniform(1, 2))
     return outcome(load.report)
@@ -176,7 +175,7 @@ def restart(cluster: Pinned, gateways_too: bool = False) -> str:
 
 def rolling(cluster: Pinned) -> str:
     nodes = cluster.hosts + cluster.gateways
-    with at_peak(cluster, seconds=FAULT_AT_S + RESTART_S * len(nodes)) as load:
+    with at_peak(cluster) as load:
         if cluster.args.upgrade_to:
             cluster.tallyhost = cluster.args.upgrade_to / "bin/tallyhost"
         for node in nodes:
@@ -227,7 +226,7 @@ def overload(factor: int, retries: bool, cluster: Pinned) -> str:
 
 def gateway_away(cluster: Pinned) -> str:
     node, return_s = a_gateway(cluster), FAULT_AT_S + cluster.args.away_seconds
-    with at_peak(cluster, seconds=return_s + MINUTE_S) as load:
+    with at_peak(cluster) as load:
         cluster.stop([node])
         load.sleep_until(return_s)
         cluster.start(node)
@@ -239,7 +238,7 @@ def gateway_away(cluster: Pinned) -> str:
 def resize(cluster: Pinned) -> str:
     """Doubles the hosts, then drains the new ones at once. They stay in the cluster's folder, so this runs last."""
     added = [len(cluster.node_ids()) + node for node in cluster.hosts]
-    with at_peak(cluster, seconds=cluster.args.resize_seconds) as growing:
+    with at_peak(cluster) as growing:
         cluster.hosts += added
         for node in added:
             cluster.start(node)
@@ -250,7 +249,7 @@ def resize(cluster: Pinned) -> str:
             if latest != places or cluster.total("moving_groups", cluster.hosts[: -len(added)] + cluster.gateways):
                 grown_s, places = growing.elapsed_s(), latest
     led = sum(partition["leader"] in added for partition in cluster.status()["partitions"])
-    with at_peak(cluster, seconds=cluster.args.resize_seconds) as shrinking:
+    with at_peak(cluster) as shrinking:
         cluster.cli("drain", *added)
         shrunk_s = shrinking.elapsed_s()
     return (

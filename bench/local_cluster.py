@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import shlex
+import signal
 import ssl
 import subprocess
 import sys
@@ -96,11 +97,16 @@ def build_driver() -> Path:
 class Load:
     """A run of the driver whose timed part has begun. Its report is there once it has ended."""
 
+    pid: int
     started_unix_s: float
     report: dict[str, Any] = field(default_factory=dict)
 
     def elapsed_s(self) -> float:
         return time.time() - self.started_unix_s
+
+    def end(self) -> None:
+        """For a run with --end-on-signal."""
+        os.kill(self.pid, signal.SIGUSR1)
 
     def sleep_until(self, elapsed_s: float) -> None:
         time.sleep(max(0, elapsed_s - self.elapsed_s()))
@@ -186,7 +192,7 @@ class Cluster:
                 sys.stderr.write(line)
             else:
                 raise subprocess.CalledProcessError(process.wait(), command)
-            load = Load(float(line.split()[4].rstrip(",")))
+            load = Load(process.pid, float(line.split()[4].rstrip(",")))
             try:
                 load.sleep_until(0)
                 yield load

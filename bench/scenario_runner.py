@@ -30,7 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--goodput", type=int, help="calls a second, from `bench/run product --goodput`")
     parser.add_argument("--peak", type=int, help="calls a second (default: 2000, or 70%% of the goodput if lower)")
     parser.add_argument("--only", nargs="+", metavar="SCENARIO")
-    parser.add_argument("--seconds", type=int, default=60, help="of load for each scenario of a share or rack")
+    parser.add_argument("--seconds", type=int, default=60, help="of load at least, for a scenario of a share or rack")
+    parser.add_argument("--runs", type=int, default=1, help="rounds of those scenarios, on one warm cluster")
     parser.add_argument("--warmup", type=int, default=60, help="seconds of load before the first of those")
     parser.add_argument("--menu-seed", type=int, default=secrets.randbits(48), help="of their filters and lists")
     parser.add_argument("--unchecked", action="store_true", help="check none of their answers, for quick trials")
@@ -62,7 +63,8 @@ def run_pinned(args: argparse.Namespace, driver: Path, scratch: Path) -> Iterato
         fault_scenarios.preload_troubles(cluster)
     with pinned_cluster(cluster):
         fault_scenarios.warm_up(cluster)
-        for name in args.only:
+        repeated = [name for name in args.only if name != "resize"] * (args.runs - 1)
+        for name in repeated + args.only:
             cluster.await_settled()
             yield f"{name}: {fault_scenarios.OF_A_RACK[name](cluster)}"
 

@@ -49,6 +49,7 @@ struct RunOptions {
   std::optional<int64_t> write_body_rows;
   bool replaces = true;  // in the history mix
   bool checked = true;
+  bool ends_on_signal = false;
   std::filesystem::path answers_file;  // If it is set, the answers go there in place of being checked.
   int min_exact = 100;                 // a class; calls after the timed part make up what it lacked
 

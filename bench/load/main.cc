@@ -225,6 +225,7 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--start-at", args.run.start_unix_s, "Unix time of the timed part, to keep drivers in step");
   command.add_option("--greedy-token", args.run.greedy_token,
                      "Of a principal who asks class N meanwhile, without pause");
+  command.add_flag("--end-on-signal", args.run.ends_on_signal, "At SIGUSR1, end with the present second and report");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
 }

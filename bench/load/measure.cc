@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "commands.h"
 #include "report.h"
 #include "saved_answers.h"
@@ -22,6 +24,9 @@ void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::mic
 
 double unix_s() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
+std::atomic<bool> asked_to_end = false;
+
+// The report has the seconds that the timed part lasted.
 Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
   sleep_until(start_us);
   const double started_s = unix_s();
@@ -31,8 +36,13 @@ Json watch_usage(const Setup& setup, int64_t start_us, int64_t length_us) {
     elapsed_us = std::min(length_us, elapsed_us + kSampleEveryUs);
     sleep_until(start_us + elapsed_us);
     usage.sample();
+    if (asked_to_end.exchange(false)) {
+      length_us = std::min(length_us, (elapsed_us / kSecondUs + 1) * kSecondUs);
+      end_arrivals_at(length_us);
+    }
   }
   Json report = usage.report();
+  report["seconds"] = seconds(length_us);
   report["started_unix_s"] = started_s;
   return report;
 }
@@ -131,7 +141,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   const Ledger ledger(setup.state.ledger);
   const Traffic traffic(ledger, options.traffic);
   const uint64_t seed = options.traffic.seed;
-  const int64_t run_us = length_us(options.schedule);
+  int64_t run_us = length_us(options.schedule);
   const int64_t warmup_us = std::llround(options.warmup_s * kSecondUs);
   Progress progress{setup.state.rows, setup.state.rows};
 
@@ -144,6 +154,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   Writer writer(setup.target, ledger, progress, Arrivals(bodies, 1, warmup_us, Random(seed, 2)), reserved);
 
   const int64_t start_us = std::max(wanted_start_us, now_us() + kLeadUs + warmup_us);
+  if (options.ends_on_signal) (void)std::signal(SIGUSR1, [](int) { asked_to_end = true; });
   auto writing = std::async(std::launch::async, [&] { return writer.run(start_us); });
   auto watching = std::async(std::launch::async, [&] { return watch_usage(setup, start_us, run_us); });
   std::vector<std::future<Records>> beside;
@@ -161,8 +172,12 @@ Json measure(Setup& setup, const RunOptions& options) {
   Records records;
   for (Caller& caller : callers) move_records(caller, records);
   for (auto& others : beside) std::ranges::move(others.get(), std::back_inserter(records));
+  // An arrival may have been drawn before an early end was set.
+  run_us = std::llround(report["seconds"].get<double>() * kSecondUs);
+  for (const WriteLog::Ack& ack : writes.acks) run_us = std::max(run_us, ack.scheduled_us + 1);
   std::map<std::string, int64_t> greedy;
   for (const Record& record : records) {
+    if (record.timed) run_us = std::max(run_us, record.scheduled_us + 1);
     if (record.question.call.type == 'N') ++greedy[record.answered ? "answered" : record.text];
   }
   if (!options.greedy_token.empty()) report["greedy"] = greedy;
@@ -181,7 +196,7 @@ Json measure(Setup& setup, const RunOptions& options) {
     save_answers(options.answers_file, ledger.shape(), options.traffic, sample_answers(records, options.check.sample));
   if (!options.checked || !options.answers_file.empty()) records.clear();
   add_check(report, check_answers(traffic, records, options.check));
-  report.update({{"seed", seed}, {"seconds", seconds(run_us)}, {"void", report["check"]["wrong"] != 0}});
+  report.update({{"seed", seed}, {"void", report["check"]["wrong"] != 0}});
   return report;
 }
 

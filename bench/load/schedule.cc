@@ -1,9 +1,17 @@
 #include "schedule.h"
 
+#include <atomic>
 #include <regex>
 #include <sstream>
 
 namespace tallybench {
+namespace {
+
+std::atomic<int64_t> early_end_us = INT64_MAX;
+
+}  // namespace
+
+void end_arrivals_at(int64_t time_us) { early_end_us = time_us; }
 
 Schedule parse_schedule(const std::string& text, double default_seconds) {
   const std::regex pattern(R"((\d{1,7}(?:\.\d+)?)(?::(\d{1,5}(?:\.\d+)?)s)?)");
@@ -34,7 +42,7 @@ std::optional<int64_t> Arrivals::next() {
     const double end_us = phase_start_us_ + static_cast<double>(phase.length_us);
     if (phase.rate > 0) {
       time_us_ += random_.exponential() * kSecondUs / (phase.rate * share_);
-      if (time_us_ < end_us) return static_cast<int64_t>(time_us_);
+      if (time_us_ < std::min(end_us, static_cast<double>(early_end_us))) return static_cast<int64_t>(time_us_);
     }
     time_us_ = phase_start_us_ = end_us;  // the process has no memory, so it can start afresh
   }

@@ -17,6 +17,9 @@ using Schedule = std::vector<Phase>;
 Schedule parse_schedule(const std::string& text, double default_seconds);
 int64_t length_us(const Schedule& schedule);
 
+// Ends all Arrivals of this process at that time of their schedules. Safe from any thread.
+void end_arrivals_at(int64_t time_us);
+
 // A Poisson process with `share` of a schedule's rate. Times count from the schedule's start, and the first phase
 // begins `warmup_us` before that.
 class Arrivals {
