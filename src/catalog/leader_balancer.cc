@@ -6,8 +6,12 @@
 #include <optional>
 #include <set>
 
+#include "base/contains.h"
+
 namespace th {
 namespace {
+
+using Nodes = std::vector<NodeId>;
 
 // Of hand-overs. Each link can reach several more hosts, so this only bounds the search's depth.
 constexpr unsigned kLongestChain = 32;
@@ -15,6 +19,9 @@ constexpr unsigned kLongestChain = 32;
 constexpr double kLeastStep = 0.005;
 // A host this near to a fair share is left alone: it is one partition for one that leads 33. Goals also fall by this.
 constexpr double kNearEnough = 0.03;
+// One host in this many may stand by. It is worth this much more on the busiest host, and twice that once it is there.
+constexpr std::size_t kHostsPerStandby = 5;
+constexpr double kStandbyWorth = 0.15;
 
 class Leveler {
  public:
@@ -209,6 +216,51 @@ class Leveler {
   double goal_ = 0;
 };
 
+std::map<NodeId, double> led_weights(std::span<const Nodes> partitions, const Loads& loads) {
+  std::map<NodeId, double> led;
+  for (std::size_t at = 0; at < partitions.size(); ++at) led[partitions[at].front()] += loads.weights[at];
+  return led;
+}
+
+// A follower for each partition that outweighs a host's share, the heaviest first. Those that lead least have to change
+// least. `leveled` has the leaders that would be best without any.
+Nodes choose_standbys(std::span<const Nodes> partitions, std::span<const Nodes> leveled, const Nodes& leaders,
+                      const Loads& loads) {
+  const double share = std::reduce(loads.weights.begin(), loads.weights.end()) / static_cast<double>(leaders.size());
+  std::multimap<double, std::size_t, std::greater<>> heavy;
+  Nodes taken;
+  for (std::size_t at = 0; at < partitions.size() && partitions.size() > 2 * leaders.size(); ++at) {
+    if (loads.weights[at] <= share) continue;
+    heavy.emplace(loads.weights[at], at);
+    taken.push_back(leveled[at].front());
+  }
+  std::map<NodeId, double> led = led_weights(partitions, loads);
+  std::erase_if(taken, [&](NodeId id) { return !led.contains(id); });
+  Nodes standbys;
+  for (const auto& [weight, at] : heavy) {
+    Nodes free = partitions[at];
+    std::erase_if(free, [&](NodeId id) { return contains(taken, id) || !contains(leaders, id); });
+    if (free.empty() || standbys.size() == leaders.size() / kHostsPerStandby) continue;
+    taken.push_back(standbys.emplace_back(std::ranges::min(free, {}, [&](NodeId id) { return led[id]; })));
+  }
+  return standbys;
+}
+
+// Gives what the standbys lead to the least loaded of the `others`. Returns whether all of it could go.
+bool clear_standbys(std::span<Nodes> partitions, const Nodes& standbys, const Nodes& others, const Loads& loads) {
+  std::map<NodeId, double> led = led_weights(partitions, loads);
+  for (std::size_t at = 0; at < partitions.size(); ++at) {
+    Nodes& members = partitions[at];
+    if (!contains(standbys, members.front())) continue;
+    const auto taker =
+        std::ranges::min_element(members, {}, [&](NodeId id) { return std::pair(!contains(others, id), led[id]); });
+    if (!contains(others, *taker)) return false;
+    led[*taker] += loads.weights[at];
+    std::iter_swap(members.begin(), taker);
+  }
+  return true;
+}
+
 }  // namespace
 
 HostCost Loads::of(NodeId host) const {
@@ -218,7 +270,24 @@ HostCost Loads::of(NodeId host) const {
 
 Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
                       Leveling leveling) {
-  return Leveler(partitions, leaders, loads).run(leveling);
+  const std::vector<Nodes> before(partitions.begin(), partitions.end());
+  Leveled leveled = Leveler(partitions, leaders, loads).run(leveling);
+  if (leaders.empty()) return leveled;
+  for (Nodes standbys = choose_standbys(before, partitions, leaders, loads); !standbys.empty();
+       standbys.resize(standbys.size() / 2)) {
+    Nodes others = leaders;
+    std::erase_if(others, [&](NodeId id) { return contains(standbys, id); });
+    std::vector<Nodes> trial = before;
+    if (!clear_standbys(trial, standbys, others, loads)) continue;
+    const bool is_new = led_weights(before, loads).contains(standbys.front());
+    const double most = Leveler(trial, others, loads).run(leveling).most_after;
+    if (most > (1 + (is_new ? 1 : 2) * kStandbyWorth) * leveled.most_after) continue;
+    std::ranges::move(trial, partitions.begin());
+    leveled.most_after = most;
+    leveled.adds_a_standby = is_new;
+    break;
+  }
+  return leveled;
 }
 
 }  // namespace th

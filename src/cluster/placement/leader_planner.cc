@@ -38,8 +38,9 @@ Moves LeaderReview::run() const {
   std::vector<NodeId> leaders = partition_leaders(*catalog, catalog->placement);
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
   const Caution& caution = measured ? kMeasured : kGuessed;
-  const auto [fair, before, after] = level_leaders(partitions, leaders, loads, caution.leveling);
-  if (before < least_load || after >= (1 - caution.least_gain - extra_gain) * before) return {};
+  const auto [fair, before, after, adds_a_standby] = level_leaders(partitions, leaders, loads, caution.leveling);
+  const bool gains = after < (1 - caution.least_gain - extra_gain) * before;
+  if (before < least_load || !(gains || (adds_a_standby && extra_gain == 0 && held.empty()))) return {};
   Moves moves;
   for (PartitionId id; id.value < partitions.size(); id = id.next()) {
     const std::vector<NodeId>& members = partitions[id.value];

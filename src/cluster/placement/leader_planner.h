@@ -16,7 +16,7 @@ struct LeaderReview {
   std::vector<NodeId> able;            // Those that answer and keep up.
   std::map<PartitionId, NodeId> held;  // These stay with these leaders.
 
-  // Empty unless the busiest host would gain clearly.
+  // Empty unless the busiest host would gain clearly, or a heavy partition would get a standby.
   Moves run() const;
 };
 

@@ -1,13 +1,53 @@
 #include "cluster/routing/succession.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <ranges>
 
 namespace th::cluster {
+namespace {
+
+// Leaders are levelled by their load, so the placement shows who has room: a host that leads few partitions leads heavy
+// ones, or is slow, and one that leads nothing is a standby.
+class Rooms {
+ public:
+  enum class Room : std::uint8_t { ample, usual, spoken_for, none };
+
+  explicit Rooms(const Catalog& catalog) : catalog_(catalog) {
+    for (const std::vector<NodeId>& placed : partitions()) ++led_[placed.front()];
+    for (GroupId group = result_group(0); group.value < kFirstPartitionGroup && !led_.empty(); group = group.next())
+      coordinators_.insert(catalog.placement[group.value].front());
+    for (const std::vector<NodeId>& placed : partitions()) {
+      if (!leads_few(placed.front())) continue;
+      for (const NodeId id : placed) stands_by_for_.emplace(id, zone_of(placed.front()));
+    }
+  }
+
+  Room of(NodeId follower, NodeId leader) const {
+    if (leads_few(follower)) return Room::none;
+    if (led_.contains(follower) || coordinators_.contains(follower)) return Room::usual;
+    return !leads_few(leader) && stands_by_for_.contains({follower, zone_of(leader)}) ? Room::spoken_for : Room::ample;
+  }
+
+ private:
+  std::span<const std::vector<NodeId>> partitions() const {
+    return catalog_.placement | std::views::drop(kFirstPartitionGroup);
+  }
+  std::string_view zone_of(NodeId id) const { return catalog_.nodes.at(id).profile.zone; }
+  bool leads_few(NodeId id) const { return led_.contains(id) && 2 * led_.at(id) * led_.size() < catalog_.partitions; }
+
+  const Catalog& catalog_;
+  absl::flat_hash_map<NodeId, std::size_t> led_;
+  absl::flat_hash_set<NodeId> coordinators_;
+  absl::flat_hash_set<std::pair<NodeId, std::string_view>> stands_by_for_;  // With the heavy leader's zone.
+};
+
+}  // namespace
 
 std::vector<NodeId> plan_successors(const Catalog& catalog) {
   std::vector<NodeId> successors(catalog.placement.size());
+  const Rooms rooms(catalog);
   absl::flat_hash_map<std::tuple<GroupKind, NodeId, NodeId>, int> of_node;
   absl::flat_hash_map<std::tuple<GroupKind, NodeId, std::string_view>, int> of_zone;
   absl::flat_hash_map<std::tuple<GroupKind, NodeId, NodeId>, int> shared;
@@ -24,8 +64,9 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
       const NodeInfo& node = catalog.nodes.at(id);
       const bool is_unfit = kind == GroupKind::results && node.profile.role != NodeRole::gateway;
       const int inherited = of_node[{kind, leader, id}];
+      const auto room = kind == GroupKind::partition ? rooms.of(id, leader) : Rooms::Room::usual;
       // A follower that shares few groups with the leader has few chances to get its part.
-      return std::tuple(!node.up(), is_unfit, inherited, shared.at({kind, leader, id}),
+      return std::tuple(!node.up(), is_unfit, room, inherited, shared.at({kind, leader, id}),
                         of_zone[{kind, leader, node.profile.zone}]);
     });
     successors[group.value] = successor;

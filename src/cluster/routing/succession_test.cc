@@ -41,6 +41,33 @@ TEST(Succession, GivesEachOfAHostsFourPartitionsAnotherHostAndSharesAZoneEvenly)
   }
 }
 
+TEST(Succession, AHeavyPartitionFallsToAStandbyAndItsHostInheritsNothing) {
+  for (const std::uint32_t hosts : {6U, 51U, 300U}) {
+    for (std::size_t heavy = 0; heavy < 24; ++heavy) {
+      Catalog catalog = in_three_zones(hosts);
+      Loads loads{.weights = std::vector<double>(catalog.partitions, 1)};
+      loads.weights[heavy] = 11;
+      const auto partitions = std::span(catalog.placement).subspan(kFirstPartitionGroup);
+      const std::vector<NodeId> leaders = partition_leaders(catalog, catalog.placement);
+      EXPECT_TRUE(level_leaders(partitions, leaders, loads, {}).adds_a_standby);
+      const Placement once = catalog.placement;
+      EXPECT_FALSE(level_leaders(partitions, leaders, loads, {}).adds_a_standby);
+      EXPECT_EQ(catalog.placement, once);
+
+      const NodeId host = partitions[heavy].front();
+      const std::vector<NodeId> successors = plan_successors(catalog);
+      const NodeId standby = successors[kFirstPartitionGroup + heavy];
+      for (std::size_t other = 0; other < partitions.size(); ++other) {
+        const NodeId successor = successors[kFirstPartitionGroup + other];
+        EXPECT_NE(partitions[other].front(), standby);
+        EXPECT_NE(successor, host);
+        const bool fails_with_it = other != heavy && partitions[other].front().value % 3 == host.value % 3;
+        EXPECT_FALSE(fails_with_it && successor == standby);
+      }
+    }
+  }
+}
+
 TEST(Succession, PassesOverANodeThatIsAway) {
   Catalog catalog = in_three_zones(6);
   catalog.nodes.at(NodeId(2)).state = NodeState::absent;
