@@ -28,6 +28,8 @@ class FlatTally {
   // In place of add(), for a minimum or maximum: whether some cell holds the very value that it would get.
   bool holds_any(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
                  std::span<const std::int32_t> indexes);
+  // Of the keys of these entries, until the next call. `one_each` says that they are all of the batch's, in order.
+  std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
 
   // Between batches. The first takes in the keys of an encoded tally, and returns their numbers. One of the others may
   // follow, if that tally starts with these measures. See FlatColumn for what cannot be subtracted.
@@ -75,7 +77,6 @@ class FlatTally {
   }
   template <class Insert>
   bool enter_if_few(std::span<const std::int64_t> keys, Insert insert);
-  std::span<const std::uint32_t> numbers_of(std::span<const std::uint16_t> entries, bool one_each);
   std::span<const std::uint32_t> sparse_cells(Measure& measure, std::span<const std::uint32_t> numbers,
                                               std::span<const std::int32_t> indexes);
   void retain(std::span<const std::uint32_t> numbers);

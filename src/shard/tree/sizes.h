@@ -24,8 +24,8 @@ struct Sizes {
   std::uint32_t least_block;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.
   double cached;
-  // 512. Fewer rows are tallied in the time that it takes to set up a Spill.
-  std::uint32_t spilt = std::max(leaf / 32, 1U);
+  // 1,024. Fewer rows are tallied in the time that it takes to set up a Spill.
+  std::uint32_t spilt = std::max(leaf / 16, 1U);
   // 256. The slices of a sheet start and end at multiples of this, or of a 64th of its rows.
   std::uint32_t step = std::max(leaf / 64, 2U);
   // 256. An abridged top lists at least this many keys.

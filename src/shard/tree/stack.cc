@@ -7,8 +7,6 @@ namespace {
 
 // A stack is made once this many of some orders in a row have wanted it. Windows that lie anywhere seldom do that.
 constexpr std::uint32_t kWishes = 4;
-// In a large table, the stacks of all fairly popular days would take the memory that its leaves and edges need.
-constexpr std::uint32_t kWishesIfLarge = 16;
 constexpr std::uint64_t kAmongOrders = 2048;
 // A new sheet, with the blocks and sums that are made of it, costs as much as reading each of its rows this often.
 constexpr std::uint64_t kCostOfRemaking = 64;
@@ -35,7 +33,6 @@ Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, d
     return Current{shelf.store.put(key, {.stamp = moment.position(), .other = std::move(stack)}, cost_rows,
                                    SliceStore::Use::lasting)};
   };
-  const std::uint32_t wishes = static_cast<double>(moment.rows()) > shelf.sizes.cached ? kWishesIfLarge : kWishes;
   Current found{shelf.store.find(key, SliceStore::Use::lasting)};
   std::optional<ChangeLog::Patch> patch;
   if (found.kept && found.stack().base->has(wish.columns)) {
@@ -56,7 +53,7 @@ Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, d
       if (auto next = old.with(shelf, moment, found.patch)) return keep(std::move(next));
     }
   } else if (!found.kept &&
-             !shelf.sightings.is_nth({key.owner, key.name, key.detail, shelf.orders / kAmongOrders}, wishes)) {
+             !shelf.sightings.is_nth({key.owner, key.name, key.detail, shelf.orders / kAmongOrders}, kWishes)) {
     return {};
   } else {
     found = {};

@@ -9,6 +9,7 @@
 #include "partial/column_loops.h"
 #include "rows/column/kernels.h"
 #include "shard/run/adder.h"
+#include "shard/tree/shortlist.h"
 
 namespace th::slices {
 namespace {
@@ -17,8 +18,10 @@ namespace {
 constexpr std::uint64_t kUnleasedBytes = 4_MiB;
 // Each may make a cell of a sparse measure. These take a megabyte.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
-// A larger value is tallied, so that spilling raises a floor by little, and its key can contend.
-constexpr std::int64_t kFloorOverASpiltGain = 8;
+// A Spill hands over no further leaders than those that would raise a floor by this share.
+constexpr std::int64_t kFloorOverASpiltSum = 8;
+// Fewer slices have mostly the same keys.
+constexpr std::size_t kSlicesForAShortlist = 4;
 // Merits that differ by less than one part in 500 may count as equal.
 constexpr std::int32_t kFinestMerit = 1 << 14;
 
@@ -140,11 +143,10 @@ Result<> Total::add(const Emitted& emitted) {
     Tally& tally = tallies_[at];
     std::span<const std::int64_t> keys = emitted.keys[at];
     const std::uint32_t repeated = emitted.repeated.empty() ? 0 : emitted.repeated[at];
-    if (tally.spill && repeated == 0 && all_values[measure].values.size() == keys.size() &&
-        count_up(all_values[measure].entries)) {
-      const Spill::Rows kept = tally.spill->sift({keys, all_values[measure].values});
-      keys = kept.keys;
-      all_values[measure] = {kept.values, std::span(kEachEntry).first(keys.size())};
+    if (repeated == 0 && keys.size() >= spills_.least_batch && form_.listed[at] != 0 &&
+        spill(at, keys, all_values[measure])) {
+      keys = {};
+      all_values[measure] = {};
     }
     enter_keys(tally.flat, keys, emitted.texts);
     new_entries.push_back(std::span(kEachEntry).first(keys.size()).subspan(repeated));
@@ -192,6 +194,100 @@ Result<> Total::add(const Slice& slice) {
   return check_caps();
 }
 
+// Only the winners of a local top matter, and each partition may add as many.
+std::uint32_t Total::leaders_of(std::size_t tally) const {
+  return form_.listed[tally] / (form_.abridges(tally, abi::Ranking::local) ? 4 : 2);
+}
+
+Result<> Total::add(std::span<const Slice* const> slices) {
+  // They lie anywhere in memory, so each is fetched while the one before it is read.
+  const auto fetch_after = [slices](std::size_t at) {
+    constexpr std::size_t kFetchedBytes = 6_KiB;
+    const std::string_view next = at + 1 < slices.size() ? slices[at + 1]->tallies : std::string_view();
+    rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
+  };
+  std::size_t size_bytes = 0;
+  for (const Slice* slice : slices) {
+    size_bytes += slice->tallies.size();
+    rows::prefetch(slice->tallies.data(), kUsualPartialBytes / 2);
+  }
+  if (!shortlists() || slices.size() < kSlicesForAShortlist) {
+    for (std::size_t at = 0; at < slices.size(); ++at) fetch_after(at), TH_TRY(add(*slices[at]));
+    return {};
+  }
+
+  TH_PROBE("slices.shortlisted");
+  Shortlist shortlist(size_bytes);
+  std::vector<abi::TallyView>& views = scratch_views();
+  absl::InlinedVector<const Slice*, 64> weighed;
+  for (std::size_t at = 0; at < slices.size(); ++at) {
+    fetch_after(at);
+    TH_TRY(read_slice(*slices[at], form_, views));
+    const auto is_plain = [](const auto& column) { return !column.header.sparse && column.values.width() <= 8; };
+    if (Shortlist::takes(*slices[at]) && std::ranges::all_of(views[0].columns, is_plain)) {
+      shortlist.weigh(views[0], weighed.emplace_back(slices[at])->floor(0));
+    } else {
+      TH_TRY(add(*slices[at]));
+    }
+  }
+  Tally& tally = tallies_[0];
+  const KeySet& keys = tally.flat.keys();
+  // The earlier keys are of other partitions.
+  const auto first_key = static_cast<std::uint32_t>(tally.homes.size());
+  for (std::uint32_t key = first_key; key < keys.size(); ++key)
+    shortlist.weigh(keys, key, tally.flat.cells(0).lows()[key]);
+  if (tally.spill) {
+    for (const Spill::Leader leader : tally.spill->leaders(leaders_of(0))) shortlist.weigh(leader);
+  }
+  std::int64_t bound = shortlist.choose(leaders_of(0));
+  for (const Slice* slice : weighed) {
+    TH_TRY(read_tallies(slice->tallies, views));
+    if (__builtin_add_overflow(tally.floor, slice->floor(0), &tally.floor)) return out_of_range();
+    const std::span<const std::uint32_t> rows = shortlist.pick(views[0].size());
+    if (rows.size() < views[0].size()) bound = std::max<std::int64_t>(bound, 1);
+    for (std::size_t first = 0; first < rows.size(); first += Emitted::kMostRows)
+      add_rows(views[0], slice->floor(0),
+               rows.subspan(first, std::min<std::size_t>(rows.size() - first, Emitted::kMostRows)));
+    rows_ += slice->rows;
+    TH_TRY(check_caps());
+  }
+  if (__builtin_add_overflow(tally.floor, bound, &tally.floor)) return out_of_range();
+  tally.listed_by.resize(keys.size());
+  for (std::uint32_t key = 0; key < keys.size(); ++key)
+    tally.listed_by[key] += shortlist.is_chosen(keys, key) ? bound : 0;
+  return {};
+}
+
+// Of a slice with only this tally.
+void Total::add_rows(const abi::TallyView& view, std::int64_t floor, std::span<const std::uint32_t> rows) {
+  Tally& tally = tallies_[0];
+  using Column = std::array<std::int64_t, Emitted::kMostRows>;
+  Column keys;    // NOLINT(*-member-init): filled as far as it is read
+  Column values;  // NOLINT(*-member-init): likewise
+  const auto gather = [rows](const abi::Ints& all, Column& some) {
+    all.visit([&](auto value) {
+      std::ranges::transform(rows, some.begin(), [value](auto row) { return static_cast<std::int64_t>(value(row)); });
+    });
+    return std::span<const std::int64_t>(some).first(rows.size());
+  };
+  if (view.header.key_kind == abi::KeyKind::integer) {
+    tally.flat.enter(gather(view.keys, keys));
+  } else {
+    std::iota(keys.begin(), keys.begin() + std::ssize(rows), 0);
+    const auto text_of = [&](std::int64_t code) { return view.bytes_key(rows[code]); };
+    tally.flat.enter(CodedTexts{std::span(keys).first(rows.size()), static_cast<std::uint32_t>(rows.size()), text_of});
+  }
+  const auto entries = std::span(kEachEntry).first(rows.size());
+  for (std::size_t at = 0; at < form_.tallies[0].columns.size(); ++at)
+    tally.flat.add(at, gather(view.columns[at].values, values), entries, {});
+  const std::span<const std::uint32_t> numbers = tally.flat.numbers_of(entries, true);
+  if (floor == 0) return;
+  tally.listed_by.resize(tally.flat.size());
+  std::int64_t* const listed_by = tally.listed_by.data();
+  const std::span doubts = gather(view.columns.back().values, values);
+  for (std::size_t at = 0; at < numbers.size(); ++at) listed_by[numbers[at]] += floor - doubts[at];
+}
+
 Result<bool> Total::end_removing() {
   removes_ = false;
   if (is_spoilt_) {
@@ -208,39 +304,51 @@ Result<bool> Total::end_removing() {
   return true;
 }
 
-void Total::begin_spills() {
-  for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    Tally& tally = tallies_[at];
-    const abi::TallyLayout& layout = form_.tallies[at];
-    if (tally.floor == 0 || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2) continue;
-    TH_PROBE("slices.spilt");
-    tally.spill = std::make_unique<Spill>(tally.floor / kFloorOverASpiltGain);
-    tally.unspilt.clear();
-    for (std::uint32_t key = 0; key < tally.listed_by.size(); ++key) {
-      if (tally.listed_by[key] != tally.floor) continue;
-      tally.spill->keep(tally.flat.keys().integer(key));
-      tally.unspilt.push_back(key);
-    }
-  }
+// False if the batch is to be tallied.
+bool Total::spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedValues& sums) {
+  Tally& tally = tallies_[at];
+  const abi::TallyLayout& layout = form_.tallies[at];
+  if ((tally.floor == 0 && needs_all_keys_) || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2 ||
+      sums.values.size() != keys.size() || !count_up(sums.entries))
+    return false;
+  TH_PROBE("slices.spilt");
+  if (!tally.spill) tally.spill = std::make_unique<Spill>(spills_.rows);
+  return tally.spill->add({keys, sums.values}, removes_ ? -1 : 1);
 }
 
-// The rows that were spilt are like a slice that lists the exact keys, as absent.
+// The rows of a spill are like a slice that lists the keys that were exact before, and its own leaders.
 Result<> Total::end_spills() {
-  for (Tally& tally : tallies_) {
+  spills_ = {};
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    Tally& tally = tallies_[at];
     const std::unique_ptr<Spill> spill = std::move(tally.spill);
     if (!spill) continue;
-    const std::int64_t bound = spill->bound();
+    const KeySet& keys = tally.flat.keys();
+    for (std::uint32_t key = 0; key < keys.size(); ++key) {
+      if (tally.doubt(key) == 0) spill->choose(keys.integer(key));
+    }
+    for (const Spill::Leader leader : spill->leaders(leaders_of(at))) {
+      if (leader.sum > tally.floor / kFloorOverASpiltSum) spill->choose(leader);
+    }
+    const std::int64_t bound = spill->hand_over([&](Spill::Rows rows, std::span<const std::int64_t> counts) {
+      const auto entries = std::span(kEachEntry).first(counts.size());
+      tally.flat.enter(rows.keys);
+      tally.flat.add(0, rows.values, entries, {});
+      tally.flat.add(1, counts, entries, {});
+    });
     if (__builtin_add_overflow(tally.floor, bound, &tally.floor)) return out_of_range();
-    for (const std::uint32_t key : tally.unspilt) tally.listed_by[key] += bound;
+    tally.listed_by.resize(keys.size());
+    for (std::uint32_t key = 0; key < keys.size(); ++key)
+      tally.listed_by[key] += spill->is_chosen(keys.integer(key)) ? bound : 0;
   }
-  return {};
+  return check_caps();
 }
 
 Result<> Total::check_caps() {
   Footprint least;
   std::uint64_t size_bytes = 0;
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
-    size_bytes += tallies_[at].flat.size_bytes();
+    size_bytes += tallies_[at].flat.size_bytes() + (tallies_[at].spill ? tallies_[at].spill->size_bytes() : 0);
     if (form_.tallies[at].ranking == abi::Ranking::local) continue;
     const Footprint own = tallies_[at].flat.least_footprint();
     least = {least.keys + own.keys, least.bytes + own.bytes};

@@ -24,16 +24,22 @@ class Total final : public EmitSink {
   Result<> add(const Emitted& emitted) override;
   void count_rows(std::uint64_t rows) { rows_ += removes_ ? -rows : rows; }
   Result<> add(const Slice& slice);
+  // After settle_for_leaders(), many of them go through a Shortlist. It should see the keys of the rows too, so
+  // those come first if the second says so.
+  Result<> add(std::span<const Slice* const> slices);
+  bool takes_slices_last() const { return shortlists() && form_.tallies[0].columns.size() == 2; }
 
   // Between these two, what is emitted and counted is of rows that have been added, and is taken out again. The second
   // is false if one of them may have held a minimum or a maximum, and then this is of no more use.
   void begin_removing() { removes_ = true; }
   Result<bool> end_removing();
 
-  // Between these two, what is emitted goes through a Spill for each top that allows it. The second raises the floors
-  // by their bounds.
-  void begin_spills();
+  // Between these two, about this many rows go through a Spill for each top that allows it, once a batch has
+  // `least_batch`. The second raises the floors by their bounds. A top that is whole stays so, unless the third was
+  // called.
+  void begin_spills(double rows, std::uint32_t least_batch) { spills_ = {rows, least_batch}; }
   Result<> end_spills();
+  void settle_for_leaders() { needs_all_keys_ = false; }
 
   // A key of a local top lies in one partition, so the floors of the others need not add to its doubt. The first says
   // that what was added since the last call is of this partition, or of some that do not come again. The second follows
@@ -59,7 +65,6 @@ class Total final : public EmitSink {
     std::vector<std::int64_t> listed_by;  // By key: the part of the floor that is no doubt of it. It may end early.
 
     std::unique_ptr<Spill> spill;
-    TallyRows unspilt;  // The keys whose rows it keeps.
 
     // Of a local top, for the partitions that have ended.
     std::int64_t highest_floor = 0;
@@ -68,6 +73,15 @@ class Total final : public EmitSink {
     TallyRows homeless;
   };
 
+  struct Spills {
+    double rows = 0;
+    std::uint32_t least_batch = UINT32_MAX;
+  };
+
+  bool shortlists() const { return !needs_all_keys_ && tallies_.size() == 1 && form_.listed[0] != 0; }
+  std::uint32_t leaders_of(std::size_t tally) const;
+  void add_rows(const abi::TallyView& view, std::int64_t floor, std::span<const std::uint32_t> rows);
+  bool spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedValues& sums);
   void negate_sums(std::span<EmittedValues> measures);
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;
@@ -78,6 +92,8 @@ class Total final : public EmitSink {
   const abi::Budget& budget_;
   std::vector<Tally> tallies_;
   std::uint64_t rows_ = 0;
+  Spills spills_;
+  bool needs_all_keys_ = true;
   bool removes_ = false;
   bool is_spoilt_ = false;
   std::vector<std::int64_t> negated_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <numeric>
 
@@ -83,7 +84,7 @@ int expect_true_of(const Slice& slice, const Sales& sales, std::map<std::int64_t
 TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
   int exact = 0;
   int subtractions = 0;
-  for (std::uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 800 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     fake::Random random(seed);
     const bool local = seed % 2 == 0;
@@ -93,18 +94,31 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
     Sales all;
     Slice last;
     for (std::uint32_t partition = 0; partition < 3; ++partition) {
-      for (std::uint64_t parts = random.below(4); parts > 0; --parts) {
+      std::deque<Slice> together;
+      for (std::uint64_t parts = random.below(seed % 8 < 4 ? 4 : 12); parts > 0; --parts) {
         const Sales some = draw(random, local ? 100 * partition : 0, random.below(200));
         all.insert(all.end(), some.begin(), some.end());
         last = slice_of(form, some,
                         std::array<std::string_view, 1>{random.chance(0.3) ? last.tallies : std::string_view()});
         if (random.chance(0.2)) {
-          total.begin_spills();
+          total.begin_spills(100, 1);
           emit(total, some);
           ASSERT_TRUE(total.end_spills());
-        } else {
+        } else if (seed % 8 < 4) {
           ASSERT_TRUE(total.add(last));
+        } else {
+          together.push_back(last);
         }
+      }
+      if (!together.empty()) {
+        std::vector<const Slice*> slices;
+        for (const Slice& slice : together) slices.push_back(&slice);
+        const Sales edge = draw(random, local ? 100 * partition : 0, random.below(200));
+        all.insert(all.end(), edge.begin(), edge.end());
+        total.settle_for_leaders();
+        if (random.chance(0.5)) total.begin_spills(100, 1);
+        emit(total, edge);
+        ASSERT_TRUE(total.add(slices) && total.end_spills());
       }
       total.end_partition(partition);
     }
@@ -118,7 +132,7 @@ TEST(Total, ListsKeysExactlyOrBoundsThemThroughSumsSubtractionsAndCuts) {
       ASSERT_TRUE(next.add(sum));
       const bool spills = random.chance(0.5);
       if (spills) ++spilt[all.back().key];
-      if (spills) next.begin_spills();
+      if (spills) next.begin_spills(1, 1);
       const bool removed = remove(next, {all.back()});
       ASSERT_TRUE(next.end_spills());
       if (!removed) break;

@@ -61,8 +61,11 @@ WindowSum::WindowSum(Work& work, Setup setup)
     rows_.resize(moment_.members().size());
     return;
   }
-  // Windows whose ends lie close together share a key, whether they are fixed, slide or grow.
   const double rows = moment_.guess_rows(filled);
+  // In a large table, sheets would take the memory that its edges need, so they have to save more than those rows.
+  const double edge_rows = shelf_.sizes.leaf / 2.0 * static_cast<double>(moment_.members().size());
+  takes_sheets_ = work.caching() == rows::Caching::on || rows <= edge_rows || !setup_.family->wants_leaves();
+  // Windows whose ends lie close together share a key, whether they are fixed, slide or grow.
   const double moved_rows =
       std::min(kMostMovedShare * rows, shelf_.sizes.leaf / (rows <= shelf_.sizes.turn ? kNearerOnSheets : 1));
   const int bits = width_bits_for(moment_, moved_rows);
@@ -81,7 +84,7 @@ Result<Shared> WindowSum::sum() {
   const Shared old = setup_.scope.timeline ? find_kept() : nullptr;
   const bool is_near = old && rows_between(old->window) <= shelf_.sizes.step;
   if (Shared moved = is_near ? TH_TRY(move_kept(old, kStepsWorthMoving * shelf_.sizes.step)) : nullptr) return moved;
-  if (auto flat = setup_.scope.timeline ? TH_TRY(sheets_.sum_by_roster(window_)) : std::nullopt) {
+  if (auto flat = takes_sheets_ ? TH_TRY(sheets_.sum_by_roster(window_)) : std::nullopt) {
     // Windows that jump to and fro leave the kept sum where it is.
     if (is_clear(*flat)) return !old || is_near || has_crossed_ ? keep(*std::move(flat)) : unkept(*std::move(flat));
     sheets_.note_too_loose(window_);
@@ -132,7 +135,7 @@ Result<Shared> WindowSum::add_afresh() {
 }
 
 Result<Shared> WindowSum::whole() {
-  if (setup_.scope.timeline) sheets_.note_too_loose(window_);
+  if (takes_sheets_) sheets_.note_too_loose(window_);
   const std::unique_ptr<Total> total = TH_TRY(whole_total());
   if (window_.overlaps(moment_.orders())) sheets_.learn_from(keep(total->abridged())->slice);
   return unkept(total->unabridged());
@@ -247,7 +250,7 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
   const std::span members = moment_.members();
   Plan parts;
   SheetSum::Ranges rest{window_};
-  if (setup_.scope.timeline && family == setup_.family)
+  if (takes_sheets_ && family == setup_.family)
     rest = TH_TRY(sheets_.add(window_, slices, wanted_in(members.size()), parts.of_sheets));
   parts.unsliced_rows = parts.of_sheets.unsliced_rows;
   if (rest.empty()) return parts;
@@ -284,6 +287,8 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
 Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices) {
   if (plan.unsliced_rows > shelf_.sizes.most_read) return not_by_slices();
   auto total = std::make_unique<Total>(form_, work_.budget());
+  if (slices != Using::whole_ones && family == setup_.family && !plan.of_members.empty() && wanted_.empty())
+    total->settle_for_leaders();
   const auto without_subtracting = [&]() -> Result<std::unique_ptr<Total>> {
     subtracts_ = false;
     sheets_.avoid_subtracting();

@@ -76,6 +76,7 @@ class WindowSum {
   SheetSum sheets_;
   std::vector<Wanted> wanted_;  // By member, and then for the sheets. Empty if no key is.
   bool subtracts_ = false;      // At the edges of trees.
+  bool takes_sheets_ = false;   // For all of the window.
   bool visited_ = false;        // Some plan has taken the partitions' trees.
   std::optional<Lack> lack_;
   std::vector<Rows> rows_;

@@ -46,17 +46,19 @@ Result<std::uint64_t> Work::run(std::span<const Reading> readings, EmitSink& sin
   return read_rows_ - rows_before;
 }
 
-// Slices lie anywhere in memory, so each is fetched while the one before it is added.
 Result<bool> Work::add_up(const Terms& terms, Total& total) {
-  constexpr std::size_t kFetchedBytes = 6_KiB;
-  for (std::size_t at = 0; at < terms.slices.size(); ++at) {
-    const std::string_view next =
-        at + 1 < terms.slices.size() ? terms.slices[at + 1]->slice.tallies : std::string_view();
-    rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
-    TH_TRY(total.add(terms.slices[at]->slice));
-  }
-  if (terms.added.empty() && terms.removed.empty()) return true;
-  if (terms.unsliced_rows >= shelf_.sizes.spilt) total.begin_spills();
+  absl::InlinedVector<const Slice*, 128> slices;
+  for (const Shared& kept : terms.slices) slices.push_back(&kept->slice);
+  if (total.takes_slices_last()) TH_TRY(add_rows(terms, total));
+  TH_TRY(total.add(std::span(slices.data(), slices.size())));
+  if (!total.takes_slices_last()) TH_TRY(add_rows(terms, total));
+  TH_TRY(total.end_spills());
+  return terms.removed.empty() ? true : total.end_removing();
+}
+
+Result<> Work::add_rows(const Terms& terms, Total& total) {
+  if (terms.added.empty() && terms.removed.empty()) return {};
+  total.begin_spills(terms.unsliced_rows, terms.unsliced_rows > 0 ? shelf_.sizes.spilt : UINT32_MAX);
   const absl::Cleanup forget = [this] { then_removed_ = {}; };
   removing_from_ = &total;
   if (terms.added.empty()) {
@@ -67,8 +69,7 @@ Result<bool> Work::add_up(const Terms& terms, Total& total) {
   counted_rows_ = read_rows_;
   std::ignore = TH_TRY(run(terms.added.empty() ? terms.removed : terms.added, total));
   total.count_rows(read_rows_ - counted_rows_);
-  TH_TRY(total.end_spills());
-  return terms.removed.empty() ? true : total.end_removing();
+  return {};
 }
 
 Result<bool> Work::next_partition() {

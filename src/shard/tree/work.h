@@ -70,6 +70,7 @@ class Work final : RowSource {
     std::unique_ptr<rows::TableScan> scan;
   };
 
+  Result<> add_rows(const Terms& terms, Total& total);
   Result<bool> next_partition() override;
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
   Result<> open(const Reading& reading);
