@@ -115,6 +115,19 @@ TEST_F(TableTest, BlocksThatAParallelLoadInterleavedAreSortedApart) {
   EXPECT_LT(blocks_over_a_time(), 1.2);
 }
 
+TEST_F(TableTest, BlocksOfLoadersThatAreFarApartAreSortedApart) {
+  constexpr std::int64_t kRows = 300 * kBlockRows;
+  constexpr std::int64_t kLagRows = 10 * kBlockRows;
+  for (; next_key < kRows; ++next_key) {
+    table.add_new(std::array<Value, 2>{next_key, next_key - next_key % 3 * kLagRows});
+    if ((next_key + 1) % kBlockRows == 0) table.seal();
+  }
+  EXPECT_LE(compact(Effort::tidy), 2 * kRows);
+  std::uint64_t spreads = 0;
+  for (const Segment& segment : layout().segments) spreads += segment.order.spread();
+  EXPECT_LT(spreads, layout().orders.spread() * 11 / 10);
+}
+
 TEST_F(TableTest, StragglersAndWildTimesLeaveFewBlocksOverAnyTime) {
   constexpr std::int64_t kRows = 150 * kBlockRows;
   std::uint64_t written = 0;

@@ -1,6 +1,6 @@
 #include "rows/version/merge_policy.h"
 
-#include <numeric>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -9,9 +9,10 @@ namespace {
 
 constexpr std::uint64_t kMergeBytes = 32_MiB;
 constexpr std::size_t kLeastOverlapping = 4;
-constexpr std::size_t kMostOverlapping = 8;
-// The first and last block that come of these still overlap their neighbours, so more leave less of that.
-constexpr std::size_t kMostInterleaved = 16;
+// With this many at a time, blocks that lie 20 deep are sorted apart in 1.8 rewrites of each row, and with 32 in 1.5.
+constexpr std::size_t kMostOverlapping = 16;
+// Late rows alone make the blocks of the benchmark's busiest partition cover their range 1.3 times.
+constexpr double kLeastDepth = 1.5;
 // By default, the blocks that are too small for a filter.
 constexpr std::uint32_t kSmallOneIn = 16;
 // No larger block is merged with stragglers into a range of more than this many times its own.
@@ -76,68 +77,48 @@ std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::u
   return {};
 }
 
-// Some full segments that have at least half of their joint range in common. Sorting them apart at least halves the sum
-// of their spreads, so this comes to an end.
-std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t block_rows) {
-  std::vector<const Segment*> full;
-  for (const Segment& segment : layout.segments) {
-    if (is_full(segment, block_rows) && segment.order.spread() > 0) full.push_back(&segment);
-  }
-  std::ranges::sort(full, {}, [](const Segment* segment) {
-    const Range order = segment->order;
-    return std::tuple(std::bit_width(order.spread()), std::midpoint(order.min, order.max), segment);
-  });
-  for (std::size_t begin = 0, end = 0; begin < full.size(); end = ++begin) {
-    Range common = Range::all();
-    Range joint;
-    for (std::uint64_t bytes = 0; end < full.size() && end - begin < kMostOverlapping; ++end) {
-      common = common & full[end]->order;
-      joint = joint | full[end]->order;
-      bytes += weight_bytes(*full[end]);
-      if (common.empty() || common.spread() < joint.spread() / 2 || bytes > kLeastOverlapping * kMergeBytes) break;
+// An edge of a window cuts every block that lies over it, which after a load out of order are many. This chooses the
+// latest neighbours whose full blocks cover their joint range kLeastDepth times. Sorting them apart takes a third off
+// the sum of their spreads, so this comes to an end. `blocks` descend by their last orders.
+std::vector<Segment> choose_overlapping(std::span<const Segment* const> blocks, std::uint32_t block_rows) {
+  for (; blocks.size() >= kLeastOverlapping; blocks = blocks.subspan(1)) {
+    Range joint = blocks[0]->order;
+    double covered = 0;
+    std::uint64_t bytes = 0;
+    std::size_t worthy = 0;
+    for (std::size_t count = 1, full = 0; count <= std::min(blocks.size(), kMostOverlapping); ++count) {
+      const Segment& next = *blocks[count - 1];
+      if (!next.order.overlaps(joint) || (bytes += weight_bytes(next)) > kLeastOverlapping * kMergeBytes) break;
+      joint = joint | next.order;
+      if (is_full(next, block_rows)) {
+        covered += static_cast<double>(next.order.spread());
+        ++full;
+      }
+      if (full >= kLeastOverlapping && covered >= kLeastDepth * static_cast<double>(joint.spread())) worthy = count;
     }
-    if (end - begin < kLeastOverlapping) continue;
-    std::vector<Segment> chosen;
-    for (; begin < end; ++begin) chosen.push_back(*full[begin]);
+    if (worthy == 0) continue;
+    std::vector<Segment> chosen(worthy);
+    std::ranges::transform(blocks.first(worthy), chosen.begin(), [](const Segment* block) { return *block; });
     return chosen;
   }
   return {};
 }
 
-// The pieces of a parallel load arrive a little out of turn, so that each block interleaves with the next few, and an
-// edge of a window cuts them all. This chooses neighbours that cover their joint range one and a half times, though
-// none covers half of it, as a block of stragglers would. Sorting them apart takes a third off the sum of their
-// spreads, so this too comes to an end.
-std::vector<Segment> choose_interleaved(const Layout& layout, std::uint32_t block_rows) {
-  std::vector<const Segment*> large;
-  for (const Segment& segment : layout.segments) {
-    if (!is_small(segment, block_rows) && segment.order.spread() > 0) large.push_back(&segment);
+// Blocks that are far wider than most, as those of corrections, are also neighbours among themselves.
+std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t block_rows) {
+  const auto spread_of = [](const Segment* block) { return block->order.spread(); };
+  std::vector<const Segment*> blocks;
+  for (const Segment& segment : layout.segments | std::views::reverse) {
+    if (!is_small(segment, block_rows) && segment.order.spread() > 0) blocks.push_back(&segment);
   }
-  for (auto rest = std::span(large); !rest.empty(); rest = rest.subspan(1)) {
-    Range joint;
-    double covered = 0;
-    std::uint64_t widest = 0;
-    std::uint64_t bytes = 0;
-    std::size_t full = 0;
-    std::size_t tangled = 0;  // With the one before. Those that were sorted apart are not.
-    std::size_t worthy = 0;
-    for (std::size_t count = 1; count <= std::min(rest.size(), kMostInterleaved); ++count) {
-      const Segment& next = *rest[count - 1];
-      if (count > 1 && next.order.overlaps(rest[count - 2]->order)) ++tangled;
-      if (count == 2 && tangled == 0) break;
-      joint = joint | next.order;
-      covered += static_cast<double>(next.order.spread());
-      widest = std::max(widest, next.order.spread());
-      full += is_full(next, block_rows) ? 1 : 0;
-      if ((bytes += weight_bytes(next)) > kLeastOverlapping * kMergeBytes) break;
-      if (full >= kLeastOverlapping && 2 * tangled >= count && widest <= joint.spread() / 2 &&
-          covered >= 1.5 * static_cast<double>(joint.spread()))
-        worthy = count;
-    }
-    if (worthy == 0) continue;
-    std::vector<Segment> chosen(worthy);
-    std::ranges::transform(rest.first(worthy), chosen.begin(), [](const Segment* segment) { return *segment; });
-    return chosen;
+  std::ranges::stable_sort(blocks, std::greater(), [](const Segment* block) { return block->order.max; });
+  while (blocks.size() >= kLeastOverlapping) {
+    if (std::vector<Segment> chosen = choose_overlapping(blocks, block_rows); !chosen.empty()) return chosen;
+    std::vector<std::uint64_t> spreads(blocks.size());
+    std::ranges::transform(blocks, spreads.begin(), spread_of);
+    const auto median = spreads.begin() + std::ssize(spreads) / 2;
+    std::ranges::nth_element(spreads, median);
+    std::erase_if(blocks, [&](const Segment* block) { return spread_of(block) / kMostStretch < *median; });
   }
   return {};
 }
@@ -184,14 +165,10 @@ std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::
   if (!layout.shape->order) return std::nullopt;
   if (const auto stranded = choose_stranded(layout, effort, block_rows); !stranded.empty()) return into_one(stranded);
   if (effort == Effort::thrifty) return std::nullopt;
-  if (std::vector<Segment> overlapping = choose_overlapping(layout, block_rows); !overlapping.empty()) {
-    TH_PROBE("rows_blocks_sorted_apart");
-    const auto blocks = static_cast<std::uint32_t>(overlapping.size());
-    return MergePlan{layout.shape, std::move(overlapping), blocks};
-  }
-  const std::vector<Segment> interleaved = choose_interleaved(layout, block_rows);
-  if (interleaved.empty()) return std::nullopt;
-  return MergePlan{layout.shape, interleaved, fewest_blocks(interleaved, block_rows)};
+  const std::vector<Segment> overlapping = choose_overlapping(layout, block_rows);
+  if (overlapping.empty()) return std::nullopt;
+  TH_PROBE("rows_blocks_sorted_apart");
+  return MergePlan{layout.shape, overlapping, fewest_blocks(overlapping, block_rows)};
 }
 
 }  // namespace th::rows
