@@ -82,7 +82,7 @@ The first, with cold sanitizer builds and beside other work, had passed all but 
 
 ## Missed: an edit to a passing `tallyhost test` in 4 s
 
-It takes about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end, 4.3 s in its optimiser and back end, and 3.3 s for native code.
+It took about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end, 4.3 s in its optimiser and back end, and 3.3 s for native code.
 
 | Option | C++ to Wasm | Wasm to native | Sum, with 0.5 s |
 |---|---|---|---|
@@ -94,4 +94,24 @@ It takes about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end,
 | That, and both at `-O0` | 1.4 s | 3.9 s | 5.8 s |
 
 None reaches 4 s, and the quickest would test other code than a node runs, with other uses of the stack and of `cpu_ms`. So none was taken.
-Only 30 of the 187 KB of the template's symbols name its own types. The way to 4 s is to make the rest a library that is compiled once, to Wasm and to native code.
+Only 30 of the 187 KB of the template's symbols name its own types. So the rest is now compiled once.
+
+### The common code, compiled once
+
+`-fpch-codegen` had gained little because clang still generates and optimises every function of the header that the service can reach, in case it may be inlined: 4,245 of the 5,657 functions. It skips those that are
+marked `noinline`. These are single runs on five cores of a busy Intel Xeon virtual machine, where the earlier way takes 14.3 s.
+
+| Change | Its step, before and after |
+|---|---|
+| `-fpch-codegen`, with the header's object kept by content | C++ to Wasm: 11.0 s; 8.5 s |
+| The module's exports are `noinline` | 8.5 s; 6.5 s |
+| So are 22 more large functions that read arguments, write JSON and make plans | 6.5 s; 5.0 s |
+| For `tallyhost test` alone, the native code is compiled as one file for each core | all: about 8.3 s by subtraction; 7.5 s |
+
+The traces of all 14 `row` functions of `risk` and `payments/desk` are the same as before, and the modules' sizes differ by under 0.4%. The first build with a new SDK takes about 10 s longer.
+
+**So the wait is halved, and 4 s is still missed.** What is left of the C++ is the templates of the service's own types, 1,400 functions that one thread instantiates and optimises. Reading arguments through a table of
+fields, in place of a template for each struct, would save about a quarter of those.
+
+Two things went wrong. The common object called its constructors through weak aliases, which are never inlined, so `risk` had 1,306 functions for 781. And ThinLTO, which was to compile the native parts side by side,
+silently became one serial compile, since clang writes no summary when its own passes are off. Each part is now linked by itself first.

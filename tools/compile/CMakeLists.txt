@@ -16,7 +16,7 @@ endforeach()
 file(CONFIGURE OUTPUT sources.cc @ONLY
      CONTENT "#include \"sources.h\"\nth::Sources th::runtime_sources() { return {\n@embedded@}; }\n")
 
-add_executable(tallyhost-compile main.cc clang.cc module_rules.cc translate.cc barred_code.cc
+add_executable(tallyhost-compile main.cc clang.cc split.cc module_rules.cc translate.cc barred_code.cc
                                  call_graph.cc turn_loops.cc one_nan.cc row_trace.cc traced_value.cc
                                  ${CMAKE_CURRENT_BINARY_DIR}/sources.cc)
 target_include_directories(tallyhost-compile PRIVATE . ${PROJECT_SOURCE_DIR}/src)

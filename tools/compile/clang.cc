@@ -7,8 +7,11 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <future>
 #include <ranges>
 #include <vector>
+
+#include "split.h"
 
 namespace th {
 namespace {
@@ -23,16 +26,17 @@ constexpr std::string_view kCommonFlags =
     "-fno-optimize-sibling-calls -fno-omit-frame-pointer -fno-asynchronous-unwind-tables -fstack-clash-protection";
 // Blocks may nest as deeply as wabt reads them.
 constexpr std::string_view kGuestFlags =
-    "-fbracket-depth=20000 -finline-hint-functions -flto -Xclang -disable-llvm-passes -c guest.c";
+    "-fbracket-depth=20000 -finline-hint-functions -flto -Xclang -disable-llvm-passes";
 // A module has been optimised once already, so a few passes do nearly all that -O2 would, in half the time. Only the
 // linker can be given a list of passes, and it also generates code on several cores. Conditional moves stay as they
 // are, since guests use them for branches that rows make unpredictable.
-constexpr std::string_view kLinkFlags =
-    "-shared -nostdlib -fuse-ld=lld guest.o memory.c switch.s -o guest.so "
-    "-Wl,-z,defs,--gc-sections,-z,nostart-stop-gc,--lto-partitions=4,--threads=1,-mllvm,-x86-cmov-converter=false "
+constexpr std::string_view kCodeFlags =
+    "-nostdlib -fuse-ld=lld -Wl,--threads=1,-mllvm,-x86-cmov-converter=false "
     "-Xlinker --lto-newpm-passes=function(lower-expect,sroa,simplifycfg),cgscc(inline),globaldce,"
     "function(sroa,early-cse<memssa>,simplifycfg,instcombine<no-verify-fixpoint>,lower-constant-intrinsics,"
     "simplifycfg,early-cse<memssa>,simplifycfg,loop-mssa(loop-rotate,licm),loop-vectorize,simplifycfg)";
+constexpr std::string_view kLinkFlags =
+    "-shared memory.c switch.s -o guest.so -Wl,-z,defs,--gc-sections,-z,nostart-stop-gc,--lto-partitions=4";
 
 struct Toolchain {
   std::string clang = "clang-19";
@@ -79,13 +83,23 @@ Result<> write_sources(const Sources& sources, const fs::path& work) {
 
 }  // namespace
 
-Result<fs::path> build_library(const Sources& translated, const fs::path& work) {
+Result<fs::path> build_library(Sources translated, const fs::path& work, std::size_t cores) {
+  const std::vector<std::string> parts = split_guest(translated, cores);
   const Toolchain toolchain = find_toolchain();
   TH_TRY(write_sources(runtime_sources(), work));
   TH_TRY(write_sources(translated, work));
   fs::create_directory_symlink(toolchain.simde, work / "simde");
-  TH_TRY(run_clang(toolchain.clang, kGuestFlags, work));
-  TH_TRY(run_clang(toolchain.clang, kLinkFlags, work));
+  std::vector<std::future<Result<>>> compiles;
+  std::string objects;
+  for (const std::string& part : parts) {
+    const std::string stage = parts.size() > 1 ? fmt::format("-r {}", kCodeFlags) : "-c";
+    const std::string flags = fmt::format("{0} {1} {2}.c -o {2}.o", kGuestFlags, stage, part);
+    compiles.push_back(std::async(compiles.empty() ? std::launch::deferred : std::launch::async, run_clang,
+                                  toolchain.clang, flags, work));
+    objects += part + ".o ";
+  }
+  for (auto& compile : compiles) TH_TRY(compile.get());
+  TH_TRY(run_clang(toolchain.clang, fmt::format("{}{} {}", objects, kCodeFlags, kLinkFlags), work));
   return work / "guest.so";
 }
 

@@ -42,7 +42,7 @@ inline std::size_t utf8_length(std::string_view text) {
   return point < kLowest[length] || point > 0x10ffff || (point >= 0xd800 && point < 0xe000) ? 0 : length;
 }
 
-inline void write_string(std::string& out, std::string_view text) {
+[[gnu::noinline]] inline void write_string(std::string& out, std::string_view text) {
   constexpr std::string_view kHex = "0123456789abcdef";
   out += '"';
   while (!text.empty()) {
@@ -61,7 +61,7 @@ inline void write_string(std::string& out, std::string_view text) {
   out += '"';
 }
 
-inline void write_number(std::string& out, Int128 units, int scale = 0) {
+[[gnu::noinline]] inline void write_number(std::string& out, Int128 units, int scale = 0) {
   constexpr std::int64_t kSplit = power_of_ten(18);
   if (units < 0) out += '-';
   auto rest = static_cast<__uint128_t>(units);
@@ -79,7 +79,7 @@ inline void write_number(std::string& out, Int128 units, int scale = 0) {
 }
 
 // The shortest digits that read back the same. JSON has no infinity or NaN, so they are null.
-inline void write_double(std::string& out, double value) {
+[[gnu::noinline]] inline void write_double(std::string& out, double value) {
   std::array<char, 32> text{};
   char* const end = std::to_chars(text.data(), text.data() + text.size(), value).ptr;
   out += std::isfinite(value) ? std::string_view(text.data(), end) : "null";
@@ -122,7 +122,7 @@ std::string to_text(const T& value) {
 // The names of one JSON object, as a client will read them. A parser would keep only one of two equal names.
 class MemberNames {
  public:
-  void add(std::string_view name) {
+  [[gnu::noinline]] void add(std::string_view name) {
     std::string read;
     for (std::string_view rest = name; !rest.empty(); rest.remove_prefix(std::max<std::size_t>(utf8_length(rest), 1))) {
       read += utf8_length(rest) == 0 ? "\xef\xbf\xbd" : rest.substr(0, utf8_length(rest));
@@ -230,7 +230,7 @@ struct Member {
   Json value;
 };
 
-inline Json object(std::initializer_list<Member> members) {
+[[gnu::noinline]] inline Json object(std::initializer_list<Member> members) {
   std::string out = "{";
   detail::MemberNames names;
   for (const Member& member : members) {
@@ -285,7 +285,8 @@ Response json(const T& value) {
 inline Response json(std::initializer_list<Member> members) { return json(object(members)); }
 
 // An error in the form of the runtime's own.
-inline Response problem(std::uint16_t status, std::string_view code, std::string_view reason, std::string_view detail) {
+[[gnu::noinline]] inline Response problem(std::uint16_t status, std::string_view code, std::string_view reason,
+                                          std::string_view detail) {
   return {status, "application/problem+json",
           object({{"status", status}, {"code", code}, {"reason", reason}, {"detail", detail}, {"retryable", false}})
               .text()};

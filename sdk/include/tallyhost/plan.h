@@ -134,7 +134,7 @@ class [[nodiscard]] Plan {
     return filters;
   }
 
-  void select(abi::Values keys, abi::KeyType type) {
+  [[gnu::noinline]] void select(abi::Values keys, abi::KeyType type) {
     if (keys_) {
       if (key_type_ != type) fail("keys() was given two lists of different types");
       std::visit(
@@ -170,7 +170,7 @@ using Decision = std::variant<Response, Plan>;
 namespace detail {
 
 // Ends the call if a reducer's plan has lost a filter to an empty optional. See if_given().
-inline Decision checked_reduction(Decision decision) {
+[[gnu::noinline]] inline Decision checked_reduction(Decision decision) {
   const Plan* const plan = std::get_if<Plan>(&decision);
   if (plan == nullptr || plan->filter().left_out == nullptr) return decision;
   const ColumnEntry& column = *plan->filter().left_out;

@@ -76,7 +76,7 @@ inline void append_padded(std::string& out, std::int64_t value, std::size_t digi
 
 enum class TimeFault : std::uint8_t { malformed, leap_second, too_fine };
 
-inline std::variant<Instant, TimeFault> read_instant(std::string_view text) {
+[[gnu::noinline]] inline std::variant<Instant, TimeFault> read_instant(std::string_view text) {
   namespace chrono = std::chrono;
   TimeScanner in(text);
   const chrono::year year(in.number(4, 9999, "-"));
@@ -110,7 +110,7 @@ inline std::optional<Time> parse_time(std::string_view text) {
 }
 
 // RFC 3339 in UTC, with no, six or nine digits after the second.
-inline std::string format_time(const Instant& instant) {
+[[gnu::noinline]] inline std::string format_time(const Instant& instant) {
   const Time time = instant.floor();
   constexpr std::chrono::sys_days kFirst = std::chrono::year::min() / 1 / 1;
   constexpr std::chrono::sys_days kLast = std::chrono::year::max() / 12 / 31;

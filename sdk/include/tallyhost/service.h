@@ -1,6 +1,9 @@
 #pragma once
 
 // The whole SDK. A service includes this header alone; docs/sdk.md describes it.
+//
+// `tallyhost build` compiles the functions that are the same for every service once. Even so, clang goes through each
+// of them again for every service, in case it can be inlined, unless it is marked `noinline`. So the large ones are.
 
 // The library's templates are checked like the service's own code, since they compute with its types.
 #include <algorithm>

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 using Words = GuestCompiler::Words;
 
 // Part of every key. Raise it when this file starts to make something else of the same flags and text.
-constexpr std::string_view kRecipe = "2";
+constexpr std::string_view kRecipe = "3";
 
 Words operator+(Words words, const Words& more) {
   words.insert(words.end(), more.begin(), more.end());
@@ -80,6 +80,8 @@ std::string_view within(const fs::path& folder, std::string_view file) {
 // Keeps the folder out of __FILE__, and so out of the module.
 std::string hiding(const fs::path& folder) { return fmt::format("-fmacro-prefix-map={}=", (folder / "").string()); }
 
+Words sdk_header() { return {"-xc++-header", "/dev/null", "--include=tallyhost/service.h"}; }
+
 }  // namespace
 
 bool starts_with_sdk(std::string_view source) {
@@ -103,6 +105,7 @@ std::vector<std::string> prerequisites(std::string_view rule) {
 Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& more_flags, const fs::path& scratch) {
   GuestCompiler compiler;
   compiler.sdk_ = sdk;
+  compiler.header_->file = scratch / "sdk.pch";
   const fs::path bundled = sdk.parent_path() / "toolchain/bin/clang++-19";
   compiler.program_ = fs::exists(bundled) ? bundled.string() : "clang++-19";
 
@@ -162,12 +165,23 @@ Result<std::optional<BuildKey>> GuestCompiler::recall_or_make(const BuildCache& 
 }
 
 // A precompiled header names its files by their whole paths, so each copy of the SDK has its own.
-Result<> GuestCompiler::precompile_sdk(const fs::path& output) const {
-  const Words input{"-xc++-header", "/dev/null", "--include=tallyhost/service.h"};
+Result<> GuestCompiler::precompile_sdk() const {
   const auto make = [&] {
-    return run(input + Words{"-fpch-instantiate-templates", "-Xclang=-fno-pch-timestamp"}, output);
+    return run(sdk_header() + Words{"-fpch-instantiate-templates", "-fpch-codegen", "-Xclang=-fno-pch-timestamp"},
+               header_->file);
   };
-  TH_TRY(recall_or_make(BuildCache("headers"), input, {}, output, make));
+  std::call_once(header_->once,
+                 [&] { header_->made = recall_or_make(BuildCache("headers"), sdk_header(), {}, header_->file, make); });
+  if (!header_->made) return std::unexpected(header_->made.error());
+  return {};
+}
+
+Result<> GuestCompiler::compile_common_code(const fs::path& output) const {
+  TH_TRY(recall_or_make(BuildCache("objects"), sdk_header(), sdk_, output, [&] -> Result<Outcome> {
+    TH_TRY(precompile_sdk());
+    // A constructor that is called through a weak alias is not inlined.
+    return run({"-Qunused-arguments", "-Xclang=-mno-constructor-aliases", "-c", header_->file}, output);
+  }));
   return {};
 }
 
@@ -176,8 +190,8 @@ Result<std::optional<BuildKey>> GuestCompiler::compile(const fs::path& source, c
   return recall_or_make(BuildCache("objects"), input, source.parent_path(), output, [&] -> Result<Outcome> {
     Words header;
     if (starts_with_sdk(TH_TRY(read_local_file(source)))) {
-      TH_TRY(precompile_sdk(beside(output, ".pch")));
-      header = {"-include-pch", beside(output, ".pch")};
+      TH_TRY(precompile_sdk());
+      header = {"-include-pch", header_->file};
     }
     return run(input + header + Words{"-c"}, output);
   });

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/result.h"
@@ -22,6 +24,10 @@ class GuestCompiler {
   // folder. Returns its key, unless it depends on more than its text.
   Result<std::optional<BuildKey>> compile(const std::filesystem::path& source,
                                           const std::filesystem::path& output) const;
+  // What compile() does first for a source that starts_with_sdk(). It is done only once.
+  Result<> precompile_sdk() const;
+  // The object of such a source lacks the functions that are the same for every service. This one has them.
+  Result<> compile_common_code(const std::filesystem::path& output) const;
   Result<> link(const Words& objects, const std::filesystem::path& output) const;
 
   struct Outcome {
@@ -42,8 +48,14 @@ class GuestCompiler {
                                                  const std::filesystem::path& folder,
                                                  const std::filesystem::path& output,
                                                  const std::function<Result<Outcome>()>& make) const;
-  Result<> precompile_sdk(const std::filesystem::path& output) const;
 
+  struct Header {
+    std::filesystem::path file;
+    std::once_flag once;
+    Result<std::optional<BuildKey>> made;
+  };
+
+  std::unique_ptr<Header> header_ = std::make_unique<Header>();
   std::filesystem::path sdk_;
   std::string program_;
   std::string version_;

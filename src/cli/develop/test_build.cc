@@ -21,7 +21,9 @@ Result<std::shared_ptr<const Program>> build_for_test(const std::filesystem::pat
   key.add(wasm).add(compiler.version()).add(TH_TRY(read_local_file(ProcessCompiler::installed_tool())));
   if (const std::optional<Bytes> kept = cache.recall(key)) return Program::load(*kept);
   const Limits limits;
-  const Bytes native = TH_TRY(ProcessCompiler(limits, scratch / "native").compile(wasm));
+  ProcessCompiler translator(limits, scratch / "native");
+  translator.spread_over(compilers_at_once());
+  const Bytes native = TH_TRY(translator.compile(wasm));
   cache.keep(key, native);
   return Program::load(native);
 }

@@ -1,6 +1,7 @@
 #include "cli/develop/toolchain.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
@@ -8,6 +9,7 @@
 #include <thread>
 
 #include "cli/develop/definitions.h"
+#include "os/disk/local_files.h"
 #include "os/disk/posix_files.h"
 
 namespace th::develop {
@@ -44,7 +46,7 @@ Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t
       if (!outcomes[i]) next = count;
     }
   };
-  const std::size_t threads = std::min<std::size_t>({count, kMostCompilers, std::thread::hardware_concurrency()});
+  const std::size_t threads = std::min(count, compilers_at_once());
   std::vector<std::jthread> others;
   for (std::size_t i = 1; i < threads; ++i) others.emplace_back(work);
   work();
@@ -82,6 +84,12 @@ Result<> check_definitions(const std::vector<std::string>& sources, const std::o
 
 }  // namespace
 
+std::size_t compilers_at_once() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? std::min<std::size_t>(CPU_COUNT(&cores), kMostCompilers)
+                                                          : 1;
+}
+
 Result<fs::path> sdk_folder() {
   fs::path sdk = install_folder() / "sdk";
   if (!fs::exists(sdk / "flags.txt")) return fail(Code::not_found, "no_sdk", "the SDK is not at {}", sdk.string());
@@ -107,7 +115,12 @@ Result<> build_service(const fs::path& folder, const fs::path& output, const Gue
   const std::vector<std::string> sources = TH_TRY(sources_in(folder));
   std::vector<std::string> objects(sources.size());
   std::vector<std::optional<BuildKey>> keys(sources.size());
-  TH_TRY(in_parallel(sources.size(), [&](std::size_t i) -> Result<> {
+  const bool shares_code = std::ranges::any_of(
+      sources, [](const std::string& source) { return starts_with_sdk(read_local_file(source).value_or("")); });
+  if (shares_code) objects.push_back(scratch / "common.o");
+  TH_TRY(in_parallel(sources.size() + (shares_code ? 2 : 0), [&](std::size_t i) -> Result<> {
+    if (i == sources.size()) return compiler.precompile_sdk();
+    if (i > sources.size()) return compiler.compile_common_code(objects.back());
     objects[i] = scratch / fmt::format("{}.o", i);
     keys[i] = TH_TRY(compiler.compile(sources[i], objects[i]));
     return {};

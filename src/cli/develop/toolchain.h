@@ -22,4 +22,6 @@ Result<> build_service(const std::filesystem::path& folder, const std::filesyste
 // A new folder for temporary files, which the caller removes.
 Result<std::filesystem::path> make_scratch_folder();
 
+std::size_t compilers_at_once();
+
 }  // namespace th::develop

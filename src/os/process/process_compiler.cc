@@ -84,9 +84,10 @@ Result<Bytes> ProcessCompiler::compile_in(const fs::path& folder, std::string_vi
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("make a pipe for", tool_, errno);
   const Descriptor from_child(ends[0]);
   const auto cpu_s = std::chrono::ceil<std::chrono::seconds>(limits_.compile_timeout).count() + 1;
-  const pid_t child = TH_TRY(spawn({tool_, folder / "in.wasm", folder / "out.so",
-                                    std::to_string(limits_.compile_memory_bytes), std::to_string(cpu_s)},
-                                   folder, Descriptor(ends[1]).get()));
+  const pid_t child =
+      TH_TRY(spawn({tool_, folder / "in.wasm", folder / "out.so", std::to_string(limits_.compile_memory_bytes),
+                    std::to_string(cpu_s), std::to_string(cores_)},
+                   folder, Descriptor(ends[1]).get()));
   const Result<std::string> said = read_until_exit(from_child.get());
   if (!said) kill(-child, SIGKILL);
   const int status = await_child(child);

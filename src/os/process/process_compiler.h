@@ -22,6 +22,9 @@ class ProcessCompiler final : public Compiler {
   Result<Bytes> compile(std::string_view wasm) override;
   // Makes running and later compiles fail at once. Call it before joining the threads that may be in compile().
   void stop() { stopped_ = true; }
+  // Off by default. Eight cores cut the wait to less than half, for a third more CPU and a compiler's memory each,
+  // which a node needs for its calls. Turn it on where a person waits. See journal/quick-tests.md.
+  void spread_over(std::size_t cores) { cores_ = cores; }
 
  private:
   Result<Bytes> compile_in(const std::filesystem::path& folder, std::string_view wasm) const;
@@ -31,6 +34,7 @@ class ProcessCompiler final : public Compiler {
   const std::filesystem::path scratch_;
   const std::filesystem::path tool_;
   std::atomic<std::uint64_t> compiles_{0};
+  std::atomic<std::size_t> cores_{1};
   std::atomic<bool> stopped_{false};
 };
 

@@ -231,7 +231,7 @@ class PartialWriter {
 class PartialReader {
  public:
   // Empty bytes are a partial without tallies. The views point into `bytes`.
-  static std::optional<std::vector<TallyView>> read(std::string_view bytes) {
+  [[gnu::noinline]] static std::optional<std::vector<TallyView>> read(std::string_view bytes) {
     std::vector<TallyView> tallies;
     if (!read(bytes, tallies)) return std::nullopt;
     return tallies;

@@ -21,15 +21,15 @@ struct Complaint {
   std::string name;
   std::string fault;
 
-  std::string sentence() const { return (name.empty() ? "the body" : name) + ' ' + fault; }
-  Complaint within(std::string_view outer) && {
+  [[gnu::noinline]] std::string sentence() const { return (name.empty() ? "the body" : name) + ' ' + fault; }
+  [[gnu::noinline]] Complaint within(std::string_view outer) && {
     return {std::string(outer) + (name.empty() || name[0] == '[' ? "" : ".") + name, std::move(fault)};
   }
 };
 using Verdict = std::optional<Complaint>;
 
-inline Verdict must(const std::string& fault) { return Complaint{"", "must " + fault}; }
-inline Verdict malformed(const JsonReader& in) {
+[[gnu::noinline]] inline Verdict must(const std::string& fault) { return Complaint{"", "must " + fault}; }
+[[gnu::noinline]] inline Verdict malformed(const JsonReader& in) {
   return Complaint{"", "is not valid JSON at byte " + std::to_string(in.position())};
 }
 
@@ -70,7 +70,7 @@ Verdict read_decimal(JsonReader& in, T& value) {
   return std::nullopt;
 }
 
-inline Verdict read_double(JsonReader& in, double& value) {
+[[gnu::noinline]] inline Verdict read_double(JsonReader& in, double& value) {
   const std::optional<std::string_view> text = in.number();
   if (text) value = std::strtod(std::string(*text).c_str(), nullptr);
   return text && std::isfinite(value) ? std::nullopt : must("be a number");
@@ -150,7 +150,7 @@ class RecordFiller {
   std::bitset<kNames.size()> given_;
 };
 
-inline Verdict accept_text(std::optional<std::string> text, std::string& value) {
+[[gnu::noinline]] inline Verdict accept_text(std::optional<std::string> text, std::string& value) {
   if (!text) return must("be a string");
   for (std::string_view rest = *text; !rest.empty(); rest.remove_prefix(utf8_length(rest))) {
     if (utf8_length(rest) == 0) return must("be valid UTF-8");
@@ -159,7 +159,7 @@ inline Verdict accept_text(std::optional<std::string> text, std::string& value) 
   return std::nullopt;
 }
 
-inline Verdict accept_text(const std::optional<std::string>& text, Instant& value) {
+[[gnu::noinline]] inline Verdict accept_text(const std::optional<std::string>& text, Instant& value) {
   const auto read = read_instant(text.value_or(""));
   if (const TimeFault* const fault = std::get_if<TimeFault>(&read)) {
     switch (*fault) {
@@ -175,7 +175,7 @@ inline Verdict accept_text(const std::optional<std::string>& text, Instant& valu
   return std::nullopt;
 }
 
-inline Verdict accept_text(const std::optional<std::string>& text, Time& value) {
+[[gnu::noinline]] inline Verdict accept_text(const std::optional<std::string>& text, Time& value) {
   Instant instant;
   if (Verdict wrong = accept_text(text, instant)) return wrong;
   value = instant.floor();
@@ -236,7 +236,7 @@ inline std::string_view take_until(std::string_view& text, char separator) {
   return first;
 }
 
-inline std::optional<std::string> percent_decode(std::string_view text, bool plus_is_space) {
+[[gnu::noinline]] inline std::optional<std::string> percent_decode(std::string_view text, bool plus_is_space) {
   std::string out;
   for (std::size_t i = 0; i < text.size(); ++i) {
     if (text[i] != '%') {

@@ -62,7 +62,7 @@ class Sites {
   };
 
   // `values_bytes` is a power of two.
-  void reset(std::size_t partial_bytes, std::size_t values_bytes) {
+  [[gnu::noinline]] void reset(std::size_t partial_bytes, std::size_t values_bytes) {
     members_.assign(partial_bytes / kStepBytes + 1, {});
     values_.assign(values_bytes / kStepBytes, {});
     handle_shift = static_cast<std::uint32_t>(std::countr_zero(values_bytes));

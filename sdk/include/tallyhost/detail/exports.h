@@ -62,7 +62,7 @@ struct ReductionView {
 
 #ifdef __wasm__
 
-#define TH_EXPORT(name) extern "C" __attribute__((export_name(name), used)) inline
+#define TH_EXPORT(name) extern "C" __attribute__((export_name(name), used, noinline)) inline
 
 TH_EXPORT("th_alloc") void* th_alloc(std::uint32_t size) { return ::operator new(size); }
 

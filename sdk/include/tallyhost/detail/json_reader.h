@@ -68,7 +68,7 @@ class JsonReader {
     return std::string_view(first, at_);
   }
 
-  std::optional<std::string> string() {
+  [[gnu::noinline]] std::optional<std::string> string() {
     if (!take('"')) return std::nullopt;
     std::string out;
     while (!take_here('"')) {
