@@ -18,7 +18,7 @@ class DumpWriter {
  public:
   DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
 
-  // Each has files of its own. The first has all but the keys that are filed by their day.
+  // Each has files of its own. They are listed in the order in which they end.
   using Series = std::uint64_t;
 
   Result<> add(Series series, std::string_view key, std::string_view value) {
@@ -62,8 +62,13 @@ class DumpWriter {
   std::vector<CheckpointFile> files_;
 };
 
-// About once a mebibyte, and at the same results in every dump, so that the bases of an archive share most files.
-bool ends_a_file(std::string_view key, std::string_view value) { return checksum(key) % 1_MiB < value.size(); }
+// At the same records in every dump, so that the bases of an archive share most files. A base stores the last file of
+// each group again, and a day's results at 2,000 calls/s make 14,000 files in a group.
+bool ends_a_file(std::string_view key, std::string_view value, std::uint64_t usual_bytes) {
+  return checksum(key) % usual_bytes < value.size();
+}
+constexpr std::uint64_t kUsualResultFileBytes = 256_KiB;
+constexpr std::uint64_t kUsualKeyFileBytes = 1_MiB;
 
 // Keys lie in the order of their hashes, where each new one would change a file of old ones. Apart, the files of a past
 // day stay the same until its keys are forgotten. Days that lie far apart share a series, which bounds the memory.
@@ -78,8 +83,11 @@ Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
   TH_TRY(env.key_values.scan(keys.begin(), keys.end(), [&](std::string_view key, std::string_view value) {
     const DumpWriter::Series series = keys.is_key_record(key) ? series_of_key(value) : 0;
     written = writer.add(series, key, value);
-    if (written && (series > 0 || keys.is_result(key) || keys.is_piece(key)) && ends_a_file(key, value))
-      written = writer.finish_file(series);
+    // What changes with every call comes before the results, and ends with the progress.
+    const bool ends = series > 0 ? ends_a_file(key, value, kUsualKeyFileBytes)
+                                 : key == keys.progress() || (key.starts_with(keys.results_begin()) &&
+                                                              ends_a_file(key, value, kUsualResultFileBytes));
+    if (written && ends) written = writer.finish_file(series);
     return written.has_value();
   }));
   return written;

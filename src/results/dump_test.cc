@@ -36,5 +36,31 @@ TEST(Dump, TheKeysOfPastDaysAreInTheSameFilesAsBefore) {
   EXPECT_EQ(stored_anew, kKeysADay);
 }
 
+TEST(Dump, ALaterOneHasLittleMoreInNewFilesThanTheNewResults) {
+  constexpr std::uint64_t kResultBytes = 500;
+  constexpr std::uint64_t kOld = 6000;
+  constexpr std::uint64_t kNew = 100;
+  constexpr std::uint32_t kGroups = 8;
+  fake::World world;
+  Env& env = world.boot(NodeId(1));
+  std::uint64_t stored_anew_bytes = 0;
+  for (std::uint32_t group = 0; group < kGroups; ++group) {
+    const Keys keys(result_group(group));
+    const auto dump_with = [&](std::uint64_t first, std::uint64_t end) {
+      std::vector<KeyValueStore::Change> batch{{keys.progress(), encode(Progress{.index = LogIndex(end)})}};
+      for (std::uint64_t serial = first; serial < end; ++serial)
+        batch.push_back({keys.result({Term(1), serial}), Bytes(kResultBytes, 'x')});
+      EXPECT_TRUE(env.key_values.write(batch));
+      return write_dump(env, keys, "dumps", fmt::format("{}-{}", group, end), std::nullopt).value();
+    };
+    std::vector<std::uint64_t> earlier;
+    for (const CheckpointFile& file : dump_with(0, kOld)) earlier.push_back(file.sum);
+    for (const CheckpointFile& file : dump_with(kOld, kOld + kNew))
+      stored_anew_bytes += contains(earlier, file.sum) ? 0 : file.size_bytes;
+  }
+  EXPECT_GT(stored_anew_bytes, kGroups * kNew * kResultBytes);
+  EXPECT_LT(stored_anew_bytes, kGroups * (kNew * kResultBytes + 512_KiB));
+}
+
 }  // namespace
 }  // namespace th::results
