@@ -30,7 +30,9 @@ Admission::Admission(Env& env, Fn<void(Number, Verdict)> decided)
     : env_(env),
       decided_(std::move(decided)),
       waiting_gauge_(env.metrics.gauge("waiting_calls", "Calls that wait at this node for their turn to start")),
-      refusals_(refusals(env, "backlog")) {}
+      refusals_(refusals(env, "backlog")),
+      stragglers_(
+          env.metrics.counter("straggling_calls_total", "Calls that later ones of their route overtook by far")) {}
 
 prometheus::Counter& Admission::refusals(Env& env, const char* cause) {
   return env.metrics.counter("coordinator_refusals_total", "Calls refused as overloaded, by cause", {{"cause", cause}});
@@ -96,7 +98,7 @@ bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) 
 
 void Admission::leave(Key key, Number number, Window::Ending ending) {
   Flow& flow = flows_.at(key);
-  if (const auto started = started_.extract(number)) {
+  if (const auto started = flow.started.extract(number)) {
     const Instant now = env_.loop.now();
     const auto refused = refused_at_.find(flow.principal);
     const bool greedy = refused != refused_at_.end() && is_lately(refused->second);
@@ -104,8 +106,18 @@ void Admission::leave(Key key, Number number, Window::Ending ending) {
     flow.window.end(now - started.mapped(), ending, greedy ? Window::Manner::giving_way : Window::Manner::ordinary);
     return move_line(flow);
   }
-  TH_CHECK(flow.line.erase(number) == 1);
-  --waiting_;
+  waiting_ -= flow.line.erase(number);
+}
+
+void Admission::set_stragglers_aside(Flow& flow) {
+  if (flow.started.empty()) return;
+  const std::size_t before = flow.started.size();
+  flow.window.advance(env_.loop.now());
+  while (!flow.started.empty() && flow.window.set_aside(flow.started.begin()->second))
+    flow.started.erase(flow.started.begin());
+  if (flow.started.size() == before) return;
+  stragglers_.Increment(static_cast<double>(before - flow.started.size()));
+  move_line(flow);
 }
 
 void Admission::move_line(Flow& flow) {
@@ -123,6 +135,7 @@ void Admission::move_line(Flow& flow) {
 // is a burst. The queues behind the door drain as that ends, so its last calls need no time to spare for a full window.
 void Admission::review() {
   for (auto& [key, flow] : flows_) {
+    set_stragglers_aside(flow);
     if (env_.loop.now() - flow.line_since < kShortWait || std::exchange(flow.reviewed, true)) continue;
     const bool burst = flow.window.time_to_end(flow.latecomers) < kShortWait / 2;
     while (!flow.line.empty()) {
@@ -140,7 +153,7 @@ void Admission::review() {
 
 void Admission::start(Flow& flow, Number number) {
   flow.window.start();
-  started_.emplace(number, env_.loop.now());
+  flow.started.emplace_hint(flow.started.end(), number, env_.loop.now());
 }
 
 void Admission::refuse(Flow& flow) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <map>
 
@@ -44,7 +44,8 @@ class Admission {
   Verdict arrive(Key key, Number number, Duration time_left);
   // For every call that was not refused, whether it started or still waits.
   void leave(Key key, Number number, Window::Ending ending);
-  // Refuses the waiting calls that have become hopeless. To be called every few milliseconds while any wait.
+  // Sets stragglers aside, and refuses the waiting calls that have become hopeless. To be called every few milliseconds
+  // while any call is open.
   void review();
 
   // For a refusal by another node.
@@ -60,7 +61,8 @@ class Admission {
   struct Flow {
     PrincipalId principal;
     Window window;
-    std::map<Number, Instant> line;  // With their deadlines.
+    std::map<Number, Instant> line;            // With their deadlines.
+    absl::btree_map<Number, Instant> started;  // Those in the window. They start in the order of their numbers.
     Instant line_since;
     bool reviewed = true;
     std::size_t latecomers = 0;  // They joined the line in the second half of its youth, or later.
@@ -71,6 +73,7 @@ class Admission {
   Flow& flow_of(Key key, Duration time_left);
   bool is_lately(Instant at) const;
   bool can_wait(const Flow& flow, std::size_t place, Instant deadline) const;
+  void set_stragglers_aside(Flow& flow);
   void move_line(Flow& flow);
   void start(Flow& flow, Number number);
   void refuse(Flow& flow);
@@ -79,11 +82,11 @@ class Admission {
   Env& env_;
   Fn<void(Number, Verdict)> decided_;
   std::map<Key, Flow> flows_;
-  absl::flat_hash_map<Number, Instant> started_;
   std::size_t waiting_ = 0;
   std::map<PrincipalId, Instant> refused_at_;
   prometheus::Gauge& waiting_gauge_;
   prometheus::Counter& refusals_;
+  prometheus::Counter& stragglers_;
 };
 
 }  // namespace th

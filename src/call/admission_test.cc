@@ -43,6 +43,8 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   const double capacity_ = static_cast<double>(world_.random().between(1000, 10'000));
   const Duration round_trip_ = world_.random().between(2ms, 60ms);
   std::map<PrincipalId, Tally> tallies_;
+  std::uint64_t straggling_percent_ = 0;  // These calls wait for `straggle_` more, outside the queue.
+  Duration straggle_{};
 
  private:
   struct Call {
@@ -72,9 +74,18 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     if (verdict != Admission::Verdict::start) return;
     const Duration work(std::llround(1e6 / capacity_));
     stall(work);
-    world_.after(free_at_ - world_.elapsed() + round_trip_, [this, call, number, work] {
+    Duration takes = free_at_ - world_.elapsed() + round_trip_;
+    if (straggling_percent_ > 0 && world_.random().between(1, 100) <= straggling_percent_) {
+      takes += straggle_;
+      if (const Duration time_left = call.due + kDeadline - world_.elapsed(); takes > time_left) {
+        return world_.after(time_left, [this, call, number] {
+          admission_.leave(call.key(), number, {Window::Ending::Kind::timed_out});
+        });
+      }
+    }
+    world_.after(takes, [this, call, number, work] {
       tallies_[call.principal].on_time += world_.elapsed() - call.due <= kDeadline ? 1 : 0;
-      admission_.leave(call.key(), number, {Window::Ending::Kind::finished, work});
+      admission_.leave(call.key(), number, {Window::Ending::Kind::finished, work, true});
     });
   }
 
@@ -135,6 +146,27 @@ TEST_P(AdmissionTest, AGreedyPrincipalLeavesAModestOneItsCalls) {
   offer(5 * capacity_, 6s, PrincipalId(2));
   const Tally modest = run(capacity_ / 5, 6s);
   EXPECT_LE(modest.refused, modest.offered / 1000);
+}
+
+TEST_P(AdmissionTest, CallsThatWaitForAColdHostDoNotShutOutTheOthers) {
+  for (const std::uint64_t percent : {50, 75}) {
+    for (const Duration straggle : {500ms, 2000ms}) {
+      SCOPED_TRACE(fmt::format("{}% wait for {} ms", percent, straggle / 1ms));
+      straggling_percent_ = 0;
+      run(capacity_ / 5, 3s);
+      straggling_percent_ = percent;
+      straggle_ = straggle;
+      const Tally cold = run(capacity_ / 5, 4s);
+      EXPECT_LE(cold.refused, cold.offered / 100);
+    }
+  }
+}
+
+TEST_P(AdmissionTest, StragglersDoNotOpenTheDoorToAStorm) {
+  straggling_percent_ = 10;
+  straggle_ = 2s;
+  run(capacity_ / 3, 2s);
+  EXPECT_GT(run(3 * capacity_, 4s).on_time, 0.85 * 4 * capacity_);
 }
 
 TEST_P(AdmissionTest, TheLinesAreBounded) {

@@ -34,6 +34,7 @@ struct CallTiming {
   std::uint32_t reduce_us = 0;
   std::uint32_t publish_us = 0;
   std::uint32_t work_us = 0;  // The part of those five that it would have taken without other calls, and no waits.
+  bool asked_all = false;     // It has been through the queue of every host.
   NodeId last_host;           // The one whose reply was waited for longest.
   PartitionId slowest_partition;
   std::uint32_t slowest_partition_us = 0;

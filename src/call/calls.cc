@@ -30,7 +30,8 @@ const CallRequest& request_of(const ToCoordinator& message) { return std::get<St
 
 Window::Ending ending_of(const CallOutcome& outcome) {
   using enum Window::Ending::Kind;
-  if (outcome.result) return {outcome.replayed ? untelling : finished, Duration(outcome.timing.work_us)};
+  if (outcome.result)
+    return {outcome.replayed ? untelling : finished, Duration(outcome.timing.work_us), outcome.timing.asked_all};
   return {outcome.result.error().code == Code::deadline ? timed_out : untelling};
 }
 

@@ -233,6 +233,7 @@ void Execution::reduce(Bytes partial) {
   timing.merge_us += merge_us;
   std::uint32_t worked_us = 0;
   timing.last_host = scatter_->last_host();
+  timing.asked_all |= plan_.targets.partitions.size() == scope_.catalog->partitions;
   timing.network_bytes += scatter_->network_bytes() + gather_->network_bytes();
   for (const Scatter::Part& part : scatter_->parts()) {
     if (!part.report) continue;

@@ -64,6 +64,11 @@ void Window::end(Duration took, Ending ending, Manner manner) {
     took_ += (took - took_) / std::ssize(lapses_);
     work_ += (work - work_) / std::ssize(lapses_);
     finished_at_ = now_;
+    if (4 * (took - work) < target_) {
+      straggler_credit_ =
+          std::min(straggler_credit_ + kStragglersForQuickCall, kStragglersForQuickCall * size(places_));
+      if (ending.passed_every_queue) overtaken_before_ = std::max(overtaken_before_, now_ - took);
+    }
   } else if (ending.kind == Ending::Kind::untelling || (is_quick() && finished_at_ > now_ - took)) {
     // It gives back the room that it took. One that timed out while others were quick has met trouble of its own.
     add_place(took, 1);
@@ -71,6 +76,14 @@ void Window::end(Duration took, Ending ending, Manner manner) {
     took_ = std::max(took_, time_when_full());
   }
   if (least_size_ > 0 && !is_quick()) --least_size_;
+}
+
+bool Window::set_aside(Instant started) {
+  if (started >= overtaken_before_ || now_ - started < target_ / 2 + work_ || straggler_credit_ < 1) return false;
+  --straggler_credit_;
+  --running_;
+  add_place(time_when_full(), 1);
+  return true;
 }
 
 }  // namespace th

@@ -18,6 +18,10 @@ namespace th {
 // no faster, and by Little's law they wait for the target, wherever that may be.
 //
 // The capacity is never estimated, so the windows of all flows at all doors add up to what the cluster has really done.
+//
+// A call that a later one has overtaken, on a quick way through every queue, is a *straggler*: it waits for something
+// of its own, such as a cold host's slices. Stragglers are set aside, or they would fill the window and shut out the
+// calls that could be served.
 class Window {
  public:
   struct Ending {
@@ -27,7 +31,8 @@ class Window {
       untelling,  // It says nothing about the load, as when its result was already stored.
     };
     Kind kind = Kind::untelling;
-    Duration work{};  // If it finished.
+    Duration work{};  // These two if it finished.
+    bool passed_every_queue = false;
   };
   // A flow that gives way aims at a shorter wait, so that others get their share of any queue that they have in common.
   enum class Manner : std::uint8_t { ordinary, giving_way };
@@ -54,10 +59,15 @@ class Window {
 
   void start() { ++running_; }
   void end(Duration took, Ending ending, Manner manner);
+  // If the running call that started then is a straggler, it counts as ended, and must not be given to end().
+  bool set_aside(Instant started);
 
  private:
   // Room on trust. Calls of three milliseconds a host, as most are, end within the usual target.
   static constexpr std::size_t kBurst = 64;
+  // Nothing but their deadlines holds stragglers back, so they may crowd each other out. That is worth it if at least
+  // one call in eight is quick.
+  static constexpr double kStragglersForQuickCall = 7;
 
   double size(double places) const;
   double most_places() const { return std::max({places_, peak_, last_peak_}); }
@@ -74,6 +84,8 @@ class Window {
   double places_ = 0;  // Their sum.
   std::size_t least_size_ = kBurst;
   Instant finished_at_;
+  Instant overtaken_before_ = Instant::min();
+  double straggler_credit_ = 0;
   Duration took_{};  // These two are means over about a window of finished calls.
   Duration work_{};
   // The most places while the flow was in no trouble: since `peak_since_`, and in the `memory` before that.
