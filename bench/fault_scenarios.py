@@ -4,7 +4,6 @@ import contextlib
 import random
 import shutil
 import signal
-import statistics
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -15,12 +14,12 @@ from confinement import forget_pages
 from local_cluster import BENCH, Load, execute
 from peak_scenarios import BETWEEN_STAGES_S, STUTTER_S, Report, describe, recovery
 from pinned_cluster import Pinned
+from storms import storm
 
 HEDGE_MS = 400
 LONGEST_S = 4000  # allows a gateway an hour away
 FAULT_AT_S = 10
 SHORT_FAULT_S, LONG_FAULT_S = 3, 20
-STORM_S = 15
 AFTERMATH_S = 4  # of load after the leaders are back
 ON_TIME_SHARE = 0.999
 
@@ -203,25 +202,7 @@ def greedy_neighbour(cluster: Pinned) -> str:
 
 
 def overload(factor: int, retries: bool, cluster: Pinned) -> str:
-    peak, goodput = cluster.args.peak, cluster.args.goodput
-    if not goodput:
-        search = ["--start", peak, "--probe", 3, "--hold", 15, "--precision", 0.1, "--unchecked-probes"]
-        goodput = cluster.args.goodput = round(cluster.drive("goodput", *traffic(cluster), *search)["goodput"])
-    if not goodput:
-        return "the cluster held no rate"
-    options = ["--rate", f"{peak}:{FAULT_AT_S}s,{factor * goodput}:{STORM_S}s,{peak}:{FAULT_AT_S}s", "--warmup", 4]
-    options += ["--threads", len(cluster.args.driver_cores), "--timeline", *(["--retry-refusals"] if retries else [])]
-    elections = cluster.total("elections_total")
-    report = cluster.drive("run", *traffic(cluster), *options)
-    storm = report["timeline"][FAULT_AT_S : FAULT_AT_S + STORM_S]
-    held = [second["on_time"] / goodput for second in storm]
-    return (
-        f"{statistics.mean(held):.0%} of the goodput held, {min(held):.0%} in the worst second, "
-        f"{statistics.mean(second['attempts'] for second in storm):.0f} attempts/s "
-        f"(the driver lagged {report['overall']['driver_lag']['p99_ms']:.0f} ms), "
-        f"{cluster.total('elections_total') - elections:.0f} elections, "
-        f"from its end {recovery(report, FAULT_AT_S, FAULT_AT_S + STORM_S)}"
-    )
+    return storm(cluster, traffic(cluster), factor, retries)
 
 
 def gateway_away(cluster: Pinned) -> str:

@@ -11,6 +11,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <deque>
+#include <list>
 #include <optional>
 #include <regex>
 
@@ -26,8 +27,12 @@ using asio::ip::tcp;
 using Error = boost::system::error_code;
 using Socket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
 
-constexpr size_t kMaxInFlight = 16'384;
-constexpr size_t kMaxDials = 8;  // to one node at a time, or a stall becomes a storm of TLS handshakes
+constexpr size_t kMaxInFlight = 262'144;  // with those that wait for a connection
+constexpr size_t kMaxDials = 8;           // to one node at a time, or a stall becomes a storm of TLS handshakes
+// With this many connections to a node, a new one that fails means that one side has run out. Dialling on would take
+// the driver's core from its calls.
+constexpr size_t kManyConnections = 256;
+constexpr int64_t kFullPauseUs = 100 * kMillisecondUs;
 constexpr int64_t kOpenTimeoutUs = 2 * kSecondUs;
 constexpr size_t kReadBytes = 4096;
 
@@ -50,13 +55,19 @@ struct Node {
   tcp::resolver::results_type addresses;
   std::vector<std::unique_ptr<Connection>> idle;
   size_t dials = 0;
-  std::deque<std::function<void()>> waiting;  // for an idle connection, or for their turn to dial
+  std::list<std::function<void()>> waiting;  // for an idle connection, or for their turn to dial
   int64_t shunned_until_us = 0;
+  size_t exchanges = 0;  // that have a connection
+  int64_t full_until_us = 0;
 
+  bool may_dial() const { return dials < kMaxDials && (exchanges < kManyConnections || now_us() >= full_until_us); }
+
+  // The newest first. In order, a storm that is short of connections would send nothing but calls that are already
+  // late.
   void wake_waiting() {
-    while (!waiting.empty() && (!idle.empty() || dials < kMaxDials)) {
-      const std::function<void()> resume = std::move(waiting.front());
-      waiting.pop_front();
+    while (!waiting.empty() && (!idle.empty() || may_dial())) {
+      const std::function<void()> resume = std::move(waiting.back());
+      waiting.pop_back();
       resume();
     }
   }
@@ -70,6 +81,14 @@ Node resolve(asio::io_context& io, const std::string& url) {
   const std::string default_port = node.secure ? "443" : "80";
   node.addresses = tcp::resolver(io).resolve(node.host, parts[5].matched ? parts[5].str() : default_port);
   return node;
+}
+
+// A storm's refusals are alike, so each kind is parsed once.
+const Json& parsed(const std::string& body) {
+  thread_local std::array<std::pair<std::string, Json>, 2> latest;
+  if (latest[0].first != body) std::swap(latest[0], latest[1]);
+  if (latest[0].first != body) latest[0] = {body, Json::parse(body, nullptr, false)};
+  return latest[0].second;
 }
 
 }  // namespace
@@ -105,26 +124,29 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
     void operator()(Error error, const auto&... /*results*/) const {
       if (!self->done_) return;
-      if (error) self->node_->idle.clear();  // they most likely broke as well
+      // The others most likely broke as well, unless this one was only too many for the node.
+      if (error && self->reused_) self->node_->idle.clear();
       error ? self->fail(error.message()) : (*self.*next)();
     }
   };
   Step then(void (Exchange::*next)()) { return {shared_from_this(), next}; }
 
   void acquire() {
-    if (!done_) return;
+    place_.reset();
     if (request_ && !node_->idle.empty()) {
+      reused_ = true;
       connection_ = std::move(node_->idle.back());
       node_->idle.pop_back();
       write();
-    } else if (node_->dials < kMaxDials) {
+    } else if (node_->may_dial()) {
       ++node_->dials;
       dialling_ = true;
       connection_ = std::make_unique<Connection>(pool_->io);
       asio::async_connect(connection_->socket, node_->addresses, then(&Exchange::connected));
     } else {
-      node_->waiting.emplace_back([self = shared_from_this()] { self->acquire(); });
+      place_ = node_->waiting.emplace(node_->waiting.end(), [self = shared_from_this()] { self->acquire(); });
     }
+    if (!place_) ++node_->exchanges;
   }
 
   void end_dial() {
@@ -173,6 +195,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void received() {
+    if (!response_.keep_alive()) note_closed();
     if (response_.keep_alive()) node_->idle.push_back(std::move(connection_));
     connection_.reset();
     node_->wake_waiting();
@@ -181,7 +204,17 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
             .replayed = response_["Idempotent-Replayed"] == "true"});
   }
 
+  void note_closed() {
+    if (!reused_) node_->full_until_us = now_us() + kFullPauseUs;
+  }
+
   void fail(std::string cause) {
+    if (place_) {
+      node_->waiting.erase(*place_);
+      finish({.body = "none was free"});
+      return;
+    }
+    note_closed();
     Error ignored;
     if (connection_) std::ignore = connection_->socket.close(ignored);
     node_->shunned_until_us = now_us() + kSecondUs;
@@ -191,6 +224,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void finish(Response response) {
     --pool_->in_flight;
+    if (!place_) --node_->exchanges;
     timer_.cancel();
     if (done_) std::exchange(done_, nullptr)(std::move(response));
   }
@@ -201,21 +235,23 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   std::function<void(Response)> done_;
   asio::steady_timer timer_;
   std::unique_ptr<Connection> connection_;
+  std::optional<decltype(Node::waiting)::iterator> place_;
   bool dialling_ = false;
+  bool reused_ = false;
   std::string head_;
   http::response<http::string_body> response_;
 };
 
 bool Response::retryable() const {
   if (status == 0) return true;
-  const Json problem = Json::parse(body, nullptr, false);
+  const Json& problem = parsed(body);
   if (problem.contains("retryable")) return problem["retryable"] == true;
   return status == 429 || status > 501;
 }
 
 std::string Response::problem() const {
   if (status == 0) return "connection/" + body;
-  const Json problem = Json::parse(body, nullptr, false);
+  const Json& problem = parsed(body);
   const auto field = [&](const char* name, const std::string& fallback) {
     return problem.contains(name) && problem[name].is_string() ? problem[name].get<std::string>() : fallback;
   };
