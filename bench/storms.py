@@ -64,7 +64,8 @@ def storm(cluster: Pinned, traffic: Sequence[object], factor: int, retries: bool
     )
     misses: Counter[str] = sum((Counter(report["overall"]["misses"]) for report in reports), Counter())
     return (
-        f"{statistics.mean(on_time) / goodput:.0%} of the goodput held, {min(on_time) / goodput:.0%} in the worst second, "
+        f"{statistics.mean(on_time) / goodput:.0%} of the goodput held, "
+        f"{min(on_time) / goodput:.0%} in the worst second, "
         f"{statistics.mean(attempts):.0f} attempts/s ({len(reports)} drivers lagged "
         f"{max(report['overall']['driver_lag']['p99_ms'] for report in reports):.0f} ms), "
         f"{cluster.total('elections_total') - elections:.0f} elections, "
