@@ -51,6 +51,22 @@ void write_frame(std::span<const std::int64_t> values, std::int64_t& base, Bytes
   });
 }
 
+// A head of up to eight bytes, from one word. The length of its first number is hard to predict, so nothing branches
+// on it. Returns that of the head, or 0 for any other.
+inline std::size_t read_short_head(std::uint64_t word, std::int64_t& rise, unsigned& bits) {
+  constexpr std::uint64_t kLastBits = 0x0080808080808080;
+  const std::uint64_t ends = ~word & kLastBits;
+  if (ends == 0) return 0;
+  const int rise_bits = std::countr_zero(ends) + 1;
+  bits = static_cast<std::uint8_t>(word >> rise_bits);
+  word &= ends ^ (ends - 1);
+  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+  word = (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+  rise = static_cast<std::int64_t>(word >> 1 ^ -(word & 1));
+  return bits <= kWidestShiftedBits ? rise_bits / 8 + 1 : 0;
+}
+
 inline bool read_frame(abi::Reader& reader, std::uint32_t count, std::int64_t& base, Frame& frame) {
   base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + reader.get<std::int64_t>());
   const auto bits = reader.get<unsigned>();
@@ -77,6 +93,20 @@ class FrameList {
     const char* end = reader.rest().data() + reader.rest().size();
     const char* copied_from = nullptr;
     frames_.reserve(std::min<std::size_t>(count / kFrameRows + 1, reader.rest().size()));
+    const char* next = reader.rest().data();
+    for (; count >= kFrameRows && end - next >= std::ptrdiff_t{kVectorSlackBytes}; count -= kFrameRows) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, next, sizeof word);
+      std::int64_t rise = 0;
+      unsigned bits = 0;
+      const std::size_t head_bytes = read_short_head(word, rise, bits);
+      const std::size_t size_bytes = head_bytes + std::size_t{bits} * (kFrameRows / 8);
+      if (head_bytes == 0 || std::cmp_less(end - next, size_bytes + kVectorSlackBytes)) break;
+      base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + rise);
+      frames_.emplace_back(next + head_bytes, base, bits, kFrameRows);
+      next += size_bytes;
+    }
+    reader.bytes(next - reader.rest().data());
     return walk(reader, count, base, [&](Frame frame) {
       const auto left_bytes = static_cast<std::size_t>(end - frame.packed);
       if (copied_from == nullptr && left_bytes < (frame.count * frame.bits + 7) / 8 + kVectorSlackBytes) {

@@ -50,6 +50,23 @@ Shared SliceStore::find(const Key& key, Use use) {
   return place->second->kept;
 }
 
+void SliceStore::prefetch(absl::Span<const Key> keys) const {
+  constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
+  absl::InlinedVector<const Entry*, 24> entries;
+  const std::lock_guard lock(mutex_);
+  for (const Key& key : keys) places_.prefetch(key);
+  for (const Key& key : keys) {
+    if (const auto place = places_.find(key); place != places_.end())
+      rows::prefetch(entries.emplace_back(&*place->second), sizeof(Entry));
+  }
+  for (const Entry* entry : entries)
+    rows::prefetch(reinterpret_cast<const char*>(entry->kept.get()) - kCountBytes, kCountBytes + sizeof(Kept));
+  for (const Entry* entry : entries) {
+    rows::prefetch(entry->kept->slice.tallies.data(), kUsualPartialBytes / 2);
+    rows::prefetch(entry->kept->slice.floors.data(), 1);
+  }
+}
+
 Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   Bytes& tallies = kept.slice.tallies;
   if (tallies.capacity() > tallies.size() + tallies.size() / 16 + kUsualPartialBytes) tallies.shrink_to_fit();

@@ -80,6 +80,8 @@ class SliceStore {
 
   // Null if there is none.
   Shared find(const Key& key, Use use);
+  // A hint to the CPU, so that the misses of finding these overlap.
+  void prefetch(absl::Span<const Key> keys) const;
   // Making it again would cost about as much as scanning `cost_rows`.
   Shared put(const Key& key, Kept kept, double cost_rows, Use use);
 

@@ -108,7 +108,6 @@ Spill::Spill(double rows)
     : owners_(std::bit_ceil(static_cast<std::size_t>(std::clamp(rows / kRowsOfASlot, kFewestSlots, kMostSlots)))),
       shift_(std::countl_zero(owners_.size()) + 1),
       cells_(2 * owners_.size()),
-      is_taken_(owners_.size()),
       chosen_((owners_.size() << kFinerBits) / 64) {}
 
 bool Spill::add(Rows rows, int count) {
@@ -116,12 +115,9 @@ bool Spill::add(Rows rows, int count) {
   TH_CHECK(size == rows.values.size() && size <= Emitted::kMostRows);
   const auto [lowest, highest] = extremes_of(rows.values);
   if (lowest < -kMostValue || highest > kMostValue || rows_ > kMostRows) return false;
-  if (std::exchange(rows_, rows_ + size) < owners_.size()) {
-    for (const std::int64_t key : rows.keys | std::views::reverse) {
-      const std::uint64_t slot = hash_of(key) >> shift_;
-      owners_[slot] = is_taken_[slot] != 0 ? owners_[slot] : key;
-    }
-    for (const std::int64_t key : rows.keys) is_taken_[hash_of(key) >> shift_] = 1;
+  if (std::exchange(rows_, rows_ + size) == 0) {
+    for (const std::int64_t key : rows.keys.first(std::min(size, 2 * owners_.size())) | std::views::reverse)
+      owners_[hash_of(key) >> shift_] = key;
   }
   if (spilt_.empty() || spilt_.back()->count != count || spilt_.back()->size + size > Page::kRows) {
     Page& page = *spilt_.emplace_back(std::make_unique_for_overwrite<Page>());

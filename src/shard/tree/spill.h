@@ -84,10 +84,9 @@ class Spill {
 
   std::uint64_t bit_of(std::int64_t key) const { return hash_of(key) >> (shift_ - kFinerBits); }
 
-  std::vector<std::int64_t> owners_;    // By slot. The key 0 owns its slot unless another came first.
-  const int shift_;                     // From a hash to its slot.
-  std::vector<Cell> cells_;             // For each slot, that of its owner and then that of the spilt gains.
-  std::vector<std::uint8_t> is_taken_;  // By slot, until there have been as many rows as slots. Then owners stay.
+  std::vector<std::int64_t> owners_;  // By slot, from the first batch on. The key 0 owns its own if no other does.
+  const int shift_;                   // From a hash to its slot.
+  std::vector<Cell> cells_;           // For each slot, that of its owner and then that of the spilt gains.
   std::vector<std::uint64_t> chosen_;
   std::vector<std::unique_ptr<Page>> spilt_;
   std::uint64_t rows_ = 0;

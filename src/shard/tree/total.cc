@@ -207,10 +207,7 @@ Result<> Total::add(std::span<const Slice* const> slices) {
     rows::prefetch(next.data(), std::min(next.size(), kFetchedBytes));
   };
   std::size_t size_bytes = 0;
-  for (const Slice* slice : slices) {
-    size_bytes += slice->tallies.size();
-    rows::prefetch(slice->tallies.data(), kUsualPartialBytes / 2);
-  }
+  for (const Slice* slice : slices) size_bytes += slice->tallies.size();
   if (!shortlists() || slices.size() < kSlicesForAShortlist) {
     for (std::size_t at = 0; at < slices.size(); ++at) fetch_after(at), TH_TRY(add(*slices[at]));
     return {};

@@ -120,7 +120,7 @@ Result<Shared> WindowSum::add_afresh() {
 
     const std::unique_ptr<Total> total = TH_TRY(add_up(std::move(parts), setup_.family, slices));
     if (total->is_whole()) return settle_whole(*total);
-    Slice sum = total->abridged();
+    Slice sum = total->abridged({}, cut());
     const Verdict verdict = judge(sum, form_, setup_.ranks, setup_.proof);
     if (verdict.kind == Verdict::Kind::clear) return keep(std::move(sum));
     if (verdict.kind == Verdict::Kind::flat) break;
@@ -225,7 +225,7 @@ Result<Shared> WindowSum::move_kept(const Shared& old, double most_changes) {
   terms.slices.push_back(old);
   Total total(form_, work_.budget());
   if (!TH_TRY(work_.add_up(terms, total))) return nullptr;
-  Slice moved = total.abridged();
+  Slice moved = total.abridged({}, cut());
   if (!is_clear(moved)) return nullptr;
   TH_PROBE("slices.window_moved");
   // Each cut raises the floor, so a sum follows a window that slides, but not windows that jump to and fro.

@@ -61,6 +61,8 @@ class WindowSum {
   Result<std::unique_ptr<Total>> add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices);
   Result<Shared> settle_whole(Total& total);
   Result<std::unique_ptr<Total>> whole_total();
+  // Each call goes through all the keys of its sum, so that lists as few as a leaf, unless sheets learn from it.
+  Cut cut() const { return {.is_leaf = !takes_sheets_}; }
   bool is_clear(const Slice& slice) const;
   Shared keep(Slice slice);
 
