@@ -12,8 +12,6 @@ namespace {
 constexpr double kShareOfADeadRow = 1.0 / 256;
 // The same for reading its record from the disk.
 constexpr double kShareOfARecord = 1.0 / 16;
-// A family with this share of all orders gets quarters of its leaves, which take it four times the memory.
-constexpr std::uint64_t kPopularOneIn = 10;
 
 }  // namespace
 
@@ -25,9 +23,7 @@ TreeSum::TreeSum(Work& work, Family& family, PartitionId partition, const rows::
       partition_(partition),
       table_(table),
       wanted_(wanted),
-      outline_(shelf_.outlines.of(partition, table.layout, shelf_.sizes)),
-      is_popular_(family.wants_leaves() && family.count_orders(0) > shelf_.orders / kPopularOneIn &&
-                  shelf_.urgent_crews == 0) {}
+      outline_(shelf_.outlines.of(partition, table.layout, shelf_.sizes)) {}
 
 SliceStore::Key TreeSum::key_of(const Part& part, rows::Run leaf) const {
   return SliceStore::Key::in_tree(family_.id(), partition_, part.name, leaf.size() < part.rows ? leaf : rows::Run());
@@ -166,26 +162,14 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
     if ((leaf & run).size() > 0) keys.push_back(key_of(block, leaf));
   }
   shelf_.store.prefetch(keys);
-  return add_leaves(block, run, leaf_rows, shelf_.sightings.seen_before({family_.id(), block.name}), terms);
-}
-
-Result<> TreeSum::add_leaves(const Part& block, rows::Run run, std::uint32_t leaf_rows, bool makes, Terms& terms) {
-  const bool are_quarters = leaf_rows < outline_->leaf_rows(block);
+  const bool makes = shelf_.sightings.seen_before({family_.id(), block.name});
   for (std::uint32_t begin = run.begin / leaf_rows * leaf_rows; begin < run.end; begin += leaf_rows) {
-    const rows::Run leaf = rows::Run{begin, static_cast<std::uint32_t>(block.rows)}.first(leaf_rows);
-    const rows::Run inside = leaf & run;
-    const std::uint32_t edge_rows = subtracts_ ? std::min(inside.size(), leaf.size() - inside.size()) : inside.size();
-    const bool is_whole = inside.size() == leaf.size();
-    if (const std::uint32_t quarter = (leaf_rows + 3) / 4;
-        !is_whole && edge_rows > quarter / 2 && !are_quarters && makes && is_popular_) {
-      TH_PROBE("slices.leaf_quartered");
-      TH_TRY(add_leaves(block, inside, quarter, makes, terms));
-      continue;
-    }
+    const rows::Run leaf = rows::Run{begin, segment.rows}.first(leaf_rows);
+    const rows::Run inside{std::max(leaf.begin, run.begin), std::min(leaf.end, run.end)};
     const SliceStore::Key key = key_of(block, leaf);
-    const bool is_of_use = is_whole || edge_rows < inside.size();
-    const Shared old = !is_of_use ? nullptr : are_quarters ? shelf_.store.find(key, use_) : find(block, leaf);
-    if (!old && !(makes && (are_quarters ? is_of_use : is_whole))) {
+    const bool is_whole = inside.size() == leaf.size();
+    const Shared old = is_whole || (subtracts_ && inside.size() > leaf.size() / 2) ? find(block, leaf) : nullptr;
+    if (!old && !(is_whole && makes)) {
       add_rows(block, inside, terms);
       continue;
     }

@@ -48,7 +48,6 @@ class TreeSum {
   bool load();
   Result<> add_whole(const Part& part, Terms& terms);
   Result<> add_edge(const Part& block, Range window, Using slices, Terms& terms);
-  Result<> add_leaves(const Part& block, rows::Run run, std::uint32_t leaf_rows, bool makes, Terms& terms);
   void add_rows(const Part& block, rows::Run run, Terms& terms) const;
   Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run);
   Terms changes_since(const Shared& old, const Part& block, rows::Run run) const;
@@ -62,7 +61,6 @@ class TreeSum {
   const Wanted& wanted_;
   const SliceStore::Use use_ = use_by(family_);
   const std::shared_ptr<const Outline> outline_;
-  const bool is_popular_;
   bool subtracts_ = false;
   bool is_ahead_ = false;
 };
