@@ -11,6 +11,8 @@ namespace {
 // A block is among the newest if at most this many follow it, with at most this many rows: half of a full block.
 constexpr std::size_t kMostNewerSegments = 5;
 constexpr std::uint64_t kMostNewerRows = 65'536;
+// Four pages.
+constexpr std::uint32_t kMostRowsAlwaysWhole = 16'384;
 // After this many pages in a row had a selected row, the filter is unlikely to spare a page.
 constexpr std::uint32_t kFruitfulPagesToReadAhead = 2;
 
@@ -19,6 +21,11 @@ bool is_among_newest(std::span<const Segment> newer) {
   std::uint64_t rows = 0;
   for (const Segment& segment : newer) rows += segment.rows;
   return rows <= kMostNewerRows;
+}
+
+// In a table of many partitions, the newest block holds days. Whole columns of it would be cached for its last hour.
+bool is_mostly_outside(const Segment& segment, Range window) {
+  return segment.rows > kMostRowsAlwaysWhole && (segment.order & window).spread() < segment.order.spread() / 4;
 }
 
 }  // namespace
@@ -197,7 +204,8 @@ void RowSelector::enter_memory() {
 Result<> RowSelector::enter_block(const Segment& segment) {
   leave();
   dead_ = segment.dead.get();
-  if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)))
+  if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)) ||
+      is_mostly_outside(segment, window_))
     return pages_.open(*segment.block, {0, segment.rows}, window_, caching_);
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();

@@ -54,6 +54,21 @@ TEST_F(SlowOrders, AFamilyWhoseSlicesTakeTooLongGivesWayToThePlainRun) {
   for (int later = 0; later < 5; ++later) EXPECT_EQ(verdict(run(job, 250ms)), "answered");
 }
 
+// Scans would only fill the cores further.
+TEST_F(SlowOrders, AFamilyThatIsLateFromWaitingInTheQueueKeepsItsSlices) {
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  host_.world().limits().slice_rows = 2048;
+  host_.world().limits().block_rows = host_.world().limits().memory_table_rows = 64;
+  for (int row = 0; row < 2000; ++row) host_.insert(0);
+  let_each_invocation_take(100ms);
+  ASSERT_FALSE(run(job, 1min).reused);
+  for (int lost = 0; lost < 2; ++lost) {
+    const auto late = [&](auto done) { host_.order(job, 250ms, /*plain=*/false, done, /*queued=*/2s); };
+    ASSERT_EQ(verdict(host_.world().await<OrderRun::Outcome>(late)), "slow_partitions");
+  }
+  EXPECT_TRUE(run(job, 1min).reused);
+}
+
 TEST_F(SlowOrders, AFewSlowSlicesCostNoCall) {
   const Job job = Host::job_for(kSums, R"("k":2)");
   let_each_invocation_take(100ms);

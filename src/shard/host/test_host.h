@@ -90,6 +90,11 @@ class Host {
     put(clock() - 1, order, amount);
   }
 
+  void insert_labelled(std::int64_t order, const std::string& label) {
+    accounts_.push_back(below(900));
+    put(clock() - 1, order, 1, label);
+  }
+
   // One partition gets a column that no stage reads.
   void widen(std::uint32_t partition) {
     Schema wider = schema();
@@ -223,8 +228,10 @@ class Host {
     runner().run(std::move(setup), std::move(done));
   }
   // Does not wait for the outcome.
-  void order(const Job& job, Duration time_allowed, bool plain, Fn<void(OrderRun::Outcome)> done) {
+  void order(const Job& job, Duration time_allowed, bool plain, Fn<void(OrderRun::Outcome)> done,
+             Duration queued = {}) {
     OrderRun::Setup setup = setup_for(job, versions());
+    setup.order.time_left_us = (queued + time_allowed).count();
     setup.plain = plain;
     setup.deadline = env_.loop.now() + time_allowed;
     runner().run(std::move(setup), std::move(done));
@@ -298,7 +305,10 @@ class Host {
     put(id, order, amount);
   }
   void put(std::int64_t id, std::int64_t order, std::int64_t amount) {
-    rig::Row row{accounts_[id], id, order, amount, std::to_string(below(skewed_ ? 5 : 400))};
+    put(id, order, amount, std::to_string(below(skewed_ ? 5 : 400)));
+  }
+  void put(std::int64_t id, std::int64_t order, std::int64_t amount, const std::string& label) {
+    rig::Row row{accounts_[id], id, order, amount, label};
     row.emplace_back();
     if (id % 7 != 0) row.back() = (id * 37 + amount % 10'000) % 100;
     row.emplace_back(Real::of(id % 53 == 0 ? std::nan("") : static_cast<double>(amount % 9) / (id % 2 == 0 ? 4 : -4)));

@@ -7,7 +7,8 @@
 namespace th::slices {
 namespace {
 
-// A cell has up to Sizes::scale rows, or an eighth or a 64th of that if the window has under a quarter of them.
+// A cell has up to Sizes::scale rows, or an eighth or a 64th of that if the window has under a quarter of them
+// and the wider cells have no stacks.
 constexpr int kNarrowerBits = 3;
 constexpr int kWidths = 3;
 constexpr int kMostWidthBits = 62;
@@ -15,8 +16,10 @@ constexpr int kMostWidthBits = 62;
 constexpr std::uint32_t kWishesForABlock = 8;
 constexpr std::uint32_t kWishesForSteps = 2;
 constexpr std::uint32_t kWishesForARoster = 4;
-// The least block has this many steps: 2,048 rows. A smaller one would save less than its visit costs.
-constexpr std::uint32_t kStepsOfTheLeastBlock = 8;
+// The least block has this many steps: 4,096 rows. The next size is eight of those, and the last is the whole sheet.
+// Each size takes up to 140 bytes a row, and twice as many would spare a threshold only three or four pieces.
+constexpr std::uint32_t kStepsOfTheLeastBlock = 16;
+constexpr std::uint32_t kBlocksOfALargerOne = 8;
 // So step sums take up to 16 bytes a row.
 constexpr std::uint32_t kSumsForARow = 4;
 // So a threshold reads a 128th of a sheet on average, if it has slices in place of step sums.
@@ -54,8 +57,13 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
     return cover;
   }
   std::uint32_t cell_rows = shelf_.sizes.scale;
-  for (int width = 1; width < kWidths && 4 * rows < cell_rows; ++width) cell_rows >>= kNarrowerBits;
-  const int bits = width_bits_for(moment_, std::max(cell_rows, shelf_.sizes.leaf / 4));
+  int bits = width_bits_for(moment_, cell_rows);
+  const auto has_stack = [&](std::int64_t order) { return Stack::exists(shelf_, scope_, Cell::around(order, bits)); };
+  for (int width = 1; width < kWidths && 4 * rows < cell_rows; ++width) {
+    if (has_stack(filled.min) && has_stack(filled.max)) break;
+    cell_rows >>= kNarrowerBits;
+    bits = width_bits_for(moment_, std::max(cell_rows, shelf_.sizes.leaf / 4));
+  }
 
   Range ahead = window;
   for (Cell cell = Cell::around(filled.min, bits);; cell = Cell::around(cell.orders.max + 1, bits)) {
@@ -110,9 +118,11 @@ void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_
     if (covered < row) cover.changes.added.push_back(Sheet::stretch(sheet, {covered, row}));
   };
   for (std::uint32_t begin = (run.begin + least - 1) / least * least; begin < run.end;) {
-    const std::uint32_t size = std::bit_floor(std::min(begin == 0 ? all : begin & -begin, end - begin));
+    const std::uint32_t room = std::min(begin == 0 ? all : begin & -begin, end - begin);
+    const std::uint32_t larger = kBlocksOfALargerOne * least;
+    const std::uint32_t size = room == all ? all : room >= larger ? larger : least;
     const rows::Run block{begin, std::min(begin + size, sheet->rows())};
-    if (size < least && (size < all || block.size() < shelf_.sizes.step)) break;
+    if (size > room || block.size() < shelf_.sizes.step) break;
     const std::uint64_t block_name =
         rows::mix_key(rows::mix_key(name, family_.axis()->position), std::int64_t{begin} << 32 | size);
     if (auto sorted = block_of(sheet, block, block_name)) {
@@ -143,7 +153,9 @@ std::shared_ptr<const Sheet> SheetSum::block_of(const std::shared_ptr<const Shee
   Shared kept = shelf_.store.find(key, SliceStore::Use::lasting);
   const double cost_rows = Sheet::kCostOfSorting * block.size();
   if (!kept || kept->stamp != sheet->serial() || kept->window.max != block.end) {
-    if (!is_due(kept, {sheet->serial(), name}, kWishesForABlock, cost_rows)) return nullptr;
+    if (!is_due(kept, {sheet->serial(), name, shelf_.store.epoch()}, kWishesForABlock, cost_rows)) return nullptr;
+    const Claims::Claim claim(shelf_.claims, key);
+    if (!claim.is_held()) return nullptr;
     const rows::Stretch rows = Sheet::stretch(sheet, block);
     auto sorted = Sheet::of_stretches(moment_.members()[0].table->layout->shape, {&rows, 1}, sheet->columns(), axis,
                                       ++shelf_.sheets);
@@ -228,7 +240,10 @@ Result<Shared> SheetSum::steps_of(const Piece& piece, const Roster& roster) {
   const SliceStore::Key key{SliceStore::Kind::step_sums, wider_.id(), scope_.timeline->id(), piece.name};
   Shared old = shelf_.store.find(key, SliceStore::Use::lasting);
   if (old && old->as<StepSums>().is_of(roster, sheet)) return old;
-  if (!is_due(old, {sheet.serial(), roster.serial()}, kWishesForSteps, sheet.rows())) return nullptr;
+  if (!is_due(old, {sheet.serial(), roster.serial(), shelf_.store.epoch()}, kWishesForSteps, sheet.rows()))
+    return nullptr;
+  const Claims::Claim claim(shelf_.claims, key);
+  if (!claim.is_held()) return nullptr;
   const auto read = [&](rows::Run step, FlatSum& sum) -> Result<> {
     const Reading reading{&wider_.input(), moment_.members()[0].table, Stretches{Sheet::stretch(piece.sheet, step)}};
     sum.count_rows(TH_TRY(work_.run({&reading, 1}, sum)));

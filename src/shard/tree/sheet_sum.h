@@ -10,7 +10,7 @@ namespace th::slices {
 // keep being wanted. One thread, for one turn.
 //
 // A window is a run of rows in the Stack of each cell that it touches. If the family has an axis, that run is cut into
-// *blocks*, whose sizes are powers of two and which are sheets sorted by the axis. So the window is some ten *pieces*,
+// *blocks*, which come in three sizes and are sheets sorted by the axis. So the window is some ten *pieces*,
 // each a run of a sheet, for whatever threshold.
 class SheetSum {
  public:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "shard/tree/claims.h"
 #include "shard/tree/families.h"
 #include "shard/tree/sightings.h"
 #include "shard/tree/slice_files.h"
@@ -20,6 +21,7 @@ struct Shelf {
   Outlines outlines;
   Timelines timelines;
   Sightings sightings;
+  Claims claims;
   prometheus::Counter& passes =
       env.metrics.counter("slice_passes_total", "Blocks that were read to make slices apart from any order");
   std::atomic<std::uint64_t> orders = 0;

@@ -11,6 +11,13 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 320;
 // What is on trial may always take this share: a second of the builder's leaves, which are on the disk by then.
 constexpr std::uint64_t kOnTrialOneIn = 8;
+// A sweep of some thousand fleeting entries holds the lock for about a millisecond.
+constexpr std::uint32_t kAgesBetweenSweeps = 5;
+
+bool is_fleeting(SliceStore::Kind kind) {
+  using enum SliceStore::Kind;
+  return kind == stack || kind == block_of_sheet || kind == run_of_sheet || kind == step_sums;
+}
 
 }  // namespace
 
@@ -46,6 +53,8 @@ Shared SliceStore::find(const Key& key, Use use) {
   const std::lock_guard lock(mutex_);
   const auto place = places_.find(key);
   if (place == places_.end()) return nullptr;
+  place->second->used_at = ages_;
+  was_used_ = true;
   if (use == Use::lasting) note_use(place->second);
   return place->second->kept;
 }
@@ -80,8 +89,10 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   if (is_new) {
     Clock& clock = clock_of(key, use);
     place->second = clock.entries.insert(clock.entries.end(), {key, nullptr, &clock});
+    if (is_fleeting(key.kind)) fleeting_.insert(key);
   }
   Entry& entry = *place->second;
+  entry.used_at = ages_;
   old = std::exchange(entry.kept, shared);
   entry.clock->size_bytes += size_bytes - entry.size_bytes;
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
@@ -113,6 +124,7 @@ void SliceStore::drop(Place entry) {
   size_bytes_ -= entry->size_bytes;
   entry->clock->size_bytes -= entry->size_bytes;
   places_.erase(entry->key);
+  if (is_fleeting(entry->key.kind)) fleeting_.erase(entry->key);
   entry->clock->entries.erase(entry);
 }
 
@@ -126,8 +138,16 @@ void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {
 }
 
 void SliceStore::age(double turns, std::uint64_t other_bytes) {
+  std::vector<Shared> unused;  // They are freed outside the lock.
   const std::lock_guard lock(mutex_);
   other_bytes_ = other_bytes;
+  const bool sweeps = std::exchange(was_used_, false) && ++ages_ % kAgesBetweenSweeps == 0;
+  for (auto next = fleeting_.begin(); sweeps && next != fleeting_.end();) {
+    const auto entry = places_.at(*next++);
+    if (ages_ - entry->used_at < kFleetingAges) continue;
+    unused.push_back(std::move(entry->kept));
+    drop(entry);
+  }
   for (auto& [name, clock] : clocks_) {
     clock.steps_due += turns * static_cast<double>(clock.entries.size());
     for (; clock.steps_due >= 1 && !clock.entries.empty(); --clock.steps_due) step(clock);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <list>
@@ -41,6 +42,9 @@ using Shared = std::shared_ptr<const Kept>;
 //
 // Otherwise the account with the most proven bytes loses one, by a generalised clock. A use gives an entry a life for
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
+//
+// Sheets and what is made of them are *fleeting*: they go after kFleetingAges without a use, even while there is room.
+// Windows slide on and never come back to them, and they take hundreds of bytes a row.
 class SliceStore {
  public:
   enum class Kind : std::uint8_t {
@@ -76,6 +80,9 @@ class SliceStore {
     }
   };
 
+  // A minute, of seconds in which the store was used. No sheet repays its making with fewer uses.
+  static constexpr std::uint64_t kFleetingAges = 60;
+
   explicit SliceStore(std::uint64_t budget_bytes);
 
   // Null if there is none.
@@ -89,6 +96,8 @@ class SliceStore {
   // Moves the hand by this share of a turn, so that unused entries go even while there is room. `other_bytes` count
   // against the budget from now on.
   void age(double turns, std::uint64_t other_bytes);
+  // Rises with every kFleetingAges.
+  std::uint64_t epoch() const { return ages_ / kFleetingAges; }
   std::uint64_t size_bytes() const;
 
  private:
@@ -100,6 +109,7 @@ class SliceStore {
     std::uint64_t size_bytes = 0;
     std::uint8_t full_lives = 1;
     std::uint8_t lives = 1;
+    std::uint32_t used_at = 0;  // In ages.
   };
   using Place = std::list<Entry>::iterator;
 
@@ -123,6 +133,9 @@ class SliceStore {
   absl::flat_hash_map<Key, Place> places_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t other_bytes_ = 0;
+  std::atomic<std::uint32_t> ages_ = 0;
+  bool was_used_ = false;  // In this age.
+  absl::flat_hash_set<Key> fleeting_;
   MemoryAccount::Cache account_;
 };
 

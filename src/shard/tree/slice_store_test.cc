@@ -44,5 +44,20 @@ TEST(SliceStore, APrincipalThatRepeatsItsQuestionsTakesAtMostItsShare) {
   EXPECT_NEAR(held(store, 3, 100 * kRoom), 40, 1);
 }
 
+TEST(SliceStore, SheetsGoOnceUnusedThoughThereIsRoom) {
+  SliceStore store(kRoom * kSliceBytes);
+  put(store, 1, 1, lasting);
+  const SliceStore::Key used{SliceStore::Kind::stack, 0, 1};
+  const SliceStore::Key unused{SliceStore::Kind::stack, 0, 2};
+  for (const SliceStore::Key& key : {used, unused}) store.put(key, {{Bytes(kSliceBytes, 0)}}, 0, lasting);
+  for (std::uint64_t age = 0; age < 2 * SliceStore::kFleetingAges; ++age) {
+    store.age(0, 0);
+    ASSERT_TRUE(store.find(used, lasting));
+  }
+  EXPECT_FALSE(store.find(unused, lasting));
+  EXPECT_EQ(held(store, 1, 1), 1);
+  EXPECT_LT(store.size_bytes(), 3 * kSliceBytes);
+}
+
 }  // namespace
 }  // namespace th::slices

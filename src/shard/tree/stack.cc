@@ -21,13 +21,29 @@ const std::shared_ptr<const rows::Shape>& shape_of(const Moment& moment) {
   return moment.members()[0].table->layout->shape;
 }
 
+SliceStore::Key key_of(const Scope& scope, Cell cell) {
+  return {SliceStore::Kind::stack, 0, scope.timeline->id(), static_cast<std::uint64_t>(cell.orders.min),
+          static_cast<std::uint64_t>(cell.width_bits)};
+}
+
 }  // namespace
 
+bool Stack::exists(Shelf& shelf, const Scope& scope, Cell cell) {
+  return shelf.store.find(key_of(scope, cell), SliceStore::Use::lasting) != nullptr;
+}
+
 Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, double& allowed_rows) {
+  std::optional<Current> found = try_to_find(shelf, scope, wish, allowed_rows);
+  if (!found) found = try_to_find(shelf, scope, wish, allowed_rows);
+  return std::move(found).value_or(Current());
+}
+
+// Nothing if another worker has been making it meanwhile.
+std::optional<Stack::Current> Stack::try_to_find(Shelf& shelf, const Scope& scope, const Wish& wish,
+                                                 double& allowed_rows) {
   const Moment& moment = *scope.moment;
   const Cell& cell = wish.cell;
-  const SliceStore::Key key{SliceStore::Kind::stack, 0, scope.timeline->id(),
-                            static_cast<std::uint64_t>(cell.orders.min), static_cast<std::uint64_t>(cell.width_bits)};
+  const SliceStore::Key key = key_of(scope, cell);
   const auto keep = [&](std::unique_ptr<Stack> stack) {
     const double cost_rows = Sheet::kCostOfSorting * stack->base->rows();
     return Current{shelf.store.put(key, {.stamp = moment.position(), .other = std::move(stack)}, cost_rows,
@@ -40,6 +56,8 @@ Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, d
     patch =
         stamp == moment.position() ? ChangeLog::Patch() : scope.timeline->patch(cell.orders, stamp, moment.position());
   }
+  bool takes_patch = false;
+  const Shared stored = found.kept;
   if (patch && (wish.subtracts || (patch->removed.empty() && !found.stack().removed))) {
     const Stack& old = found.stack();
     found.patch = *std::move(patch);
@@ -49,15 +67,22 @@ Stack::Current Stack::find(Shelf& shelf, const Scope& scope, const Wish& wish, d
     // Only the order that crosses the line does the work, so that others do not at the same time.
     const bool is_due = changes != 0 && (old.read_changes_ += changes) % (kCostOfRemaking * small_rows) < changes;
     if ((!is_due && found.patch.lasts) || found.kept->stamp > moment.position()) return found;
-    if (old.spent_rows_ + 2 * small_rows < old.base->rows() + kRowsLikeAVisit * moment.members().size()) {
-      if (auto next = old.with(shelf, moment, found.patch)) return keep(std::move(next));
-    }
-  } else if (!found.kept &&
-             !shelf.sightings.is_nth({key.owner, key.name, key.detail, shelf.orders / kAmongOrders}, kWishes)) {
-    return {};
+    takes_patch = old.spent_rows_ + 2 * small_rows < old.base->rows() + kRowsLikeAVisit * moment.members().size();
   } else {
     found = {};
   }
+  const Claims::Claim claim(shelf.claims, key);
+  const bool is_too_late = !claim.is_held() || shelf.store.find(key, SliceStore::Use::lasting) != stored;
+  if (is_too_late && found.kept) return found;
+  if (is_too_late) {
+    // Doing without it would visit every partition, and take the cores from the worker that makes it.
+    if (!claim.is_held()) claim.await_holder();
+    return std::nullopt;
+  }
+  if (!stored && !shelf.sightings.is_nth(
+                     {key.owner, key.name, key.detail, shelf.orders / kAmongOrders, shelf.store.epoch()}, kWishes))
+    return found;
+  if (auto next = takes_patch ? found.stack().with(shelf, moment, found.patch) : nullptr) return keep(std::move(next));
   if (allowed_rows <= 0) return found;
   auto stack = make(shelf, scope, cell);
   allowed_rows -= stack ? Sheet::kCostOfSorting * stack->base->rows() : shelf.sizes.turn;

@@ -33,6 +33,7 @@ class Stack final : public Keepable {
     bool subtracts = true;  // Otherwise it gets one without removed rows.
   };
 
+  static bool exists(Shelf& shelf, const Scope& scope, Cell cell);
   // It is made if it keeps being wanted, and if `allowed_rows` is positive, from which its cost is taken.
   static Current find(Shelf& shelf, const Scope& scope, const Wish& wish, double& allowed_rows);
 
@@ -43,6 +44,7 @@ class Stack final : public Keepable {
   std::shared_ptr<const Sheet> removed;
 
  private:
+  static std::optional<Current> try_to_find(Shelf& shelf, const Scope& scope, const Wish& wish, double& allowed_rows);
   static std::unique_ptr<Stack> make(Shelf& shelf, const Scope& scope, Cell cell);
   std::unique_ptr<Stack> with(Shelf& shelf, const Moment& moment, ChangeLog::Patch patch) const;
 
