@@ -49,7 +49,7 @@ def to_call(schema: Schema, question: Question, in_query: bool) -> Call:
     integer = Column("", Type.INT64)
     lists: dict[str, tuple[Column, list[Any]]] = {}
     for condition in question.conditions:
-        numbers = [condition.column, int(condition.compare), len(condition.operands)]
+        numbers = [condition.column, int(condition.compare), len(condition.operands), condition.windows]
         lists.setdefault("conditions", (integer, []))[1].extend(numbers)
         column = schema.columns[condition.column]
         name = {Type.FLOAT: "floats", Type.STRING: "strings"}.get(column.type, "integers")

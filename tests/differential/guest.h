@@ -10,8 +10,8 @@ using namespace tallyhost;
 template <class T>
 concept IsOptional = requires(T value) { value.has_value(); };
 
-// The conditions of a plan. Each has three numbers in `conditions`: its column, its comparison and how many operands it
-// takes from the list of its type.
+// The conditions of a plan. Each has four numbers in `conditions`: its column, its comparison, how many operands it
+// takes from the list of its type, and a bit for each window that it is of, or none if it is of the whole plan.
 template <class Key>
 struct Question {
   std::optional<std::vector<std::int64_t>> conditions, integers;

@@ -37,6 +37,7 @@ class Condition:
     column: int
     compare: Compare
     operands: tuple[Cell, ...] = ()
+    windows: int = 0  # It holds only in the windows whose bits are set, or without any in the whole plan.
 
 
 @dataclass(frozen=True)
@@ -227,7 +228,7 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
     """`marks` are the rows of the second table, by their keys."""
     stage, selected = stages[question.stage], table
     for condition in question.conditions:
-        selected = passing(selected, condition)
+        selected = selected if condition.windows else passing(selected, condition)
     if question.keys is not None:
         selected = passing(selected, Condition(KEY, Compare.IN, question.keys))
     rows = list(selected)
@@ -242,6 +243,8 @@ def answer(stages: list[Stage], table: Iterable[Row], marks: Mapping[Cell, Cell]
     if stage.windows:
         windows = [passing(rows, Condition(AXIS, side, (question.cut,))) for side in (Compare.GE, Compare.LT)]
         windows = [*windows, rows][: stage.windows]
+        for each in question.conditions:
+            windows = [passing(rows, each) if each.windows >> at & 1 else rows for at, rows in enumerate(windows)]
     if stage.distinct:
         read = operator.itemgetter(*stage.columns)
         windows = [list({read(row): row for row in window}.values()) for window in windows]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable
+from dataclasses import replace
 from datetime import datetime
 from random import Random
 
@@ -135,6 +136,17 @@ class StandingQuestion:
         self._skips = random.choice([[0], [0], [3], [2, 3]])
         self._fine = schema.columns[AXIS].type is Type.TIME and random.random() < 0.1
         self._recent: deque[Question] = deque(maxlen=8)
+
+    def narrow_windows(self, windows: int, indexed: list[int]) -> None:
+        """Gives some of the stage's windows filters of their own, often such as an index serves."""
+        random = self._random
+        for _ in range(weighted(random, {0: 2, 1: 3, 2: 1})):
+            at = random.randrange(len(self._schema.columns))
+            compare = self._comparison(at)
+            if indexed and random.random() < 0.7:
+                at, compare = random.choice(indexed), random.choice([Compare.EQ, Compare.IN])
+            condition = replace(self._condition(at, compare), windows=random.randrange(1, 1 << windows))
+            self._filters.append((condition, [condition]))
 
     def next(self) -> Question:
         if self._recent and self._random.random() < 0.15:

@@ -169,7 +169,12 @@ class Run:
             drawn = StandingQuestion(self._random, self._schema, stage, timeline, sample, self._changed_column())
             if self._model(self._table.rows.values(), replace(drawn.next(), stage=0)) != [0]:
                 break
+        if windows := self._stages[stage].windows:
+            drawn.narrow_windows(windows, self._indexed_columns())
         return drawn
+
+    def _indexed_columns(self) -> list[int]:
+        return [at for at, column in enumerate(self._table.schema.columns) if column.name in self._table.indexes]
 
     def _new_question(self) -> None:
         self._questions[self._random.randrange(len(self._questions))] = self._draw_question()
@@ -250,6 +255,9 @@ class Run:
         self.outcome.counts["answers_of_declared_rankings"] += stage.members[0].order != Order()
         self.outcome.counts["answers_by_labels"] += stage.members[0].holder is Holder.VIA
         self.outcome.counts["answers_of_windows"] += stage.windows > 0
+        self.outcome.counts["answers_of_indexed_windows"] += stage.windows > 0 and any(
+            each.windows and each.column in self._indexed_columns() for each in question.conditions
+        )
         self.outcome.counts["answers_of_lookups"] += stage.join == LOOKUP
         self.outcome.counts["answers_of_no_rows"] += right[-1] == self._model([], question)
         if response.status != 200:

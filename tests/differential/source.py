@@ -293,6 +293,7 @@ def stage_source(schema: Schema, stage: Stage, number: int) -> str:
     if stage.windows:
         cut = f"number<{operand_type(schema.columns[AXIS])}>(args.cut)"
         windows = [f"t::c{AXIS} >= {cut}", f"t::c{AXIS} < {cut}", "Filter{}"][: stage.windows]
+        windows = [f"{window} && filter(args, {1 << at})" for at, window in enumerate(windows)]
         plan, taken = f"{plan}.windows({{{', '.join(windows)}}})", "std::span<const Partial> windows"
         each = f"[](const Partial& all) {{ return list({{{', '.join(readings)}}}); }}"
         outcome, result = "Response", f"json(each_of(windows, {each}))"
@@ -329,9 +330,7 @@ def service_source(schema: Schema, stages: list[Stage]) -> str:
         kind = "PartitionColumn" if at == KEY else "Column"
         columns += f'constexpr {kind}<"{TABLE}.{column.name}", {cell_type(column)}> c{at};\n'
         operand = operand_type(column)
-        cases += (
-            f"    if (at[i] == {at}) all = all && condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
-        )
+        cases += f"    if (at[i] == {at}) one = condition<{operand}>(t::c{at}, at[i + 1], at[i + 2], operands);\n"
     key, mark = schema.owners().columns
     until = f" && t::c{AXIS} < if_given(args.until)" if schema.columns[AXIS].type is Type.TIME else ""
     return f"""{Path(__file__).with_name("guest.h").read_text()}
@@ -343,12 +342,15 @@ constexpr Column<"{OWNERS}.{mark.name}", {cell_type(mark)}> mark;
 }}
 using Asked = Question<{value_type(schema.columns[KEY])}>;
 
-Filter filter(const Asked& args) {{
-  Filter all = t::c{SERIAL} >= if_given(args.absent){until};
+Filter filter(const Asked& args, int window = 0) {{
+  Filter all;
+  if (window == 0) all = t::c{SERIAL} >= if_given(args.absent){until};
   Operands operands(args);
   const auto at = args.conditions.value_or(std::vector<std::int64_t>());
-  for (std::size_t i = 0; i < at.size(); i += 3) {{
-{cases}  }}
+  for (std::size_t i = 0; i < at.size(); i += 4) {{
+    Filter one;
+{cases}    if (window == 0 ? at[i + 3] == 0 : (at[i + 3] & window) != 0) all = all && one;
+  }}
   return all;
 }}
 

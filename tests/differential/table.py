@@ -30,7 +30,7 @@ class Table:
         self._version_by: int | None = None
         self._deleted: dict[tuple[int | None, object], Cell] = {}  # Versions, by their column and the primary key.
         self._index_random = Random(repr((schema, expected_rows)))
-        self._indexes: list[str] = []
+        self.indexes: list[str] = []
         self.put()
 
     def put(self, retention_s: int = 0) -> None:
@@ -40,8 +40,8 @@ class Table:
         if self._index_random.random() < 0.6:
             others = [column for at, column in enumerate(self.schema.columns) if at not in (KEY, self.schema.order_by)]
             names = [column.name for column in others if column.type is not Type.FLOAT]
-            self._indexes = self._index_random.sample(names, self._index_random.randint(0, min(len(names), 6)))
-        self._target.change("PUT", PATH, json.dumps({**definition, "indexes": self._indexes}))
+            self.indexes = self._index_random.sample(names, self._index_random.randint(0, min(len(names), 6)))
+        self._target.change("PUT", PATH, json.dumps({**definition, "indexes": self.indexes}))
 
     def change_version_by(self) -> int | None:
         """To any column that can be it, or to none."""
