@@ -71,7 +71,7 @@ void Gather::ask_round(Combiner::Round round) {
 void Gather::ask_shuffle(Combiner::Shuffle shuffle) {
   TH_PROBE("top_k_shuffle");
   answer_bytes_ = 0;
-  asked_for_least_ = shuffle.is_least;
+  most_answer_bytes_ = shuffle.most_bytes;
   std::vector<KeptSource> sources;
   for (const std::uint32_t number : parts_) {
     const Scatter::Part& part = scatter_.parts()[number];
@@ -116,16 +116,14 @@ void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
     return;
   }
   network_bytes_ += answer->size();
-  // The slices of a tally that is far over the cap would pile up before the combiner saw them.
   answer_bytes_ += answer->size();
-  if (answer_bytes_ > budget_.call_bytes) {
-    can_never_fit_ = asked_for_least_;
-    cancel_asks();
-    return done_(fail(Code::budget, "partial_bytes", "the partials of this call come to more than the cap of {} bytes",
-                      budget_.call_bytes));
-  }
   work_->answers[tag] = *std::move(answer);
-  if (--unanswered_ != 0) return;
+  // The slices of a tally that is far over the cap would pile up before the combiner saw them.
+  if (answer_bytes_ > most_answer_bytes_) {
+    cancel_asks();
+  } else if (--unanswered_ != 0) {
+    return;
+  }
   watch_.reset();
   step([](Work& work) { return work.combiner.resume(work.answers); });
 }

@@ -59,7 +59,7 @@ class Gather final : Waves::Asker {
   std::optional<SourceWatch> watch_;  // During a shuffle.
   std::uint64_t network_bytes_ = 0;
   std::uint64_t answer_bytes_ = 0;  // Of the rounds, or of the shuffle.
-  bool asked_for_least_ = false;
+  std::uint64_t most_answer_bytes_ = budget_.call_bytes;
   bool can_never_fit_ = false;
 };
 

@@ -19,6 +19,7 @@ namespace {
 constexpr std::uint64_t kRoundBytes = 2_MiB;
 constexpr std::uint64_t kSliceKeys = 128 * 1024;
 constexpr std::uint64_t kSliceBytes = 2_MiB;
+constexpr std::uint64_t kRollCallBytes = 32;  // At most, for each tally of a slice.
 
 using disclosure::bad_answer;
 
@@ -46,7 +47,9 @@ struct Combiner::State {
   Round ask_round();
   Result<Round> ask_probes();
   Result<> choose_shuffled();
-  Shuffle ask_slices();
+  enum class Spread : std::uint8_t { affordable, none };
+  Shuffle ask_slices(Spread spread_of_groups);
+  Result<Step> take_slices(std::span<const Bytes> answers, std::uint64_t most_bytes);
   Result<Step> finish();
 
   Intake intake;
@@ -57,6 +60,8 @@ struct Combiner::State {
   Step asked;
   std::vector<std::function<Result<>(std::string_view)>> probing;  // Who takes each answer, in a round of probes.
   std::vector<Shuffled> shuffled;
+  bool slices_have_losers = false;
+  bool winners_are_too_large = false;
 };
 
 Result<> Combiner::State::take_probes(std::span<const Bytes> answers) {
@@ -95,7 +100,7 @@ Result<Combiner::Step> Combiner::State::advance() {
   if (any(TopK::Next::round) || std::ranges::any_of(intake.gaps(), matter)) return asked = ask_round();
   if (Round probes = TH_TRY(ask_probes()); !probing.empty()) return asked = std::move(probes);
   TH_TRY(choose_shuffled());
-  if (!shuffled.empty()) return asked = ask_slices();
+  if (!shuffled.empty()) return asked = ask_slices(Spread::affordable);
   return finish();
 }
 
@@ -158,7 +163,7 @@ Result<> Combiner::State::choose_shuffled() {
   return {};
 }
 
-Combiner::Shuffle Combiner::State::ask_slices() {
+Combiner::Shuffle Combiner::State::ask_slices(Spread spread_of_groups) {
   std::uint64_t keys = 0;
   std::uint64_t bytes = 0;
   for (const Shuffled& each : shuffled) {
@@ -170,24 +175,40 @@ Combiner::Shuffle Combiner::State::ask_slices() {
       .count = static_cast<std::uint32_t>(std::min<std::uint64_t>(std::max(keys / slice_keys, bytes / kSliceBytes),
                                                                   disclosure::Slice::kMostSlices - 1) +
                                           1)};
-  // What a contest spent in vain depends on who leads what, and that must not decide whether its winners fit.
-  if (std::ranges::any_of(shuffled, [](const Shuffled& each) { return each.held.ordering.has_value(); }))
-    intake.forget_spending();
-  Shuffle shuffle;
+  const Bytes headers = intake.merged().write([](std::uint32_t, const MergedTally&) { return TallyRows(); });
+  Shuffle shuffle{.most_bytes =
+                      intake.budget().call_bytes + slice.count * (headers.size() + kRollCallBytes * shuffled.size())};
+  slices_have_losers = false;
   for (const auto& [held, adds_to_told] : shuffled) {
     // Each slice that has a part of a group sends `keep` keys of it. So more hosts, and so more slices, must not
     // spread a group further than the call can afford.
     const std::uint32_t keep =
         held.ordering ? held.ordering->keep : intake.merged().tallies()[held.tally].header().keep;
     const std::uint64_t groups = held.ordering && !held.ordering->group.empty() ? held.groups : 1;
-    const std::uint64_t affordable_keys = intake.bytes_left() / 2 / shuffled.size() / held.bytes_per_key;
-    const bool sends_all = adds_to_told || keep == abi::kKeepAll || held.keys <= affordable_keys;
-    const std::uint64_t spread = sends_all ? slice.count : affordable_keys / groups / keep;
+    const std::uint64_t affordable_keys = intake.budget().call_bytes / 2 / shuffled.size() / held.bytes_per_key;
+    const bool all_win = adds_to_told || keep == abi::kKeepAll;
+    const std::uint64_t affordable = held.keys <= affordable_keys ? slice.count : affordable_keys / groups / std::max(keep, 1U);
+    const std::uint64_t spread = all_win ? slice.count : spread_of_groups == Spread::none ? 1 : affordable;
     slice.tallies.emplace_back(held.tally, std::clamp<std::uint64_t>(spread, 1, slice.count), held.ordering);
-    shuffle.is_least &= adds_to_told || keep == abi::kKeepAll || slice.tallies.back().spread == 1;
+    slices_have_losers |= !all_win && slice.tallies.back().spread > 1;
   }
   for (; slice.index < slice.count; ++slice.index) shuffle.slices.push_back(encode(disclosure::Question(slice)));
   return shuffle;
+}
+
+Result<Combiner::Step> Combiner::State::take_slices(std::span<const Bytes> answers, std::uint64_t most_bytes) {
+  std::uint64_t size_bytes = 0;
+  for (const Bytes& answer : answers) size_bytes += answer.size();
+  // The spread went by the usual length of a key, and those that lead are longer.
+  if (size_bytes > most_bytes && slices_have_losers) return asked = ask_slices(Spread::none);
+  if (size_bytes <= most_bytes) {
+    for (const Bytes& answer : answers) TH_TRY(take_slice(answer));
+    Step finished = TH_TRY(finish());
+    if (size_bytes <= intake.bytes_left() || std::get<Finished>(finished).partial.size() <= intake.budget().call_bytes)
+      return finished;
+  }
+  winners_are_too_large = true;
+  return intake.over_the_cap();
 }
 
 Result<Combiner::Step> Combiner::State::finish() {
@@ -234,19 +255,19 @@ Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies
 }
 
 bool Combiner::can_never_fit() const {
-  return std::ranges::any_of(state_->labelled | std::views::values, &Relabelling::too_large);
+  return state_->winners_are_too_large ||
+         std::ranges::any_of(state_->labelled | std::views::values, &Relabelling::too_large);
 }
 
 Result<Combiner::Step> Combiner::resume(std::span<const Bytes> answers) {
-  for (const Bytes& answer : answers) TH_TRY(state_->intake.charge(answer.size()));
   if (const auto* round = std::get_if<Round>(&state_->asked)) {
+    for (const Bytes& answer : answers) TH_TRY(state_->intake.charge(answer.size()));
     TH_TRY(state_->probing.empty() ? state_->intake.take_answers(*round, answers) : state_->take_probes(answers));
     return state_->advance();
   }
   const auto* shuffle = std::get_if<Shuffle>(&state_->asked);
   if (shuffle == nullptr || answers.size() != shuffle->slices.size()) return bad_answer();
-  for (const Bytes& answer : answers) TH_TRY(state_->take_slice(answer));
-  return state_->finish();
+  return state_->take_slices(answers, shuffle->most_bytes);
 }
 
 }  // namespace th

@@ -246,6 +246,18 @@ TEST(Withholding, ManySlicesDoNotMultiplyTheWinnersOfManyGroups) {
   EXPECT_TRUE(outcome.costs.shuffled);
 }
 
+TEST(Withholding, LongKeysThatLeadInEverySliceDoNotOverfillTheCall) {
+  Totals tied;
+  for (std::int64_t number = 0; number < 5000; ++number)
+    tied[number < 250 ? key_of(0, number) + std::string(200, 'x') : key_of(1, number)] = {1, 1};
+  const std::vector<Totals> hosts(40, tied);
+  const abi::Ordering ordering{.keep = 10};
+  abi::Budget budget = tight_budget(32_KiB);
+  budget.keys = 6000;
+  EXPECT_TRUE(settle_totals(hosts, {ordering}, 0, budget).partial.value() ==
+              output_of(winners_by_sorting(hosts, ordering)));
+}
+
 TEST(Withholding, ASliceThatLacksAHostOrHasOneTwiceIsRefused) {
   const abi::Budget budget = tight_budget(64_KiB);
   std::vector<Disclosure> hosts;

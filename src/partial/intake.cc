@@ -35,7 +35,10 @@ Combiner::Round round_of(std::vector<std::vector<disclosure::Ask>> by_source) {
 
 Result<> Intake::charge(std::uint64_t bytes) {
   spent_bytes_ += bytes;
-  if (spent_bytes_ <= budget_.call_bytes) return {};
+  return spent_bytes_ <= budget_.call_bytes ? Result<>() : over_the_cap();
+}
+
+std::unexpected<Error> Intake::over_the_cap() const {
   return fail(Code::budget, "partial_bytes", "the partials of this call come to more than the cap of {} bytes",
               budget_.call_bytes);
 }

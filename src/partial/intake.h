@@ -24,7 +24,7 @@ class Intake {
 
   // Against Budget::call_bytes.
   Result<> charge(std::uint64_t bytes);
-  void forget_spending() { spent_bytes_ = 0; }
+  std::unexpected<Error> over_the_cap() const;
   std::uint64_t bytes_left() const { return budget_.call_bytes - spent_bytes_; }
 
   const abi::Budget& budget() const { return budget_; }

@@ -139,11 +139,12 @@ class Combiner {
   // KeptTallies and runs merge_slice() on the answers. Pass the outputs to resume() in order.
   struct Shuffle {
     std::vector<Bytes> slices;
-    bool is_least = true;  // The outputs have only keys that the reducer needs, each once.
+    std::uint64_t most_bytes = 0;  // Once some outputs come to more, resume() does not need the others.
   };
   using Step = std::variant<Finished, Round, Shuffle>;
 
-  // Counts every byte that it is given against budget.call_bytes.
+  // Counts every byte that it is given against budget.call_bytes. What came before a shuffle depends on who leads what,
+  // so a shuffle counts from zero, and whether it fits goes by the partial that it leaves.
   explicit Combiner(const abi::Budget& budget);
   Combiner(Combiner&&) noexcept;
   Combiner& operator=(Combiner&&) noexcept;

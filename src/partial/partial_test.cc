@@ -99,6 +99,20 @@ TEST(Partial, N3_ExactlyTheCapOfBytesPassesAndOneMoreIsRefused) {
   EXPECT_EQ(refusal(settle_outputs(outputs, budget)), "budget partial_bytes");
 }
 
+// One host tells its tally, and the others hold theirs back. With stand-in leaders the same rows lie otherwise.
+TEST(Partial, WhetherAShuffledTallyFitsDoesNotDependOnItsHosts) {
+  for (const std::int64_t told_from : {1000, 2000}) {
+    for (const std::int64_t told : {0, 50, 300}) {
+      const std::int64_t held = told_from == 2000 ? 1000 - told : 1000;
+      const std::vector outputs{output_of(ones(1000, 1000)), output_of(ones(3000 - held, held)),
+                                output_of(ones(told_from, told))};
+      const std::size_t size_bytes = settle_outputs(outputs).value().partial.size();
+      EXPECT_EQ(refusal(settle_outputs(outputs, tight_budget(size_bytes))), "none");
+      EXPECT_EQ(refusal(settle_outputs(outputs, tight_budget(size_bytes - 1))), "budget partial_bytes");
+    }
+  }
+}
+
 Bytes one_value(abi::Wide value, abi::Merge merge = abi::Merge::sum, std::string_view name = "sums") {
   Bytes bytes;
   TallyWriter out(1, {&bytes});
