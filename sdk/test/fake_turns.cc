@@ -198,6 +198,15 @@ std::uint32_t host::entry_bytes(std::uint32_t tally, const char* key, std::uint3
 std::uint32_t host::entry_cell(std::uint32_t tally, std::uint32_t input, std::uint32_t column) {
   return enter(tally, abi::KeyKind::bytes, text(input, column));
 }
+std::uint32_t host::entry_pair(std::uint32_t tally, std::uint32_t cells, std::int64_t first, std::int64_t second) {
+  std::string key;
+  for (const std::int64_t part : {first, second}) {
+    (cells & 1) != 0 ? detail::put_text(key, text(part >> 32, static_cast<std::uint32_t>(part)))
+                     : detail::put_sortable<std::int64_t>(key, part);
+    cells >>= 1;
+  }
+  return enter(tally, abi::KeyKind::bytes, key);
+}
 
 void host::add(std::uint32_t measure, std::uint32_t slot, std::int64_t value) { merge(measure, slot, {}, value); }
 void host::add_sparse(std::uint32_t measure, std::uint32_t slot, std::int32_t index, std::int64_t value) {

@@ -66,6 +66,14 @@ void FlatTally::enter(const CodedTexts& keys) {
   latest_ = by_entry_.back();
 }
 
+void FlatTally::enter(const KeyPairs& keys, const CodedTexts& dictionary) {
+  few_ = {};
+  if (!pair_numbers_) pair_numbers_ = std::make_unique<PairNumbers>();
+  by_entry_.resize(keys.size());
+  pair_numbers_->number(keys, dictionary, keys_, by_entry_);
+  latest_ = by_entry_.back();
+}
+
 void FlatTally::add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
                     std::span<const std::int32_t> indexes) {
   Measure& target = measures_[measure];
@@ -165,6 +173,7 @@ void FlatTally::retain(std::span<const std::uint32_t> numbers) {
   }
   keys_.retain(numbers);
   code_numbers_.forget();
+  pair_numbers_.reset();
 }
 
 bool FlatTally::list_cells(std::size_t measure, std::vector<Cell>& cells) const {
@@ -185,7 +194,7 @@ Footprint FlatTally::least_footprint() const {
 }
 
 std::uint64_t FlatTally::size_bytes() const {
-  std::uint64_t total = size() * kKeyBytes + keys_.key_bytes();
+  std::uint64_t total = std::max(size() * kKeyBytes, pair_numbers_ ? pair_numbers_->size_bytes() : 0) + keys_.key_bytes();
   for (const Measure& measure : measures_)
     total += measure.pairs ? measure.pairs->size() * (kKeyBytes + kCellBytes) : size() * kCellBytes;
   return total;

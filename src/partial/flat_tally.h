@@ -5,6 +5,7 @@
 #include "partial/code_numbers.h"
 #include "partial/flat_column.h"
 #include "partial/key_set.h"
+#include "partial/pair_numbers.h"
 
 namespace th {
 
@@ -22,6 +23,7 @@ class FlatTally {
   void enter(std::span<const std::int64_t> keys);
   // The text of a code is looked up once, however many entries have it.
   void enter(const CodedTexts& keys);
+  void enter(const KeyPairs& keys, const CodedTexts& dictionary);
   // `entries` is empty for a scalar tally, and `indexes` for a dense measure.
   void add(std::size_t measure, std::span<const std::int64_t> values, std::span<const std::uint16_t> entries,
            std::span<const std::int32_t> indexes);
@@ -86,6 +88,7 @@ class FlatTally {
   KeySet keys_;
   absl::InlinedVector<Measure, 2> measures_;
   CodeNumbers code_numbers_;
+  std::unique_ptr<PairNumbers> pair_numbers_;  // Null until it is needed.
   bool scalar_;
   std::uint32_t latest_ = 0;  // The number of the latest entry's key.
 

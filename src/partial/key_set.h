@@ -33,6 +33,8 @@ class KeySet {
   }
   std::uint32_t insert(std::int64_t key) { return integers_.insert(key); }
   std::uint32_t insert(std::string_view key) { return strings_.insert(key); }
+  // See TextIndex.
+  void append(std::string_view keys, std::span<const std::uint32_t> ends) { strings_.append(keys, ends); }
   // The tally's rows whose keys are here, ascending. Quick when they are few.
   Matches find(const abi::TallyView& tally) const;
   // Of these rows, in their order.

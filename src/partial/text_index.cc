@@ -35,7 +35,7 @@ std::uint32_t TextIndex::insert(std::string_view key, std::uint32_t hash) {
   return slot.ordinal - 1;
 }
 
-void TextIndex::make_room(std::size_t more_keys) {
+void TextIndex::make_room(std::size_t more_keys) const {
   const std::size_t least = 2 * (size() + more_keys);
   if (least <= slots_.size()) return;
   for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(std::bit_ceil(std::max(least, kFewestSlots))))) {
@@ -44,10 +44,10 @@ void TextIndex::make_room(std::size_t more_keys) {
     while (slots_[at].ordinal != 0) at = (at + 1) & (slots_.size() - 1);
     slots_[at] = slot;
   }
-  ends_.reserve(slots_.size() / 2);
 }
 
 std::uint32_t TextIndex::insert(std::string_view key) {
+  hash_appended();
   make_room(1);
   return insert(key, hash_of(key));
 }
@@ -70,7 +70,28 @@ void TextIndex::each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> k
   for (std::size_t i = 0; i < count; ++i) visit(first + i, keys[i], hashes[i]);
 }
 
+void TextIndex::append(std::string_view keys, std::span<const std::uint32_t> ends) {
+  const auto first = ends_.insert(ends_.end(), ends.begin(), ends.end());
+  for (const auto before = static_cast<std::uint32_t>(bytes_.size()); std::uint32_t& end : std::span(first, ends_.end()))
+    end += before;
+  bytes_ += keys;
+  unhashed_ += ends.size();
+}
+
+void TextIndex::hash_appended() const {
+  if (unhashed_ == 0) return;
+  make_room(0);
+  for (std::size_t first = size() - std::exchange(unhashed_, 0); first < size(); first += kBatchKeys) {
+    each_of_batch([this](std::size_t number) { return key(number); }, first, std::min(kBatchKeys, size() - first),
+                  [this](std::uint32_t number, std::string_view text, std::uint32_t hash) {
+                    slots_[probe(text, hash)] = {hash, number + 1, static_cast<std::uint32_t>(text.data() - bytes_.data()),
+                                                 static_cast<std::uint32_t>(text.size())};
+                  });
+  }
+}
+
 void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
+  hash_appended();
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
     const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
     make_room(count);
@@ -80,6 +101,7 @@ void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std
 }
 
 void TextIndex::find(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) const {
+  hash_appended();
   if (slots_.empty()) return void(std::ranges::fill(numbers, kAbsent));
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
     each_of_batch(key, first, std::min(kBatchKeys, numbers.size() - first),
@@ -90,6 +112,7 @@ void TextIndex::find(absl::FunctionRef<std::string_view(std::size_t)> key, std::
 }
 
 std::optional<std::uint32_t> TextIndex::find(std::string_view key) const {
+  hash_appended();
   const std::uint32_t ordinal = slots_.empty() ? 0 : slots_[probe(key, hash_of(key))].ordinal;
   return ordinal == 0 ? std::nullopt : std::optional(ordinal - 1);
 }

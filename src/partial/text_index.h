@@ -26,6 +26,9 @@ class TextIndex {
   std::uint32_t insert(std::string_view key);
   // Sets numbers[i] to the number of key(i). In a large table, the misses of the CPU's cache then overlap.
   void insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers);
+  // For keys that are known to be new, back to back. They are not hashed before the next insert() or find(), so until
+  // then it is for one thread even if it is const.
+  void append(std::string_view keys, std::span<const std::uint32_t> ends);
   std::optional<std::uint32_t> find(std::string_view key) const;
   // As insert(), but a key that is not here gets kAbsent.
   static constexpr std::uint32_t kAbsent = UINT32_MAX;
@@ -46,9 +49,11 @@ class TextIndex {
   template <class Visit>
   void each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first, std::size_t count,
                      Visit visit) const;
-  void make_room(std::size_t more_keys);
+  void make_room(std::size_t more_keys) const;
+  void hash_appended() const;
 
-  std::vector<Slot> slots_;  // A power of two of them, at most half in use.
+  mutable std::vector<Slot> slots_;  // A power of two of them, at most half in use.
+  mutable std::uint32_t unhashed_ = 0;  // The last keys.
   std::vector<std::uint32_t> ends_;
   std::string bytes_;
 };

@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/key_pairs.h"
 #include "base/result.h"
 
 namespace th {
@@ -86,6 +87,8 @@ struct Emitted {
   EmittedTexts texts;
   // For each tally, how many of its first entries the last Emitted had too, as their turn was under way. May be empty.
   std::span<const std::uint32_t> repeated;
+  // Empty, or for each tally. Where it has any, they are the entries' keys, and `keys` only says how many there are.
+  std::span<const KeyPairs> pairs;
 };
 
 class EmitSink {
@@ -94,6 +97,8 @@ class EmitSink {
   // Called at the end of a chunk, and whenever a column is full, even in the middle of a turn. The views last for the
   // call. An error, such as that of a cap, ends the run and is returned from it unchanged.
   virtual Result<> add(const Emitted& emitted) = 0;
+  // Otherwise all pairs are spelled out for it.
+  virtual bool takes_pairs() const { return false; }
 };
 
 }  // namespace th

@@ -42,17 +42,19 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   for (const abi::TallyLayout& tally : tallies) columns += tally.columns.size() + (tally.scalar ? 0 : 1);
   const auto rows = static_cast<std::uint32_t>(
       std::clamp<std::size_t>(kRowsOfAllColumns / columns / kAlignment * kAlignment, kFewestRows, Emitted::kMostRows));
-  arena_bytes_ = columns * rows * kValueBytes;
+  turns_.keys_to_a_part = rows * (std::ranges::count(tallies, false, &abi::TallyLayout::scalar) + 1);
+  arena_bytes_ = columns * rows * kValueBytes + 2 * sizeof(std::int64_t) * turns_.keys_to_a_part;
   TH_TRY(lease_.grow_to(arena_bytes_));
   arena_ = std::make_unique_for_overwrite<std::byte[]>(arena_bytes_);
 
-  auto* const spare = cut<std::int64_t>(rows);
+  auto* const spare = cut<std::int64_t>(std::size_t{3} * turns_.keys_to_a_part);
+  std::int64_t* keys = spare;
   tallies_.reserve(std::max<std::size_t>(tallies.size(), TH_LEAST_ELEMENTS));
   measures_.reserve(std::max<std::size_t>(columns, TH_LEAST_ELEMENTS));
   for (const abi::TallyLayout& tally : tallies) {
     const auto owner = static_cast<std::uint32_t>(tally.scalar ? std::size_t{TH_SCALAR} : tallies_.size());
     tallies_.push_back(
-        {.keys = tally.scalar ? spare : cut<std::int64_t>(rows), .capacity = rows, .form = key_form(tally)});
+        {.keys = tally.scalar ? spare : keys += rows, .capacity = rows, .form = key_form(tally)});
     for (const abi::ColumnHeader& column : tally.columns) {
       measures_.push_back({.values = cut<std::int64_t>(rows),
                            .entries = tally.scalar ? nullptr : cut<std::uint16_t>(rows),
@@ -74,6 +76,34 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   return {};
 }
 
+KeyPairs EmitColumns::pairs_at(const std::int64_t* keys, std::size_t count) const {
+  const std::int64_t* const firsts = keys + turns_.keys_to_a_part;
+  return {{{{{firsts, count}, (~*keys & 1) != 0}, {{firsts + turns_.keys_to_a_part, count}, (~*keys & 2) != 0}}}};
+}
+
+// Lists the pairs of each tally that has nothing else, and gives all others codes after those of `texts`.
+Result<> EmitColumns::sort_out_pairs(const EmittedTexts& texts, bool sink_takes_them) {
+  pairs_.resize(keys_.size());
+  spelled_text_.clear();
+  spelled_bounds_.assign(1, 0);
+  for (std::size_t i = 0; i < keys_.size(); ++i) {
+    const std::span keys(tallies_[i].keys, keys_[i].size());
+    if (keys.empty() || tallies_[i].form != TH_BYTE_KEYS) continue;
+    if (sink_takes_them && keys[0] < 0 && std::equal(keys.begin() + 1, keys.end(), keys.begin())) {
+      pairs_[i] = pairs_at(keys.data(), keys.size());
+      continue;
+    }
+    for (std::int64_t& key : keys) {
+      if (key >= 0) continue;
+      append_key(spelled_text_, pairs_at(&key, 1), 0, [&](std::int64_t code) { return texts[code]; });
+      key = texts.size() + std::ssize(spelled_bounds_) - 1;
+      spelled_bounds_.push_back(static_cast<std::uint32_t>(spelled_text_.size()));
+    }
+    TH_TRY(lease_.grow_to(arena_bytes_ + turns_.byte_keys.capacity_bytes + spelled_text_.size()));
+  }
+  return {};
+}
+
 Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Dictionary> dictionaries,
                                 std::uint32_t slots, std::uint32_t key_bytes) {
   bool any = false;
@@ -90,8 +120,15 @@ Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Di
   ThByteKeys& own = turns_.byte_keys;
   dictionaries_.assign(dictionaries.begin(), dictionaries.end());
   dictionaries_.push_back({own.first_code, own.bounds, own.text});
-  const EmittedTexts texts(dictionaries_, own.first_code + std::exchange(own.count, 0));
-  if (any) TH_TRY(sink.add({keys_, values_, texts, repeated_}));
+  std::uint32_t codes = own.first_code + std::exchange(own.count, 0);
+  pairs_.clear();
+  if (std::exchange(turns_.has_pairs, 0) != 0) {
+    TH_TRY(sort_out_pairs({dictionaries_, codes}, sink.takes_pairs()));
+    dictionaries_.push_back({codes, spelled_bounds_.data(), spelled_text_.data()});
+    codes += spelled_bounds_.size() - 1;
+  }
+  const EmittedTexts texts(dictionaries_, codes);
+  if (any) TH_TRY(sink.add({keys_, values_, texts, repeated_, pairs_}));
   repeated_.assign(slots != 0 ? keys_.size() : 0, 0);
   return keep_slots(texts, slots, key_bytes);
 }
@@ -103,8 +140,11 @@ Result<> EmitColumns::keep_slots(const EmittedTexts& texts, std::uint32_t slots,
   kept_text_.clear();
   for (std::uint32_t slot = 0; slot < slots; ++slot) {
     const ThTally& tally = tallies_[turns_.slots[slot] >> 16];
-    kept[slot] = tally.keys[turns_.slots[slot] & UINT16_MAX];
-    if (tally.form == TH_BYTE_KEYS) kept[slot] = std::ssize(kept_text_ += texts[kept[slot]]);
+    const std::int64_t& key = tally.keys[turns_.slots[slot] & UINT16_MAX];
+    if (tally.form == TH_BYTE_KEYS && key >= 0) kept_text_ += texts[key];
+    if (tally.form == TH_BYTE_KEYS && key < 0)
+      append_key(kept_text_, pairs_at(&key, 1), 0, [&](std::int64_t code) { return texts[code]; });
+    kept[slot] = tally.form == TH_BYTE_KEYS ? std::ssize(kept_text_) : key;
   }
   ThByteKeys& own = turns_.byte_keys;
   if (const std::size_t needed_bytes = kept_text_.size() + key_bytes; needed_bytes > own.capacity_bytes / 2) {

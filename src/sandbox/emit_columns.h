@@ -29,6 +29,8 @@ class EmitColumns {
  private:
   template <class T>
   T* cut(std::size_t count);
+  KeyPairs pairs_at(const std::int64_t* keys, std::size_t count) const;
+  Result<> sort_out_pairs(const EmittedTexts& texts, bool sink_takes_them);
   Result<> keep_slots(const EmittedTexts& texts, std::uint32_t slots, std::uint32_t key_bytes);
 
   ThTurns& turns_;
@@ -46,6 +48,9 @@ class EmitColumns {
   std::vector<EmittedValues> values_;
   std::vector<EmittedTexts::Dictionary> dictionaries_;
   std::string kept_text_;
+  std::vector<KeyPairs> pairs_;
+  std::string spelled_text_;
+  std::vector<std::uint32_t> spelled_bounds_;
 };
 
 }  // namespace th

@@ -96,6 +96,11 @@ struct ThTurns {
   struct ThByteKeys byte_keys;
   // For each slot of this turn, its tally times 2^16 plus its entry's place. The host moves them when it takes columns.
   uint32_t slots[TH_LATEST_SLOT + 1];
+
+  // The key of a pair is the complement of its `cells`, and so negative. Its parts lie this many keys further on, and
+  // twice as many.
+  uint32_t keys_to_a_part;
+  uint32_t has_pairs;
 };
 
 // Exported as the array `tallyhost_loops`, which ends with one whose `run` is null. Code from before 0.7.0 lacks it.

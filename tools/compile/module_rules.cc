@@ -49,6 +49,7 @@ constexpr auto kImports = std::to_array<AbiFunction>({
     {"entry_int", "iI", "i", ImportUse::cells_and_emits},
     {"entry_bytes", "iii", "i", ImportUse::cells_and_emits},
     {"entry_cell", "iii", "i", ImportUse::cells_and_emits},
+    {"entry_pair", "iiII", "i", ImportUse::cells_and_emits},
     {"add", "iiI", "", ImportUse::cells_and_emits},
     {"add_sparse", "iiiI", "", ImportUse::cells_and_emits},
 });

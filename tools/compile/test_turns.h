@@ -49,6 +49,7 @@ inline Result<std::shared_ptr<const Program>> load(std::vector<abi::Stage> stage
       (import "tallyhost" "entry_int" (func $entry_int (param i32 i64) (result i32)))
       (import "tallyhost" "entry_bytes" (func $entry_bytes (param i32 i32 i32) (result i32)))
       (import "tallyhost" "entry_cell" (func $entry_cell (param i32 i32 i32) (result i32)))
+      (import "tallyhost" "entry_pair" (func $entry_pair (param i32 i32 i64 i64) (result i32)))
       (import "tallyhost" "add" (func $add (param i32 i32 i64)))
       (import "tallyhost" "add_sparse" (func $add_sparse (param i32 i32 i32 i64)))
       (memory 2)

@@ -329,6 +329,11 @@ TEST_P(EitherShape, AMisusedImportTraps) {
       {"(drop (call $entry_int (i32.const 3) (i64.const 1)))", "does not fit"},
       {"(drop (call $entry_int (i32.const 16) (i64.const 1)))", "does not fit"},
       {"(drop (call $entry_cell (i32.const 1) (i32.const 0) (i32.const 1)))", "does not fit"},
+      {"(drop (call $entry_pair (i32.const 1) (i32.const 0) (i64.const 1) (i64.const 1)))", "does not fit"},
+      {"(drop (call $entry_pair (i32.const 7) (i32.const 0) (i64.const 1) (i64.const 1)))", "does not fit"},
+      {"(drop (call $entry_pair (i32.const 99) (i32.const 0) (i64.const 1) (i64.const 1)))", "does not fit"},
+      {"(drop (call $entry_pair (i32.const 2) (i32.const 1) (i64.const 0) (i64.const 1)))", "a cell"},
+      {"(drop (call $entry_pair (i32.const 2) (i32.const 2) (i64.const 0) (i64.const 0x1000000000)))", "a cell"},
       {"(call $add (i32.const 1) (i32.const 0) (i64.const 1))", "does not fit"},
       {"(call $add (i32.const 1) (i32.const -1) (i64.const 1))", "does not fit"},
       {"(call $add (i32.const 4) (i32.const -1) (i64.const 1))", "does not fit"},
@@ -385,6 +390,28 @@ TEST_P(EitherShape, SlotsOutlastFullColumns) {
     expected.insert({{fmt::format("1:{}", i), 0}, {fmt::format("1/{}", i), 3}, {"2:" + text, 0}, {"3/" + text, 15}});
   }
   EXPECT_TRUE(run(*program, 0, {kThree}).value() == expected);
+}
+
+TEST_P(EitherShape, PairsAreSpelledAloneAndAmongOtherKeys) {
+  const std::string pair = "(call $entry_pair (i32.const 2) (i32.const 1) (i64.const 1) (i64.const -2))";
+  const auto program = load_bodies(GetParam(), {first_row() + "(call $add (i32.const 3) " + pair + " (i64.const 3000))",
+                                                first_row() + "(drop " + pair + R"()
+      (loop $each
+        (drop (call $entry_pair (i32.const 2) (i32.const 3) (i64.const 1) (i64.const 1)))
+        (drop (call $entry_cell (i32.const 2) (i32.const 0) (i32.const 1)))
+        (call $add (i32.const 3) (i32.const 0) (i64.const 1))
+        (br_if $each (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 3000)))))"});
+  const Rows rows{{1, ""}, {2, std::string("a\0b", 3)}};
+  Sums alone;
+  Sums others{{"2:", 0}, {std::string("2:a\0b", 5), 0}};
+  for (const std::string& text : {std::string(2, '\0'), std::string("a\0\1b\0\0", 6)}) {
+    const std::string key = text + "\x7f\xff\xff\xff\xff\xff\xff\xfe";
+    alone.insert({{"2:" + key, 0}, {"3/" + key, 3000}});
+    others[fmt::format("2:{0}{0}", text)] = 0;
+  }
+  others.insert(alone.begin(), alone.end());
+  EXPECT_EQ(run(*program, 0, {rows}).value(), alone);
+  EXPECT_EQ(run(*program, 1, {rows}).value(), others);
 }
 
 TEST(Rows, ReadEveryTypeOfEachInputAndANullShowsNoOtherRow) {

@@ -144,6 +144,8 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     if constexpr (std::is_same_v<Key, std::string> && std::is_same_v<Given, Text>) {
       const detail::TurnCell& cell = detail::TextAccess::cell(key);
       handle = detail::enter_cell(detail::tally_at(this), cell.input, cell.column);
+    } else if constexpr (detail::PlainPair<Key, Given>) {
+      handle = detail::enter_pair<Key>(detail::tally_at(this), key);
     } else {
       // Even unused room is a store, which costs a function its vector loop.
       std::conditional_t<Base::kIntegerKey || std::is_same_v<Key, std::string>, std::nullptr_t, detail::KeyRoom> room{};

@@ -43,6 +43,14 @@ void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const Emit
   tally.enter(CodedTexts{keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
 }
 
+bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position) {
+  if (emitted.pairs.empty() || emitted.pairs[position].size() == 0) return false;
+  const EmittedTexts& texts = emitted.texts;
+  const auto text_of = [&](std::int64_t code) { return texts[code]; };
+  tally.enter(emitted.pairs[position], {{}, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
+  return true;
+}
+
 Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank, bool counts)
     : header{layout.name, layout.key_kind, rank.keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, rank.keep},
       measures(layout.columns.size()),
@@ -60,7 +68,9 @@ Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const ab
 
 Result<> Adder::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
-  for (std::size_t at = 0; at < tallies_.size(); ++at) enter_keys(tallies_[at].flat, emitted.keys[at], emitted.texts);
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    if (!enter_pairs(tallies_[at].flat, emitted, at)) enter_keys(tallies_[at].flat, emitted.keys[at], emitted.texts);
+  }
   // Before the new keys get their cells, of which a wide tally has a thousand each.
   TH_TRY(check_caps());
   const EmittedValues* measures = emitted.measures.data();

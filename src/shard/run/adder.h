@@ -8,6 +8,8 @@ namespace th {
 
 // Starts a batch with the keys that a function has emitted to the tally.
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts);
+// The same if they came as pairs, and otherwise false.
+bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position);
 
 // Counts the batch's entries in a measure of the tally, but for the first few, which the last batch had too.
 void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated);
@@ -20,6 +22,7 @@ class Adder final : public EmitSink {
   Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted = false);
 
   Result<> add(const Emitted& emitted) override;
+  bool takes_pairs() const override { return true; }
   // Says that no key of a local top so far will come again.
   void end_partition();
   Bytes finish();

@@ -25,6 +25,7 @@ struct Batch {
   std::vector<std::int64_t> keys;
   std::vector<Values> measures;
   std::vector<std::string> texts;
+  KeyPairs pairs;  // If there are any, `keys` has the same.
 };
 
 Result<> give(Adder& adder, const Batch& batch, std::size_t tallies = 1) {
@@ -37,7 +38,7 @@ Result<> give(Adder& adder, const Batch& batch, std::size_t tallies = 1) {
     for (const Batch::Values& each : batch.measures) measures.push_back({each.values, each.entries, each.indexes});
   }
   const std::vector<std::span<const std::int64_t>> keys(tallies, batch.keys);
-  return adder.add({keys, measures, {dictionaries, static_cast<std::uint32_t>(batch.texts.size())}});
+  return adder.add({keys, measures, {dictionaries, static_cast<std::uint32_t>(batch.texts.size())}, {}, std::vector(tallies, batch.pairs)});
 }
 
 void merge_into(Cells::mapped_type& cells, std::pair<std::size_t, std::int64_t> cell, abi::Merge merge, Int128 value) {
@@ -136,6 +137,41 @@ TEST(Adder, GivesWhatAMapGivesForEveryLayout) {
       adder.end_partition();
     }
     ASSERT_TRUE(cells_of(adder.finish()) == expected) << "seed " << seed;
+  }
+}
+
+TEST(Adder, APairIsTheKeyThatItSpellsHoweverItComes) {
+  const abi::TallyLayout layout{.key_kind = abi::KeyKind::bytes, .columns = {{sum}}};
+  const abi::Stage stage = stage_with({layout});
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    fake::Random random(seed);
+    const std::array spreads{random.one_of({1U, 3U, 70U, 2000U}), random.one_of({1U, 3U, 70U, 2000U})};
+    const double odd = random.one_of({0.0, 0.2});
+    Adder adder(stage, {}, kBudget);
+    Cells expected;
+    for (int batches = 0; batches < 6; ++batches) {
+      const auto entries = random.one_of<std::size_t>({1, 7, 300, 1500});
+      const std::uint64_t texts = random.chance(odd) ? random.below(4) : seed;
+      Batch batch;
+      for (std::size_t code = 0; code < std::ranges::max(spreads); ++code)
+        batch.texts.push_back(std::string(code % 40, '\0') + std::string(code / 80, 'a'));
+      std::array<std::vector<std::int64_t>, 2> parts;
+      for (std::size_t side = 0; side < parts.size(); ++side) {
+        while (parts[side].size() < entries) parts[side].push_back(static_cast<std::int64_t>(random.below(spreads[side])));
+        batch.pairs.sides[side] = {parts[side], (texts >> side & 1) != 0};
+      }
+      for (std::size_t entry = 0; entry < entries; ++entry) {
+        batch.keys.push_back(std::ssize(batch.texts));
+        append_key(batch.texts.emplace_back(), batch.pairs, entry, [&](std::int64_t code) { return batch.texts[code]; });
+      }
+      if (random.chance(odd)) batch.pairs = {};
+      batch.measures.push_back(draw_values(random, false, false, entries));
+      ASSERT_TRUE(give(adder, batch));
+      add_naively(layout, batch, expected);
+    }
+    const Bytes partial = adder.finish();
+    ASSERT_TRUE(cells_of(partial) == expected) << "seed " << seed;
+    ASSERT_EQ(read_tallies(partial).value()[0].size(), expected.size());
   }
 }
 

@@ -148,7 +148,7 @@ Result<> Total::add(const Emitted& emitted) {
       keys = {};
       all_values[measure] = {};
     }
-    enter_keys(tally.flat, keys, emitted.texts);
+    if (!enter_pairs(tally.flat, emitted, at)) enter_keys(tally.flat, keys, emitted.texts);
     new_entries.push_back(std::span(kEachEntry).first(keys.size()).subspan(repeated));
     measure += layout.columns.size() - (layout.scalar ? 0 : 1);
   }

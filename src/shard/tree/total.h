@@ -22,6 +22,7 @@ class Total final : public EmitSink {
   void clear();
 
   Result<> add(const Emitted& emitted) override;
+  bool takes_pairs() const override { return true; }
   void count_rows(std::uint64_t rows) { rows_ += removes_ ? -rows : rows; }
   Result<> add(const Slice& slice);
   // After settle_for_leaders(), many of them go through a Shortlist. It should see the keys of the rows too, so

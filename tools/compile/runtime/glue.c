@@ -70,6 +70,7 @@ TH_ONLY_IN_TURN(u32, text_equals, u32, u32, u32, u32)
 TH_ONLY_IN_TURN(u32, entry_int, u32, u64)
 TH_ONLY_IN_TURN(u32, entry_bytes, u32, u32, u32)
 TH_ONLY_IN_TURN(u32, entry_cell, u32, u32, u32)
+TH_ONLY_IN_TURN(u32, entry_pair, u32, u32, u64, u64)
 TH_ONLY_IN_TURN(void, add, u32, u32, u64)
 TH_ONLY_IN_TURN(void, add_sparse, u32, u32, u32, u64)
 

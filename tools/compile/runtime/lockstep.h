@@ -11,8 +11,8 @@
 #include "turn.h"
 
 // A pattern has four bits for each measure: zero, or one more than its tally's number, or TH_STEP_SCALAR. Above those
-// it has each tally's ThKeyForm in two bits.
-enum { TH_STEP_MEASURES = 12, TH_STEP_TALLIES = 8, TH_STEP_SCALAR = 15 };
+// it has each tally's ThKeyForm or TH_STEP_PAIRS in two bits.
+enum { TH_STEP_MEASURES = 12, TH_STEP_TALLIES = 8, TH_STEP_SCALAR = 15, TH_STEP_PAIRS = 3 };
 _Static_assert(4 * TH_STEP_MEASURES + 2 * TH_STEP_TALLIES <= 64 && TH_STEP_MEASURES <= TH_LEAST_ELEMENTS, "");
 
 #define TH_MEASURE_BIT(measure) (4 * (measure))
@@ -23,7 +23,7 @@ TH_ALWAYS_INLINE u32 th_leave_step(ThTurn* turn) {
   return 0;
 }
 
-TH_ALWAYS_INLINE u32 th_step_enter(ThTurn* turn, u32 tally, enum ThKeyForm form, u64 key) {
+TH_ALWAYS_INLINE u32 th_step_enter(ThTurn* turn, u32 tally, u32 form, u64 key) {
   if (tally >= TH_STEP_TALLIES || (turn->pattern >> TH_TALLY_BIT(tally) & 3) != 0) return th_leave_step(turn);
   turn->pattern |= (u64)form << TH_TALLY_BIT(tally);
   turn->tallies[tally].keys[turn->steps] = key;
@@ -47,7 +47,8 @@ __attribute__((noinline)) static void th_end_lockstep(struct ThTurns* all, u64 p
   for (u32 tally = 0; tally < TH_STEP_TALLIES; ++tally) {
     const u32 form = pattern >> TH_TALLY_BIT(tally) & 3;
     if (form == TH_NO_KEYS) continue;
-    th_require(all->tallies[tally].form == form, TH_TRAP_BAD_EMIT);
+    th_require(all->tallies[tally].form == (form == TH_STEP_PAIRS ? TH_BYTE_KEYS : form), TH_TRAP_BAD_EMIT);
+    all->has_pairs |= form == TH_STEP_PAIRS;
     all->tallies[tally].count = steps;
   }
   for (u32 number = 0; number < TH_STEP_MEASURES; ++number) {

@@ -154,14 +154,35 @@ TH_ALWAYS_INLINE u32 th_entry_bytes(TH_TURN, u32 tally, u32 address, u32 size) {
   return th_enter_text(instance, turn, mode, tally, (ThText){TH_MEMORY(instance) + address, size});
 }
 
-TH_ALWAYS_INLINE u32 th_entry_cell(TH_TURN, u32 tally, u32 input, u32 column) {
-  if (input == TH_KEY_INPUT) return th_enter_text(instance, turn, mode, tally, th_text_of(turn, mode, input, column));
+TH_ALWAYS_INLINE u32 th_code_of(const ThTurn* turn, enum ThMode mode, u32 input, u32 column) {
+  th_require(input != TH_KEY_INPUT, TH_TRAP_BAD_CELL);
   const u64 row = th_row_of(turn, mode, input);
   const struct ThColumn* cells = th_column_of(turn, mode, input, column);
-  const u32 code = cells->first_code + cells->codes[row];
+  return cells->first_code + cells->codes[row];
+}
+
+TH_ALWAYS_INLINE u32 th_entry_cell(TH_TURN, u32 tally, u32 input, u32 column) {
+  if (input == TH_KEY_INPUT) return th_enter_text(instance, turn, mode, tally, th_text_of(turn, mode, input, column));
+  const u32 code = th_code_of(turn, mode, input, column);
   if (mode == TH_LOCKSTEP) return th_step_enter(turn, tally, TH_BYTE_KEYS, code);
   th_tally_of(turn, tally, TH_BYTE_KEYS);
   return th_enter(instance, turn, tally, code);
+}
+
+TH_ALWAYS_INLINE u32 th_entry_pair(TH_TURN, u32 tally, u32 cells, u64 first, u64 second) {
+  if (cells & 1) first = th_code_of(turn, mode, first >> 32, first);
+  if (cells & 2) second = th_code_of(turn, mode, second >> 32, second);
+  const u64 mark = ~(u64)(cells & 3);
+  if (mode != TH_LOCKSTEP) th_tally_of(turn, tally, TH_BYTE_KEYS);
+  const u32 slot =
+      mode == TH_LOCKSTEP ? th_step_enter(turn, tally, TH_STEP_PAIRS, mark) : th_enter(instance, turn, tally, mark);
+  if (mode == TH_LOCKSTEP && turn->out_of_step) return slot;
+  s64* const key = turn->tallies[tally].keys + (mode == TH_LOCKSTEP ? turn->steps : turn->latest_place);
+  const u64 distance = turn->all->keys_to_a_part;
+  key[distance] = first;
+  key[2 * distance] = second;
+  if (mode != TH_LOCKSTEP) turn->all->has_pairs = true;
+  return slot;
 }
 
 TH_ALWAYS_INLINE void th_emit(w2c_g* instance, ThTurn* turn, u32 measure, u32 slot, u32 density, u32 index, u64 value) {

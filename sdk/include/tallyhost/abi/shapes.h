@@ -73,6 +73,10 @@ std::uint32_t text_equals(std::uint32_t input, std::uint32_t column, const char*
 TH_TURN_IMPORT("entry_int") std::uint32_t entry_int(std::uint32_t tally, std::int64_t key);
 TH_TURN_IMPORT("entry_bytes") std::uint32_t entry_bytes(std::uint32_t tally, const char* key, std::uint32_t size);
 TH_TURN_IMPORT("entry_cell") std::uint32_t entry_cell(std::uint32_t tally, std::uint32_t input, std::uint32_t column);
+// The same for the bytes that detail/sortable.h gives a pair. Bits 0 and 1 of `cells` say which parts are string cells,
+// each given as its input times 2^32 plus its column. Those are not of kKeyInput. The other parts are numbers.
+TH_TURN_IMPORT("entry_pair")
+std::uint32_t entry_pair(std::uint32_t tally, std::uint32_t cells, std::int64_t first, std::int64_t second);
 
 // Merges a value into a dense measure, or into one index of a sparse one. They are fastest with a constant `measure`
 // and the latest slot, called from the turn's own function.

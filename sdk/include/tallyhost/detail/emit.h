@@ -22,6 +22,7 @@
 
 #include "tallyhost/abi/shapes.h"
 #include "tallyhost/detail/key_index.h"
+#include "tallyhost/detail/sortable.h"
 #include "tallyhost/detail/turn_heap.h"
 
 namespace tallyhost::detail {
@@ -139,6 +140,17 @@ struct LateKeys {
   return late_handle(tally, key.data(), static_cast<std::uint32_t>(key.size()));
 }
 
+[[gnu::noinline]] inline std::uint32_t late_handle_of_pair(std::uint32_t tally, std::uint32_t cells, std::int64_t first,
+                                                           std::int64_t second) {
+  std::string key;
+  for (const std::int64_t part : {first, second}) {
+    TurnCell cell{.input = static_cast<std::uint32_t>(part >> 32), .column = static_cast<std::uint32_t>(part)};
+    (cells & 1) != 0 ? put_text(key, Text(cell)) : put_sortable<std::int64_t>(key, part);
+    cells >>= 1;
+  }
+  return late_handle(tally, key.data(), static_cast<std::uint32_t>(key.size()));
+}
+
 [[gnu::noinline]] inline void enter_again(const void* measure, std::uint32_t handle) {
   LateKeys& keys = LateKeys::of_turn();
   const std::uint32_t tally = sites.at(measure).tally;
@@ -175,6 +187,40 @@ struct LateKeys {
     return slot;
   }
   return late_handle_of_cell(tally, input, column);
+}
+
+template <class Key, class Given, std::size_t I>
+concept NumberOrCellAt = Ordered<std::tuple_element_t<I, Key>> ||
+                         (std::is_same_v<std::tuple_element_t<I, Key>, std::string> &&
+                          std::is_same_v<std::remove_cvref_t<std::tuple_element_t<I, Given>>, Text>);
+
+// The runtime takes such a key by its parts, and spells it only when it is new.
+template <class Key, class Given>
+concept PlainPair = Tuple<Key> && Tuple<Given> && std::tuple_size_v<Key> == 2 && std::tuple_size_v<Given> == 2 &&
+                    NumberOrCellAt<Key, Given, 0> && NumberOrCellAt<Key, Given, 1>;
+
+template <class Part, class Given>
+[[gnu::always_inline]] inline std::int64_t part_of_pair(const Given& value) {
+  if constexpr (Ordered<Part>) {
+    return to_ordered(widen<Part>(value));
+  } else {
+    const TurnCell& cell = TextAccess::cell(value);
+    return std::int64_t{cell.input} << 32 | cell.column;
+  }
+}
+
+template <class Key, class Given>
+[[gnu::always_inline]] inline std::uint32_t enter_pair(std::uint32_t tally, const Given& key) {
+  using First = std::tuple_element_t<0, Key>;
+  using Second = std::tuple_element_t<1, Key>;
+  constexpr std::uint32_t kCells = (Ordered<First> ? 0 : 1) | (Ordered<Second> ? 0 : 2);
+  const std::int64_t first = part_of_pair<First>(std::get<0>(key));
+  const std::int64_t second = part_of_pair<Second>(std::get<1>(key));
+  const std::uint32_t slot = host::entry_pair(tally, kCells, first, second);
+  if (slot < abi::kLatestSlot) [[likely]] {
+    return slot;
+  }
+  return late_handle_of_pair(tally, kCells, first, second);
 }
 
 template <class Value>
