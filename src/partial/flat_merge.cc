@@ -84,7 +84,7 @@ void FlatTally::write(TallyWriter& out, std::span<const std::uint32_t> numbers, 
   if (scalar_) {
     out.tally(header, columns, 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
   } else {
-    keys_.write(out, header, columns, numbers);
+    numbers.size() == size() ? keys_.write(out, header, columns) : keys_.write(out, header, columns, numbers);
   }
   for (const Measure& measure : measures_) {
     if (measure.pairs) {

@@ -1,119 +1,175 @@
 #include "partial/text_index.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
+#include <cstring>
 
 #include "base/secret_hash.h"
 
 namespace th {
 namespace {
 
-// About as many loads as a core can have under way, twice over.
-constexpr std::size_t kBatchKeys = 64;
+// Enough that a load from memory has ended before the next step comes to its key.
+constexpr std::size_t kBatchKeys = 128;
 constexpr std::size_t kFewestSlots = 16;
+// One vector has this many slots. All but one key in fifty lie that near their first.
+constexpr std::uint32_t kNearSlots = 4;
 
 std::uint32_t hash_of(std::string_view key) { return static_cast<std::uint32_t>(secret_token(key)); }
 
+template <class Word>
+bool have_same_ends(const char* a, const char* b, std::size_t size) {
+  const auto differences = [=](std::size_t at) {
+    std::array<Word, 2> words;
+    std::memcpy(&words[0], a + at, sizeof(Word));
+    std::memcpy(&words[1], b + at, sizeof(Word));
+    return words[0] ^ words[1];
+  };
+  return (differences(0) | differences(size - sizeof(Word))) == 0;
+}
+
+// Most ids have 8 to 32 bytes, and a call would take longer than comparing those.
+bool are_same(std::string_view a, std::string_view b) {
+  if (a.size() != b.size() || a.size() < 8 || a.size() > 32) return a == b;
+  return a.size() < 16 ? have_same_ends<std::uint64_t>(a.data(), b.data(), a.size())
+                       : have_same_ends<__uint128_t>(a.data(), b.data(), a.size());
+}
+
+void prefetch(std::string_view text) {
+  __builtin_prefetch(text.data());
+  __builtin_prefetch(text.data() + text.size());
+}
+
 }  // namespace
 
-// The slot that holds the key, or the free one where it belongs.
-std::size_t TextIndex::probe(std::string_view key, std::uint32_t hash) const {
-  for (std::size_t at = home(hash);; at = (at + 1) & (slots_.size() - 1)) {
-    const Slot& slot = slots_[at];
-    if (slot.ordinal == 0 || (slot.hash == hash && std::string_view(&bytes_[slot.begin], slot.size) == key)) return at;
+struct TextIndex::Batch {
+  void read(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first, std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i) prefetch(keys[i] = key(first + i));
   }
+
+  std::array<std::string_view, kBatchKeys> keys;
+  std::array<std::uint32_t, kBatchKeys> hashes;
+  std::array<std::uint8_t, kBatchKeys> places;
+  std::span<const std::uint8_t> missed;
+};
+
+// The slot that holds the key, or the free one where it belongs.
+std::uint32_t& TextIndex::slot_for(std::string_view text, std::uint32_t hash) const {
+  for (std::uint32_t at = hash;; ++at) {
+    std::uint32_t& slot = slots_[at & mask()];
+    if (slot == 0 || ((slot ^ hash) <= mask() && key((slot & mask()) - 1) == text)) return slot;
+  }
+}
+
+// Numbers nearly all the keys that are here, and lists the others as missed. Each step is taken for all keys, so that
+// their misses of the cache overlap, and none branches on whether a key is new.
+void TextIndex::look_up(Batch& batch, std::span<std::uint32_t> numbers) const {
+  const std::uint32_t* const slots = slots_.data();
+  const std::uint32_t* const ends = ends_.data();
+  const std::uint32_t low = mask();
+  for (std::size_t i = 0; i < numbers.size(); ++i)
+    __builtin_prefetch(slots + ((batch.hashes[i] = hash_of(batch.keys[i])) & low));
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    const std::uint32_t hash = batch.hashes[i];
+    const std::uint32_t* const near = slots + std::min(hash & low, low + 1 - kNearSlots);
+    const __m128i differences = _mm_loadu_si128(reinterpret_cast<const __m128i*>(near)) ^ _mm_set1_epi32(std::bit_cast<int>(hash));
+    const __m128i same = _mm_cmpeq_epi32(differences & _mm_set1_epi32(std::bit_cast<int>(~low)), _mm_setzero_si128());
+    const unsigned matches = _mm_movemask_ps(_mm_castsi128_ps(same));
+    const std::uint32_t ordinal = near[std::countr_zero(matches | 1U << (kNearSlots - 1))] & low & -std::uint32_t{matches != 0};
+    __builtin_prefetch(ends + ordinal - (ordinal != 0 ? 1 : 0));
+    numbers[i] = ordinal - 1;
+    batch.places[count] = i;
+    count += ordinal != 0 ? 1 : 0;
+  }
+  const auto likely = std::span(batch.places).first(count);
+  for (const std::size_t i : likely) prefetch(key(numbers[i]));
+  for (const std::size_t i : likely) {
+    if (!are_same(key(numbers[i]), batch.keys[i])) numbers[i] = kAbsent;
+  }
+  count = 0;
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    batch.places[count] = i;
+    count += numbers[i] == kAbsent ? 1 : 0;
+  }
+  batch.missed = std::span(batch.places).first(count);
 }
 
 std::uint32_t TextIndex::insert(std::string_view key, std::uint32_t hash) {
-  Slot& slot = slots_[probe(key, hash)];
-  if (slot.ordinal == 0) {
-    slot = {hash, size() + 1, static_cast<std::uint32_t>(bytes_.size()), static_cast<std::uint32_t>(key.size())};
+  std::uint32_t& slot = slot_for(key, hash);
+  if (slot == 0) {
+    hashes_.push_back(hash);
     ends_.push_back(static_cast<std::uint32_t>(bytes_.append(key).size()));
+    slot = (hash & ~mask()) | size();
   }
-  return slot.ordinal - 1;
+  return (slot & mask()) - 1;
 }
 
 void TextIndex::make_room(std::size_t more_keys) const {
-  const std::size_t least = 2 * (size() + more_keys);
-  if (least <= slots_.size()) return;
-  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(std::bit_ceil(std::max(least, kFewestSlots))))) {
-    if (slot.ordinal == 0) continue;
-    std::size_t at = home(slot.hash);
-    while (slots_[at].ordinal != 0) at = (at + 1) & (slots_.size() - 1);
-    slots_[at] = slot;
+  constexpr std::size_t kFetchedAhead = 16;
+  std::size_t placed = hashes_.size();
+  while (hashes_.size() < size()) hashes_.push_back(hash_of(key(hashes_.size())));
+  if (const std::size_t least = std::max(2 * (size() + more_keys), kFewestSlots); least > slots_.size()) {
+    slots_ = std::vector<std::uint32_t>(std::bit_ceil(least));
+    hashes_.reserve(slots_.size() / 2);
+    placed = 0;
+  }
+  for (const std::uint32_t low = mask(); placed < size(); ++placed) {
+    __builtin_prefetch(&slots_[hashes_[std::min(placed + kFetchedAhead, hashes_.size() - 1)] & low]);
+    std::uint32_t at = hashes_[placed];
+    while (slots_[at & low] != 0) ++at;
+    slots_[at & low] = (hashes_[placed] & ~low) | (placed + 1);
   }
 }
 
 std::uint32_t TextIndex::insert(std::string_view key) {
-  hash_appended();
   make_room(1);
   return insert(key, hash_of(key));
 }
 
-template <class Visit>
-void TextIndex::each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first,
-                              std::size_t count, Visit visit) const {
-  std::array<std::string_view, kBatchKeys> keys;
-  std::array<std::uint32_t, kBatchKeys> hashes;
-  for (std::size_t i = 0; i < count; ++i) {
-    keys[i] = key(first + i);
-    __builtin_prefetch(keys[i].data());
-    __builtin_prefetch(keys[i].data() + keys[i].size());
-  }
-  for (std::size_t i = 0; i < count; ++i) {
-    hashes[i] = hash_of(keys[i]);
-    __builtin_prefetch(&slots_[home(hashes[i])]);
-  }
-  for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&bytes_[slots_[home(hashes[i])].begin]);
-  for (std::size_t i = 0; i < count; ++i) visit(first + i, keys[i], hashes[i]);
-}
-
 void TextIndex::append(std::string_view keys, std::span<const std::uint32_t> ends) {
+  const auto before = static_cast<std::uint32_t>(bytes_.size());
   const auto first = ends_.insert(ends_.end(), ends.begin(), ends.end());
-  for (const auto before = static_cast<std::uint32_t>(bytes_.size()); std::uint32_t& end : std::span(first, ends_.end()))
-    end += before;
+  for (std::uint32_t& end : std::span(first, ends_.end())) end += before;
   bytes_ += keys;
-  unhashed_ += ends.size();
-}
-
-void TextIndex::hash_appended() const {
-  if (unhashed_ == 0) return;
-  make_room(0);
-  for (std::size_t first = size() - std::exchange(unhashed_, 0); first < size(); first += kBatchKeys) {
-    each_of_batch([this](std::size_t number) { return key(number); }, first, std::min(kBatchKeys, size() - first),
-                  [this](std::uint32_t number, std::string_view text, std::uint32_t hash) {
-                    slots_[probe(text, hash)] = {hash, number + 1, static_cast<std::uint32_t>(text.data() - bytes_.data()),
-                                                 static_cast<std::uint32_t>(text.size())};
-                  });
-  }
 }
 
 void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) {
-  hash_appended();
+  // A batch takes as long to set up as this many keys do.
+  constexpr std::size_t kFewKeys = 8;
+  if (numbers.size() <= kFewKeys) {
+    for (std::size_t i = 0; i < numbers.size(); ++i) numbers[i] = insert(key(i));
+    return;
+  }
+  Batch batch;
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
-    const std::size_t count = std::min(kBatchKeys, numbers.size() - first);
-    make_room(count);
-    each_of_batch(key, first, count,
-                  [&](std::size_t i, std::string_view text, std::uint32_t hash) { numbers[i] = insert(text, hash); });
+    const auto some = numbers.subspan(first, std::min(kBatchKeys, numbers.size() - first));
+    make_room(some.size());
+    batch.read(key, first, some.size());
+    look_up(batch, some);
+    for (const std::size_t i : batch.missed) some[i] = insert(batch.keys[i], batch.hashes[i]);
   }
 }
 
 void TextIndex::find(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) const {
-  hash_appended();
-  if (slots_.empty()) return void(std::ranges::fill(numbers, kAbsent));
+  if (size() == 0) return void(std::ranges::fill(numbers, kAbsent));
+  make_room(0);
+  Batch batch;
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
-    each_of_batch(key, first, std::min(kBatchKeys, numbers.size() - first),
-                  [&](std::size_t i, std::string_view text, std::uint32_t hash) {
-                    numbers[i] = slots_[probe(text, hash)].ordinal - 1;
-                  });
+    const auto some = numbers.subspan(first, std::min(kBatchKeys, numbers.size() - first));
+    batch.read(key, first, some.size());
+    look_up(batch, some);
+    for (const std::size_t i : batch.missed) some[i] = (slot_for(batch.keys[i], batch.hashes[i]) & mask()) - 1;
   }
 }
 
 std::optional<std::uint32_t> TextIndex::find(std::string_view key) const {
-  hash_appended();
-  const std::uint32_t ordinal = slots_.empty() ? 0 : slots_[probe(key, hash_of(key))].ordinal;
+  if (size() == 0) return std::nullopt;
+  make_room(0);
+  const std::uint32_t ordinal = slot_for(key, hash_of(key)) & mask();
   return ordinal == 0 ? std::nullopt : std::optional(ordinal - 1);
 }
 

@@ -35,25 +35,18 @@ class TextIndex {
   void find(absl::FunctionRef<std::string_view(std::size_t)> key, std::span<std::uint32_t> numbers) const;
 
  private:
-  // It has all that a search needs but the key's bytes, and a table grows without reading those.
-  struct Slot {
-    std::uint32_t hash = 0;
-    std::uint32_t ordinal = 0;  // The number plus one, or 0 in a free slot.
-    std::uint32_t begin = 0;
-    std::uint32_t size = 0;
-  };
+  struct Batch;
 
-  std::size_t home(std::uint32_t hash) const { return hash & (slots_.size() - 1); }
-  std::size_t probe(std::string_view key, std::uint32_t hash) const;
+  std::uint32_t mask() const { return static_cast<std::uint32_t>(slots_.size() - 1); }
+  std::uint32_t& slot_for(std::string_view key, std::uint32_t hash) const;
   std::uint32_t insert(std::string_view key, std::uint32_t hash);
-  template <class Visit>
-  void each_of_batch(absl::FunctionRef<std::string_view(std::size_t)> key, std::size_t first, std::size_t count,
-                     Visit visit) const;
+  void look_up(Batch& batch, std::span<std::uint32_t> numbers) const;
   void make_room(std::size_t more_keys) const;
-  void hash_appended() const;
 
-  mutable std::vector<Slot> slots_;  // A power of two of them, at most half in use.
-  mutable std::uint32_t unhashed_ = 0;  // The last keys.
+  // A power of two of them, at most half in use. Within mask() a slot has a number plus one, or 0 if it is free. Its other
+  // bits are those of the key's hash. So the slots of 130,000 keys fit a core's second cache.
+  mutable std::vector<std::uint32_t> slots_;
+  mutable std::vector<std::uint32_t> hashes_;  // By number, but for the keys that have only been appended.
   std::vector<std::uint32_t> ends_;
   std::string bytes_;
 };
