@@ -65,6 +65,40 @@ bool test_counting(std::span<const std::uint16_t> numbers) {
   return differences == 0;
 }
 
+template <class Stored>
+HWY_INLINE void widen_each(const char* bytes, std::size_t count, double* __restrict out) {
+  for (std::size_t i = 0; i < count; ++i) {
+    Stored value = 0;
+    __builtin_memcpy(&value, bytes + i * sizeof value, sizeof value);
+    out[i] = static_cast<double>(value);
+  }
+}
+
+HWY_INLINE void widen(const abi::Ints& ints, std::size_t begin, std::size_t count, double* out) {
+  const char* const bytes = ints.bytes().data() + begin * ints.width();
+  if (ints.width() == 1) return widen_each<std::int8_t>(bytes, count, out);
+  if (ints.width() == 2) return widen_each<std::int16_t>(bytes, count, out);
+  ints.width() == 4 ? widen_each<std::int32_t>(bytes, count, out) : widen_each<std::int64_t>(bytes, count, out);
+}
+
+std::uint64_t weigh_rows(const Weights& weights, const abi::Ints& firsts, const abi::Ints& seconds, std::size_t begin,
+                         std::size_t rows) {
+  constexpr double kMargin = 0x1p-40;  // Far above the rounding of doubles.
+  std::array<double, 64> first;
+  std::array<double, 64> second;
+  widen(firsts, begin, rows, first.data());
+  widen(seconds, begin, rows, second.data());
+  const double threshold = weights.threshold - __builtin_fabs(weights.threshold) * kMargin;
+  std::uint64_t bits = 0;
+  for (std::size_t i = 0; i < rows; ++i) {
+    const double a = weights.first * first[i];
+    const double b = weights.second * second[i];
+    const bool is_above = a + b + (__builtin_fabs(a) + __builtin_fabs(b)) * kMargin > threshold;
+    bits |= (std::uint64_t{is_above} | std::uint64_t{second[i] < weights.least_second}) << i;
+  }
+  return bits;
+}
+
 }  // namespace th::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -77,6 +111,7 @@ HWY_EXPORT(find_sum);
 HWY_EXPORT(find_group_sums);
 HWY_EXPORT(find_bits);
 HWY_EXPORT(test_counting);
+HWY_EXPORT(weigh_rows);
 
 }  // namespace
 
@@ -94,6 +129,11 @@ std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base) {
 }
 
 bool count_up(std::span<const std::uint16_t> numbers) { return HWY_DYNAMIC_DISPATCH(test_counting)(numbers); }
+
+std::uint64_t may_outweigh(const Weights& weights, const abi::Ints& firsts, const abi::Ints& seconds, std::size_t begin,
+                           std::size_t rows) {
+  return HWY_DYNAMIC_DISPATCH(weigh_rows)(weights, firsts, seconds, begin, rows);
+}
 
 }  // namespace th
 #endif

@@ -36,4 +36,15 @@ std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base);
 // Whether they are 0, 1, 2 and so on.
 bool count_up(std::span<const std::uint16_t> numbers);
 
+struct Weights {
+  double first;
+  double second;
+  double threshold;
+  double least_second;
+};
+// Bit i is set if the weighted sum of row begin + i is above the threshold or within rounding of it, or if its second
+// value is below the least. There are at most 64 rows, of values that fit 64 bits.
+std::uint64_t may_outweigh(const Weights& weights, const abi::Ints& firsts, const abi::Ints& seconds, std::size_t begin,
+                           std::size_t rows);
+
 }  // namespace th

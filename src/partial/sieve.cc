@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
+
+#include "partial/column_loops.h"
 
 namespace th {
 namespace {
@@ -50,34 +51,12 @@ Int128 weighed(const Sieve& sieve, std::int64_t first, std::int64_t second) {
 
 constexpr std::uint32_t kBlockRows = 64;
 
-template <class Number>
-std::array<Number, kBlockRows> load(const abi::Ints& ints, std::size_t begin, std::size_t rows) {
-  std::array<Number, kBlockRows> numbers;
+std::array<std::int64_t, kBlockRows> load(const abi::Ints& ints, std::size_t begin, std::size_t rows) {
+  std::array<std::int64_t, kBlockRows> numbers;
   ints.visit([&](auto value) {
-    for (std::size_t i = 0; i < rows; ++i) numbers[i] = static_cast<Number>(value(begin + i));
+    for (std::size_t i = 0; i < rows; ++i) numbers[i] = static_cast<std::int64_t>(value(begin + i));
   });
   return numbers;
-}
-
-// Weighs a block in doubles, several at once, with a margin far above their rounding.
-bool may_pass(const Sieve& sieve, const abi::Ints& firsts, const abi::Ints& seconds, std::size_t begin,
-              std::size_t rows) {
-  constexpr double kMargin = 0x1p-40;
-  const auto first = load<double>(firsts, begin, rows);
-  const auto second = load<double>(seconds, begin, rows);
-  const auto first_weight = static_cast<double>(sieve.first_weight);
-  const auto second_weight = static_cast<double>(sieve.second_weight);
-  const double threshold =
-      static_cast<double>(sieve.threshold) - std::abs(static_cast<double>(sieve.threshold)) * kMargin;
-  const double least_second = sieve.passes_negative_second ? 0 : -0x1p64;
-  std::int64_t any = 0;
-  for (std::size_t i = 0; i < rows; ++i) {
-    const double a = first_weight * first[i];
-    const double b = second_weight * second[i];
-    any |= std::int64_t{a + b + (std::abs(a) + std::abs(b)) * kMargin > threshold} |
-           std::int64_t{second[i] < least_second};
-  }
-  return any != 0;
 }
 
 // Of a score that is no ratio.
@@ -179,9 +158,16 @@ void sift(const abi::TallyView& tally, const Groups& groups, std::span<const Sie
   std::array<std::uint32_t, kBlockRows> passed;
   for (std::uint32_t begin = 0; begin < size; begin += kBlockRows) {
     const std::uint32_t rows = std::min(kBlockRows, size - begin);
-    if (groups.size() == 1 && !may_pass(by_group.front(), firsts, seconds, begin, rows)) continue;
-    const auto first = load<std::int64_t>(firsts, begin, rows);
-    const auto second = load<std::int64_t>(seconds, begin, rows);
+    if (groups.size() == 1) {
+      const Sieve& sieve = by_group.front();
+      const Weights weights{static_cast<double>(sieve.first_weight), static_cast<double>(sieve.second_weight),
+                            static_cast<double>(sieve.threshold), sieve.passes_negative_second ? 0 : -0x1p64};
+      for (std::uint64_t likely = may_outweigh(weights, firsts, seconds, begin, rows); likely != 0; likely &= likely - 1)
+        visit(begin + std::countr_zero(likely));
+      continue;
+    }
+    const auto first = load(firsts, begin, rows);
+    const auto second = load(seconds, begin, rows);
     std::size_t count = 0;
     for (std::uint32_t i = 0; i < rows; ++i) {
       const Sieve& sieve = by_group[groups.of(begin + i)];
