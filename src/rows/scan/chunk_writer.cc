@@ -40,21 +40,15 @@ T* array_at(std::span<std::byte> buffer, std::uint32_t offset) {
   return reinterpret_cast<T*>(buffer.data() + offset);
 }
 
-constexpr std::size_t kBatchRows = Numbering<std::string_view>::kBatchKeys;
-
 // The rows lie anywhere. So each step from a row to its string is taken for all of them, and their misses overlap.
-void number_texts(const RowList& list, std::span<const RowList::Entry> batch, std::size_t column,
-                  Numbering<std::string_view>& texts, std::span<std::uint32_t> numbers) {
-  for (const RowList::Entry entry : batch) {
-    const Packed& codes = list.view(entry, column).values;
-    __builtin_prefetch(codes.data + std::size_t{entry.row} * codes.width);
+void find_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column,
+                std::span<std::uint32_t> codes, std::span<std::string_view> texts) {
+  for (std::size_t at = 0; const RowList::Entry entry : entries)
+    codes[at++] = static_cast<std::uint32_t>(list.view(entry, column).values[entry.row]);
+  for (std::size_t at = 0; at < entries.size(); ++at) {
+    const ColumnView& view = list.view(entries[at], column);
+    texts[at] = {view.text + view.bounds[codes[at]], view.text + view.bounds[codes[at] + 1]};
   }
-  for (const RowList::Entry entry : batch) {
-    const ColumnView& view = list.view(entry, column);
-    __builtin_prefetch(view.bounds + view.values[entry.row]);
-  }
-  texts.number_all([&](std::size_t i) { return list.view(batch[i], column).text_at(batch[i].row); },
-                   numbers.first(batch.size()));
 }
 
 }  // namespace
@@ -144,19 +138,20 @@ void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& 
   rows_ += piece.selected;
 }
 
-void ChunkWriter::gather(RowList& list) {
-  auto entries = list.rest().first(std::min<std::size_t>(list.rest().size(), capacity_rows_));
+void ChunkWriter::gather(RowList& list, Texts texts) {
+  auto entries = list.rest().first(std::min<std::size_t>({list.rest().size(), capacity_rows_, tried_rows_}));
   for (std::size_t column = 0; column < outputs_.size(); ++column) {
-    if (outputs_[column].dictionary != nullptr) entries = entries.first(gather_texts(list, entries, column));
+    if (outputs_[column].dictionary != nullptr) entries = entries.first(gather_texts(list, entries, column, texts));
   }
   for (std::size_t column = 0; column < outputs_.size(); ++column) gather_numbers(list, entries, column);
   rows_ = static_cast<std::uint32_t>(entries.size());
   list.take(rows_);
+  if (!list.rest().empty()) tried_rows_ = rows_ + rows_ / 16 + 16;
 }
 
 // Returns how many of the rows have room for their strings.
 std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowList::Entry> entries,
-                                      std::size_t column) {
+                                      std::size_t column, Texts texts) {
   Output& output = outputs_[column];
   auto* codes = array_at<std::uint16_t>(buffer_, output.values);
   if (std::ranges::none_of(entries, [&](RowList::Entry entry) { return list.view(entry, column).own_codes; })) {
@@ -165,28 +160,42 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
     return entries.size();
   }
 
-  texts_.clear(static_cast<std::uint32_t>(entries.size()) + 1);
-  std::uint32_t known = texts_.number_of("") + 1;  // A null has code 0.
+  // A null has code 0, so the empty string comes before the rows.
+  texts_.resize(entries.size() + 1);
+  numbers_.resize(texts_.size());
+  find_texts(list, entries, column, numbers_, std::span(texts_).subspan(1));
+  std::span<const std::string_view> by_code = texts_;
+  if (texts == Texts::distinct) {
+    distinct_.clear(static_cast<std::uint32_t>(texts_.size()));
+    distinct_.number_all([this](std::size_t at) { return texts_[at]; }, numbers_);
+    by_code = distinct_.keys();
+  } else {
+    // The rows of a key follow each other.
+    std::string_view last;
+    for (std::uint32_t at = 1, code = 0; at < texts_.size(); ++at) {
+      const std::string_view text = texts_[at];
+      code += std::uint32_t{text.data() != last.data()} | std::uint32_t{text.size() != last.size()};
+      texts_[numbers_[at] = code] = last = text;
+    }
+  }
+
+  std::uint32_t known = 1;
   std::size_t text_bytes = 0;
   std::size_t rows = 0;
-  std::array<std::uint32_t, kBatchRows> numbers;
   for (; rows < entries.size(); ++rows) {
-    if (rows % kBatchRows == 0) {
-      number_texts(list, entries.subspan(rows, std::min(kBatchRows, entries.size() - rows)), column, texts_, numbers);
-    }
-    const std::uint32_t code = numbers[rows % kBatchRows];
-    if (code == known) {
-      text_bytes += texts_.keys()[code].size();
-      if (bounds_bytes(known + 1) + text_bytes > text_room_bytes_) break;
-      ++known;
-    }
+    const std::uint32_t code = numbers_[rows + 1];
+    const std::uint32_t is_new = code == known ? 1 : 0;
+    text_bytes += by_code[code].size() * is_new;
+    if (bounds_bytes(known + is_new) + text_bytes > text_room_bytes_) break;
+    known += is_new;
     codes[rows] = static_cast<std::uint16_t>(code);
+    __builtin_prefetch(by_code[code].data());
   }
 
   auto* bounds = array_at<std::uint32_t>(buffer_, output.texts);
   auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
   *bounds++ = end;
-  for (const std::string_view text : texts_.keys().first(known)) {
+  for (const std::string_view text : by_code.first(known)) {
     std::ranges::copy(text, array_at<char>(buffer_, end));
     end += static_cast<std::uint32_t>(text.size());
     *bounds++ = end;

@@ -27,8 +27,9 @@ class ChunkWriter {
   void lend(std::span<const ColumnView* const> views);
   // There is room for the piece.
   void append(std::span<const ColumnView* const> views, const Piece& piece);
-  // Takes as many rows as fit from the list, and at least one.
-  void gather(RowList& list);
+  enum class Texts : std::uint8_t { distinct, repeated };
+  // Takes as many rows as fit from the list, and at least one. It is quicker if a string may have several codes.
+  void gather(RowList& list, Texts texts);
 
   // Returns the number of rows.
   std::uint32_t finish();
@@ -47,7 +48,7 @@ class ChunkWriter {
   };
 
   void lay_out(std::size_t buffer_bytes);
-  std::size_t gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
+  std::size_t gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column, Texts texts);
   void gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
   void write_shared_texts(Output& output);
 
@@ -56,7 +57,11 @@ class ChunkWriter {
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t text_room_bytes_ = 0;
   std::uint32_t rows_ = 0;
-  Numbering<std::string_view> texts_;
+  std::uint32_t tried_rows_ = UINT32_MAX;  // A few more than had room for their strings in the last gather().
+  // Scratch space of gather_texts().
+  Numbering<std::string_view> distinct_;
+  std::vector<std::string_view> texts_;
+  std::vector<std::uint32_t> numbers_;
 };
 
 }  // namespace th::rows

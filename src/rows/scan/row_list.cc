@@ -13,6 +13,8 @@ constexpr std::size_t kMostPins = 3;           // A short window lies in the mem
 constexpr std::uint64_t kBytesOfARow = 20;     // In entries_, group_of_ and grouped_.
 constexpr std::uint64_t kBytesOfAGroup = 128;  // A Numbering just after it has doubled, and the arrays by group.
 constexpr std::size_t kRowsBetweenLeases = 8192;
+// A block has 16 to 32 pages. So this asks for a quarter to a half of a page's rows, if each row has its own string.
+constexpr std::size_t kMostCodesForARow = 64;
 
 }  // namespace
 
@@ -21,6 +23,8 @@ void RowList::clear() {
   taken_ = 0;
   views_.clear();
   pins_.clear();
+  text_owners_.clear();
+  kept_bounds_.clear();
   copies_.clear();
   copied_bytes_ = 0;
   last_source_ = 0;
@@ -31,10 +35,10 @@ Result<> RowList::lease(std::size_t rows, std::size_t groups) {
   return lease_.grow_to(rounded * kBytesOfARow + groups * kBytesOfAGroup + copied_bytes_);
 }
 
-ColumnView RowList::copy_of(const ColumnView& view, std::span<const std::uint32_t> rows) {
+ColumnView RowList::copy_of(const ColumnView& view, std::span<const std::uint32_t> rows, bool keeps_texts) {
   ColumnView copy = view;
   if (view.nulls.width != 0) copy.nulls = pick(view.nulls, rows, copies_.emplace_back());
-  if (!view.own_codes) {
+  if (!view.own_codes || keeps_texts) {
     if (view.values.width != 0) copy.values = pick(view.values, rows, copies_.emplace_back());
     return copy;
   }
@@ -49,6 +53,7 @@ ColumnView RowList::copy_of(const ColumnView& view, std::span<const std::uint32_
       reinterpret_cast<std::uint32_t*>(copies_.emplace_back((old_codes.size() + 1) * sizeof(std::uint32_t)).data());
   std::transform_inclusive_scan(old_codes.begin(), old_codes.end(), bounds + 1, std::plus(), length);
   auto* text = reinterpret_cast<char*>(copies_.emplace_back(bounds[old_codes.size()]).data());
+  copy.fixed_codes = static_cast<std::uint32_t>(old_codes.size());
   copy.bounds = bounds;
   copy.text = text;
   for (const std::int64_t code : old_codes) text = std::copy_n(view.text + view.bounds[code], length(code), text);
@@ -63,7 +68,21 @@ void RowList::copy_last_source(std::size_t columns) {
     rows.push_back(std::exchange(entry.row, static_cast<std::uint32_t>(rows.size())));
   }
   const std::size_t first_copy = copies_.size();
-  for (ColumnView& view : std::span(views_).last(columns)) view = copy_of(view, rows);
+  const std::span views = std::span(views_).last(columns);
+  kept_bounds_.resize(columns);
+  bool keeps_texts = std::ranges::equal(
+      views, kept_bounds_, [](const ColumnView& view, const auto* kept) { return !view.own_codes || view.bounds == kept; });
+  const auto has_many_rows = [&](const ColumnView& view) {
+    return !view.own_codes || (view.fixed_codes != 0 && view.fixed_codes <= rows.size() * kMostCodesForARow);
+  };
+  if (!keeps_texts && std::ranges::all_of(views, has_many_rows)) {
+    keeps_texts = true;
+    text_owners_.push_back(pins_.back());
+    std::ranges::transform(views, kept_bounds_.begin(), &ColumnView::bounds);
+    for (const ColumnView& view : views)
+      copied_bytes_ += view.own_codes ? view.bounds[view.fixed_codes] + view.fixed_codes * sizeof *view.bounds : 0;
+  }
+  for (ColumnView& view : views) view = copy_of(view, rows, keeps_texts);
   for (const Buffer& copy : std::span(copies_).subspan(first_copy)) copied_bytes_ += copy.size_bytes();
   pins_.pop_back();
 }
@@ -87,24 +106,51 @@ Result<> RowList::add(const RowSelector& selector, const Piece& piece) {
   return {};
 }
 
+// The entries are of one source. The strings of a block are looked up once for all its pages.
+void RowList::number_texts(std::size_t key, std::size_t begin, std::size_t end) {
+  const std::span entries = std::span(entries_).subspan(begin, end - begin);
+  const std::span groups = std::span(group_of_).subspan(begin, end - begin);
+  const ColumnView& column = view(entries[0], key);
+  if (column.bounds != numbered_bounds_) {
+    if (!column.own_codes || column.fixed_codes == 0 || column.fixed_codes > entries.size() * kMostCodesForARow)
+      return text_keys_.number_all([&](std::size_t at) { return column.text_at(entries[at].row); }, groups);
+    numbered_bounds_ = column.bounds;
+    group_of_code_.assign(column.fixed_codes, UINT32_MAX);
+  }
+  // Whether a code is new is a coin toss, so nothing branches on it.
+  std::vector<std::uint32_t> new_codes(entries.size());
+  std::size_t count = 0;
+  for (std::size_t at = 0; at < entries.size(); ++at) {
+    const std::uint32_t code = new_codes[count] = groups[at] = static_cast<std::uint32_t>(column.values[entries[at].row]);
+    const std::uint32_t is_new = group_of_code_[code] == UINT32_MAX ? 1 : 0;
+    group_of_code_[code] += is_new;
+    count += is_new;
+  }
+  std::vector<std::uint32_t> new_groups(count);
+  const auto text_of = [&](std::size_t at) {
+    return std::string_view(column.text + column.bounds[new_codes[at]], column.text + column.bounds[new_codes[at] + 1]);
+  };
+  text_keys_.number_all(text_of, new_groups);
+  for (std::size_t at = 0; at < count; ++at) group_of_code_[new_codes[at]] = new_groups[at];
+  for (std::uint32_t& group : groups) group = group_of_code_[group];
+}
+
 Result<std::uint32_t> RowList::number_groups(std::size_t key) {
   constexpr std::size_t kMostExpectedKeys = 16384;
   const auto expected = static_cast<std::uint32_t>(std::min(entries_.size(), kMostExpectedKeys));
-  const auto number_all = [&](auto& numbering, auto key_at) -> Result<std::uint32_t> {
-    numbering.clear(expected);
-    group_of_.resize(entries_.size());
-    for (std::size_t at = 0; at < entries_.size();) {
-      const std::size_t end = std::min(at + kRowsBetweenLeases, entries_.size());
-      TH_TRY(lease(entries_.size(), numbering.keys().size() + end - at));
-      numbering.number_all([&](std::size_t i) { return key_at(entries_[at + i]); },
-                           std::span(group_of_).subspan(at, end - at));
-      at = end;
-    }
-    return static_cast<std::uint32_t>(numbering.keys().size());
-  };
-  if (views_[key].bounds != nullptr)
-    return number_all(text_keys_, [&](Entry entry) { return view(entry, key).text_at(entry.row); });
-  return number_all(integer_keys_, [&](Entry entry) { return view(entry, key).values[entry.row]; });
+  const bool by_text = views_[key].bounds != nullptr;
+  by_text ? text_keys_.clear(expected) : integer_keys_.clear(expected);
+  const auto groups = [&] { return by_text ? text_keys_.keys().size() : integer_keys_.keys().size(); };
+  numbered_bounds_ = nullptr;
+  group_of_.resize(entries_.size());
+  for (std::size_t at = 0, end = 0; at < entries_.size(); at = end) {
+    const std::span rest = std::span(entries_).subspan(at, std::min(kRowsBetweenLeases, entries_.size() - at));
+    end = at + (std::ranges::upper_bound(rest, rest[0].first_view, {}, &Entry::first_view) - rest.begin());
+    TH_TRY(lease(entries_.size(), groups() + end - at));
+    const auto integer_at = [rest, values = view(rest[0], key).values](std::size_t i) { return values[rest[i].row]; };
+    by_text ? number_texts(key, at, end) : integer_keys_.number_all(integer_at, std::span(group_of_).subspan(at, end - at));
+  }
+  return static_cast<std::uint32_t>(groups());
 }
 
 void RowList::renumber_by_key(std::size_t key) {

@@ -7,8 +7,8 @@
 namespace th::rows {
 
 // Selected rows, listed one by one, for scans that cannot copy whole runs. It keeps the blocks of the first
-// rows pinned, and copies the others, so that a long list does not take the row cache from other calls. Its memory
-// is leased.
+// rows pinned, and copies the others, so that a long list does not take the row cache from other calls. It
+// keeps the strings of a block of which it has many rows. Its memory is leased.
 class RowList {
  public:
   struct Entry {
@@ -32,7 +32,8 @@ class RowList {
 
  private:
   void copy_last_source(std::size_t columns);
-  ColumnView copy_of(const ColumnView& view, std::span<const std::uint32_t> rows);
+  void number_texts(std::size_t key, std::size_t begin, std::size_t end);
+  ColumnView copy_of(const ColumnView& view, std::span<const std::uint32_t> rows, bool keeps_texts);
   Result<> lease(std::size_t rows, std::size_t groups);
   Result<std::uint32_t> number_groups(std::size_t key);
   void renumber_by_key(std::size_t key);
@@ -44,6 +45,8 @@ class RowList {
   std::size_t taken_ = 0;
   std::vector<ColumnView> views_;
   std::vector<std::shared_ptr<const void>> pins_;
+  std::vector<std::shared_ptr<const void>> text_owners_;
+  std::vector<const std::uint32_t*> kept_bounds_;  // By column: those of the last of them.
   std::vector<Buffer> copies_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t last_source_ = 0;
@@ -52,6 +55,8 @@ class RowList {
   // Scratch space of group().
   Numbering<std::int64_t> integer_keys_;
   Numbering<std::string_view> text_keys_;
+  const std::uint32_t* numbered_bounds_ = nullptr;  // Of the dictionary that the next is for.
+  std::vector<std::uint32_t> group_of_code_;
   std::vector<std::uint32_t> group_of_;
   std::vector<std::uint32_t> group_ends_;
   std::vector<Entry> grouped_;

@@ -20,8 +20,8 @@ class TableScan {
 
   const Shape& shape() const { return *shape_; }
   void set_caching(Caching caching) { selector_.set_caching(caching); }
-  // For chunks that go to Program::run_shaped() with a `row` stage. See LentTexts.
-  void lend_texts() { lends_ = !grouped_; }
+  // For chunks that go to Program::run_shaped(). See LentTexts.
+  void lend_texts() { lends_ = true; }
   void offer_spans_to(SpanTaker* taker) { selector_.offer_spans_to(taker); }
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
