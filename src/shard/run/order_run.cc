@@ -95,7 +95,7 @@ class OrderRun::Slice final : RowSource {
         feed_(setup_.job, sums_.get()),
         began_(run.env_.loop.now()),
         now_(began_) {
-    if (setup_.program->manifest().stages[setup_.job.stage].shape == abi::Shape::row) feed_.lend_texts();
+    if (setup_.program->manifest().stages[setup_.job.stage].shape != abi::Shape::partition) feed_.lend_texts();
   }
 
   Result<Partial> scan() {
@@ -107,21 +107,35 @@ class OrderRun::Slice final : RowSource {
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
       const Allowance whole{setup_.job.budget, setup_.deadline - now_};
-      auto output = run_stage(*setup_.program, setup_.job, *this,
-                              setup_.dear ? whole : whole.cut_to(kTrialOfAPartition), sums_.get(), setup_.counted);
+      auto output = run(setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
       price_closed();
-      TH_TRY(partial.add(*std::move(output), setup_.job.budget));
+      if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
     return partial;
   }
 
   std::uint64_t spared_rows() const { return feed_.spared_rows(); }
   Duration elapsed() const { return run_.env_.loop.now() - began_; }
+  std::unique_ptr<Adder> take_adder() { return std::move(adder_); }
 
  private:
+  // Returns no bytes if they stay in the adder.
+  Result<Bytes> run(const Allowance& allowance) {
+    const Job& job = setup_.job;
+    const abi::Stage& stage = setup_.program->manifest().stages[job.stage];
+    if (stage.shape == abi::Shape::partition) return run_stage(*setup_.program, job, *this, allowance);
+    if (const std::lock_guard lock(run_.mutex_); !adder_ && !run_.adders_.empty()) {
+      adder_ = std::move(run_.adders_.back());
+      run_.adders_.pop_back();
+    }
+    if (!adder_) adder_ = std::make_unique<Adder>(stage, job.ranks, job.budget, setup_.counted);
+    TH_TRY(add_stage(*setup_.program, job, *this, allowance, *adder_, sums_.get()));
+    return shares_runs(setup_) ? Bytes() : take_adder()->finish();
+  }
+
   bool claim() {
     if (now_ - began_ > run_.env_.limits.scan_slice) return false;
     const std::size_t next = run_.next_shard_.fetch_add(1);
@@ -235,6 +249,7 @@ class OrderRun::Slice final : RowSource {
   OrderRun& run_;
   const Setup& setup_;
   const std::unique_ptr<SpanSums> sums_;  // May be null.
+  std::unique_ptr<Adder> adder_;
   Feed feed_;
   const Instant began_;
   Instant now_;                                       // As of the last price_closed().
@@ -317,6 +332,7 @@ void OrderRun::run_slice() {
     cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
     if (partial) {
       partials_.push_back(*std::move(partial));
+      if (std::unique_ptr<Adder> adder = slice.take_adder()) adders_.push_back(std::move(adder));
     } else if (!error_) {
       error_ = std::move(partial).error();
     }
@@ -336,11 +352,13 @@ Result<Disclosure> OrderRun::conclude() {
   const Job& job = setup_.job;
   Partial all;
   for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));
+  for (; !adders_.empty(); adders_.pop_back()) TH_TRY(all.add(adders_.back()->finish(), job.budget));
   return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
 }
 
 bool OrderRun::start_again() {
   if (!error_) return false;
+  adders_.clear();
   if (shares_runs(setup_) && setup_.shards.size() > 1 && error_->code == Code::budget && error_->reason == "memory") {
     TH_PROBE("order_started_again_plainly");
     setup_.plain = true;

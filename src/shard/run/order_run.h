@@ -7,6 +7,7 @@
 #include "partial/partial.h"
 #include "partition/partition.h"
 #include "sandbox/program.h"
+#include "shard/run/adder.h"
 #include "shard/run/feed.h"
 #include "shard/run/scheduler.h"
 
@@ -91,6 +92,8 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<Partial> partials_;
+  // Of the workers that are between turns. Merging a tally costs nearly what making it does, so they go on with these.
+  std::vector<std::unique_ptr<Adder>> adders_;
   std::optional<Error> error_;
   Duration worked_{};
   std::uint64_t spared_rows_ = 0;

@@ -23,15 +23,18 @@ class WatchedRows final : public RowSource {
 
 }  // namespace
 
-Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance,
-                        SpanSums* sums, bool counted) {
+Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance) {
   const abi::Stage& stage = program.manifest().stages[job.stage];
   if (stage.shape == abi::Shape::partition) return program.run_partitions(job.stage, job.args, rows, allowance);
-  Adder adder(stage, job.ranks, allowance.budget, counted);
-  WatchedRows watched(rows, adder);
-  EmitSink& sink = sums != nullptr ? sums->in_front_of(adder) : adder;
-  TH_TRY(program.run_shaped(job.stage, job.args, watched, sink, allowance));
+  Adder adder(stage, job.ranks, allowance.budget);
+  TH_TRY(add_stage(program, job, rows, allowance, adder));
   return adder.finish();
+}
+
+Result<> add_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance, Adder& adder,
+                   SpanSums* sums) {
+  WatchedRows watched(rows, adder);
+  return program.run_shaped(job.stage, job.args, watched, sums != nullptr ? sums->in_front_of(adder) : adder, allowance);
 }
 
 bool can_reuse(const abi::Stage& stage) {
