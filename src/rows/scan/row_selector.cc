@@ -109,6 +109,7 @@ void RowSelector::open(std::span<const Stretch> stretches) {
 void RowSelector::open_memory(const TableVersion& version, Range within) {
   open(version, nullptr, within);
   segments_due_ = 0;
+  keys_ = nullptr;  // An index would lead on to the blocks.
 }
 
 Result<Piece> RowSelector::next(std::uint32_t most_rows) {

@@ -113,6 +113,19 @@ TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
     EXPECT_GT(probe_counts()[probe], (before.contains(probe) ? before.at(probe) : 0) + 20) << probe;
 }
 
+TEST(CompositeRun, AWindowOnAnIndexedColumnCountsEachRowOnce) {
+  Host host(1);
+  host.add_index(ColumnId(5));
+  for (int rows = 0; rows < 20; ++rows) host.insert(0);
+  Composites composites{host};
+  Job job = job_with_ordering(kMixed, 5000, /*ascending=*/true);
+  job.windows = {{{{ColumnId(5), abi::Compare::eq, std::vector<std::string>{"1"}}}}};
+  const Composites::Answer got = composites.answer(job, host.versions(), /*plain=*/false);
+  const Composites::Answer expected = composites.answer(job, host.versions(), /*plain=*/true);
+  EXPECT_EQ(got.rows, expected.rows);
+  EXPECT_TRUE(got.partial == expected.partial);
+}
+
 TEST(CompositeRun, OrdersThatComeTogetherShareOneScan) {
   Host host(1, /*cores=*/4);
   Composites composites{host};

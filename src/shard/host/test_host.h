@@ -102,6 +102,12 @@ class Host {
     TH_CHECK(replicas_[partition].apply(PutTable{kTable, 2, wider}));
   }
 
+  void add_index(ColumnId column) {
+    Schema indexed = schema();
+    indexed.indexes = {column};
+    for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(PutTable{kTable, 2, indexed}));
+  }
+
   void expire(std::int64_t before) {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(ExpireRows{kTable, before}));
   }
