@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tallyhost/detail/input.h"
+#include "tallyhost/detail/key_index.h"
 #include "tallyhost/detail/turn_cells.h"
 
 namespace tallyhost {
@@ -31,31 +32,51 @@ template <class Cell>
   }
 }
 
-// The order of a tally's keys, in which all NaNs are equal.
-struct SortsBefore {
-  template <class T>
-  static decltype(auto) sortable(const T& cell) {
-    if constexpr (std::is_same_v<T, double>) {
-      return to_ordered(cell);
-    } else if constexpr (std::is_same_v<T, std::optional<double>>) {
-      return cell ? std::optional(to_ordered(*cell)) : std::nullopt;
-    } else {
-      return cell;
-    }
+// A cell as a tally's keys tell it from others, for which all NaNs are equal.
+template <class Cell>
+[[gnu::always_inline]] inline auto as_key(const Cell& cell) {
+  if constexpr (Optional<Cell>) {
+    return cell ? std::optional(as_key(*cell)) : std::nullopt;
+  } else if constexpr (Ordered<Cell>) {
+    return to_ordered(cell);
+  } else {
+    return cell;
   }
+}
 
-  template <class... Cells>
-  bool operator()(const std::tuple<Cells...>& a, const std::tuple<Cells...>& b) const {
-    const auto all = [](const Cells&... cells) { return std::tuple<decltype(sortable(cells))...>(sortable(cells)...); };
-    return std::apply(all, a) < std::apply(all, b);
+template <class... Cells>
+void drop_repeats(std::vector<std::tuple<Cells...>>& rows) {
+  if (rows.size() < 2) return;
+  const auto keys_of = [](const Cells&... cells) { return std::tuple(std::optional(as_key(cells))...); };
+  const auto hash_of = [](const auto&... keys) {
+    std::uint64_t hash = 0;
+    ((hash = hash * QuickHash::kOdd + (keys ? QuickHash{}(*keys) : 1)), ...);
+    return static_cast<std::uint32_t>(hash >> 32);
+  };
+  // Within the mask a slot has a row plus one. Its other bits are from that row's hash.
+  std::vector<std::uint32_t> slots(std::bit_ceil(3 * rows.size()));
+  const auto mask = static_cast<std::uint32_t>(slots.size() - 1);
+  std::uint32_t kept = 0;
+  for (const auto& row : rows) {
+    const auto keys = std::apply(keys_of, row);
+    const std::uint32_t hash = std::apply(hash_of, keys);
+    const auto is_of_another = [&](std::uint32_t slot) {
+      return slot != 0 && ((slot ^ hash) > mask || std::apply(keys_of, rows[(slot & mask) - 1]) != keys);
+    };
+    std::uint32_t at = hash & mask;
+    while (is_of_another(slots[at])) at = (at + 1) & mask;
+    if (slots[at] != 0) continue;
+    rows[kept] = row;
+    slots[at] = (hash & ~mask) | ++kept;
   }
-};
+  rows.erase(rows.begin() + kept, rows.end());
+}
 
 template <auto Key, auto... Columns>
 class GroupReader : public OnePass<GroupReader<Key, Columns...>> {
  public:
   [[gnu::always_inline]] explicit GroupReader(std::uint32_t input)
-      : key(read_key()), empty(host::next_row(input) == 0), input_(input), done_(empty) {
+      : empty(host::next_row(input) == 0), input_(input), done_(empty) {
     for (std::uint32_t i = 0; i < cells_.size(); ++i) cells_[i] = {.input = input, .column = i + 1};
   }
 
@@ -70,7 +91,8 @@ class GroupReader : public OnePass<GroupReader<Key, Columns...>> {
     done_ = done_ || host::next_row(input_) == 0;
   }
 
-  const TypeOf<Key> key;
+  [[gnu::always_inline]] const TypeOf<Key>& key() { return key_ ? *key_ : key_.emplace(read_key()); }
+
   const bool empty;
 
  private:
@@ -89,6 +111,7 @@ class GroupReader : public OnePass<GroupReader<Key, Columns...>> {
     return std::tuple<CellOf<Columns>...>{read_cell<TypeOf<Columns>>(cells_[I])...};
   }
 
+  std::optional<TypeOf<Key>> key_;  // Many functions never ask for it.
   std::uint32_t input_;
   bool done_;
   std::uint64_t rows_passed_ = 0;
@@ -112,7 +135,7 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
   explicit Group(Reader& reader) : reader_(reader) {}
 
   // Also of a group without rows, which there is if only another table has the key.
-  const detail::TypeOf<Key>& key() const { return reader_.key; }
+  [[gnu::always_inline]] const detail::TypeOf<Key>& key() const { return reader_.key(); }
   bool empty() const { return reader_.empty; }
 
   [[gnu::always_inline]] auto begin() const {
@@ -124,6 +147,7 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
   // Reads the rows into memory.
   std::vector<Kept> all() const {
     std::vector<Kept> rows;
+    rows.reserve(8);  // Most keys have no more.
     for (const auto& row : *this) rows.push_back(std::apply(keep, row));
     return rows;
   }
@@ -132,9 +156,7 @@ class Group  // If the service has a Group of its own, rename that or write ::Gr
   // have a row with that merchant.
   std::vector<Kept> distinct() const {
     std::vector<Kept> rows = all();
-    std::ranges::sort(rows, detail::SortsBefore());
-    const auto same = [](const Kept& a, const Kept& b) { return !detail::SortsBefore()(a, b); };
-    rows.erase(std::ranges::unique(rows, same).begin(), rows.end());
+    detail::drop_repeats(rows);
     return rows;
   }
 

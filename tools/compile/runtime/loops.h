@@ -32,7 +32,9 @@ TH_ALWAYS_INLINE void th_find_end_of_key(const struct ThTurns* all, struct ThInp
     while (end < rows && input->keys[end] == all->key_integer) ++end;
   } else {
     const u16* codes = input->columns->codes;
-    while (end < rows && th_compare_with_key(all, input, end) == 0) {
+    while (end < rows) {
+      const ThText text = th_text_at(input->columns, end);
+      if (text.size != all->key_bounds[1] || !th_same_bytes(text.bytes, (const u8*)all->key_text, text.size)) break;
       for (const u16 code = codes[end]; end < rows && codes[end] == code;) ++end;
     }
   }
