@@ -187,7 +187,8 @@ Combiner::Shuffle Combiner::State::ask_slices(Spread spread_of_groups) {
     const std::uint64_t groups = held.ordering && !held.ordering->group.empty() ? held.groups : 1;
     const std::uint64_t affordable_keys = intake.budget().call_bytes / 2 / shuffled.size() / held.bytes_per_key;
     const bool all_win = adds_to_told || keep == abi::kKeepAll;
-    const std::uint64_t affordable = held.keys <= affordable_keys ? slice.count : affordable_keys / groups / std::max(keep, 1U);
+    const std::uint64_t affordable =
+        held.keys <= affordable_keys ? slice.count : affordable_keys / groups / std::max(keep, 1U);
     const std::uint64_t spread = all_win ? slice.count : spread_of_groups == Spread::none ? 1 : affordable;
     slice.tallies.emplace_back(held.tally, std::clamp<std::uint64_t>(spread, 1, slice.count), held.ordering);
     slices_have_losers |= !all_win && slice.tallies.back().spread > 1;

@@ -194,7 +194,8 @@ Footprint FlatTally::least_footprint() const {
 }
 
 std::uint64_t FlatTally::size_bytes() const {
-  std::uint64_t total = std::max(size() * kKeyBytes, pair_numbers_ ? pair_numbers_->size_bytes() : 0) + keys_.key_bytes();
+  std::uint64_t total =
+      std::max(size() * kKeyBytes, pair_numbers_ ? pair_numbers_->size_bytes() : 0) + keys_.key_bytes();
   for (const Measure& measure : measures_)
     total += measure.pairs ? measure.pairs->size() * (kKeyBytes + kCellBytes) : size() * kCellBytes;
   return total;

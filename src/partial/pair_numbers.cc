@@ -1,6 +1,5 @@
 #include "partial/pair_numbers.h"
 
-
 namespace th {
 namespace {
 
@@ -101,8 +100,9 @@ void PairNumbers::fill_cells(KeySet& keys, std::span<std::uint32_t> numbers) {
 }
 
 void PairNumbers::insert_spelled(KeySet& keys, std::span<std::uint32_t> numbers) const {
-  keys.insert([&](std::size_t at) { return std::string_view(&spelled_[at == 0 ? 0 : ends_[at - 1]], &spelled_[ends_[at]]); },
-              numbers);
+  keys.insert(
+      [&](std::size_t at) { return std::string_view(&spelled_[at == 0 ? 0 : ends_[at - 1]], &spelled_[ends_[at]]); },
+      numbers);
 }
 
 void PairNumbers::number(const KeyPairs& pairs, const CodedTexts& texts, KeySet& keys,

@@ -18,7 +18,9 @@ class PairNumbers {
  private:
   struct Side {
     void number(const KeyPairs::Side& side, CodedTexts texts);
-    std::string_view spelling(std::uint32_t value) const { return {&spelled[bounds[value]], &spelled[bounds[value + 1]]}; }
+    std::string_view spelling(std::uint32_t value) const {
+      return {&spelled[bounds[value]], &spelled[bounds[value + 1]]};
+    }
 
     KeySet values;
     CodeNumbers codes;

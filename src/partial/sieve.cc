@@ -162,7 +162,8 @@ void sift(const abi::TallyView& tally, const Groups& groups, std::span<const Sie
       const Sieve& sieve = by_group.front();
       const Weights weights{static_cast<double>(sieve.first_weight), static_cast<double>(sieve.second_weight),
                             static_cast<double>(sieve.threshold), sieve.passes_negative_second ? 0 : -0x1p64};
-      for (std::uint64_t likely = may_outweigh(weights, firsts, seconds, begin, rows); likely != 0; likely &= likely - 1)
+      for (std::uint64_t likely = may_outweigh(weights, firsts, seconds, begin, rows); likely != 0;
+           likely &= likely - 1)
         visit(begin + std::countr_zero(likely));
       continue;
     }

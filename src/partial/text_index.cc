@@ -76,10 +76,12 @@ void TextIndex::look_up(Batch& batch, std::span<std::uint32_t> numbers) const {
   for (std::size_t i = 0; i < numbers.size(); ++i) {
     const std::uint32_t hash = batch.hashes[i];
     const std::uint32_t* const near = slots + std::min(hash & low, low + 1 - kNearSlots);
-    const __m128i differences = _mm_loadu_si128(reinterpret_cast<const __m128i*>(near)) ^ _mm_set1_epi32(std::bit_cast<int>(hash));
+    const __m128i differences =
+        _mm_loadu_si128(reinterpret_cast<const __m128i*>(near)) ^ _mm_set1_epi32(std::bit_cast<int>(hash));
     const __m128i same = _mm_cmpeq_epi32(differences & _mm_set1_epi32(std::bit_cast<int>(~low)), _mm_setzero_si128());
     const unsigned matches = _mm_movemask_ps(_mm_castsi128_ps(same));
-    const std::uint32_t ordinal = near[std::countr_zero(matches | 1U << (kNearSlots - 1))] & low & -std::uint32_t{matches != 0};
+    const std::uint32_t ordinal =
+        near[std::countr_zero(matches | 1U << (kNearSlots - 1))] & low & -std::uint32_t{matches != 0};
     __builtin_prefetch(ends + ordinal - (ordinal != 0 ? 1 : 0));
     numbers[i] = ordinal - 1;
     batch.places[count] = i;

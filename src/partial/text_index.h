@@ -43,8 +43,8 @@ class TextIndex {
   void look_up(Batch& batch, std::span<std::uint32_t> numbers) const;
   void make_room(std::size_t more_keys) const;
 
-  // A power of two of them, at most half in use. Within mask() a slot has a number plus one, or 0 if it is free. Its other
-  // bits are those of the key's hash. So the slots of 130,000 keys fit a core's second cache.
+  // A power of two of them, at most half in use. Within mask() a slot has a number plus one, or 0 if it is free. Its
+  // other bits are those of the key's hash. So the slots of 130,000 keys fit a core's second cache.
   mutable std::vector<std::uint32_t> slots_;
   mutable std::vector<std::uint32_t> hashes_;  // By number, but for the keys that have only been appended.
   std::vector<std::uint32_t> ends_;

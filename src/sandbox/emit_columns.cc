@@ -53,8 +53,7 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   measures_.reserve(std::max<std::size_t>(columns, TH_LEAST_ELEMENTS));
   for (const abi::TallyLayout& tally : tallies) {
     const auto owner = static_cast<std::uint32_t>(tally.scalar ? std::size_t{TH_SCALAR} : tallies_.size());
-    tallies_.push_back(
-        {.keys = tally.scalar ? spare : keys += rows, .capacity = rows, .form = key_form(tally)});
+    tallies_.push_back({.keys = tally.scalar ? spare : keys += rows, .capacity = rows, .form = key_form(tally)});
     for (const abi::ColumnHeader& column : tally.columns) {
       measures_.push_back({.values = cut<std::int64_t>(rows),
                            .entries = tally.scalar ? nullptr : cut<std::uint16_t>(rows),

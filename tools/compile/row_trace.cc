@@ -26,8 +26,9 @@ constexpr std::int64_t kMostSteps = 400'000;
 constexpr std::uint32_t kMostDecisionsOfAPath = 64;
 
 // Imports that touch no memory, so that their arguments say all.
-constexpr auto kPlainImports = std::to_array<std::string_view>(
-    {"cell_is_null", "cell_bool", "cell_i32", "cell_i64", "text_size", "entry_int", "entry_cell", "entry_pair", "add", "add_sparse"});
+constexpr auto kPlainImports =
+    std::to_array<std::string_view>({"cell_is_null", "cell_bool", "cell_i32", "cell_i64", "text_size", "entry_int",
+                                     "entry_cell", "entry_pair", "add", "add_sparse"});
 
 // Whether a branch or a return may leave the function. `depth` counts the labels around `body` but the function's.
 bool may_leave(const wabt::ExprList& body, wabt::Index depth) {

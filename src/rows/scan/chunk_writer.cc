@@ -150,8 +150,8 @@ void ChunkWriter::gather(RowList& list, Texts texts) {
 }
 
 // Returns how many of the rows have room for their strings.
-std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowList::Entry> entries,
-                                      std::size_t column, Texts texts) {
+std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column,
+                                      Texts texts) {
   Output& output = outputs_[column];
   auto* codes = array_at<std::uint16_t>(buffer_, output.values);
   if (std::ranges::none_of(entries, [&](RowList::Entry entry) { return list.view(entry, column).own_codes; })) {
@@ -196,7 +196,7 @@ std::size_t ChunkWriter::gather_texts(const RowList& list, std::span<const RowLi
   auto end = static_cast<std::uint32_t>(output.texts + bounds_bytes(known));
   *bounds++ = end;
   for (const std::string_view text : by_code.first(known)) {
-    std::ranges::copy(text, array_at<char>(buffer_, end));
+    text.copy(array_at<char>(buffer_, end), text.size());
     end += static_cast<std::uint32_t>(text.size());
     *bounds++ = end;
   }

@@ -48,7 +48,8 @@ class ChunkWriter {
   };
 
   void lay_out(std::size_t buffer_bytes);
-  std::size_t gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column, Texts texts);
+  std::size_t gather_texts(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column,
+                           Texts texts);
   void gather_numbers(const RowList& list, std::span<const RowList::Entry> entries, std::size_t column);
   void write_shared_texts(Output& output);
 

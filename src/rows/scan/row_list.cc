@@ -70,8 +70,9 @@ void RowList::copy_last_source(std::size_t columns) {
   const std::size_t first_copy = copies_.size();
   const std::span views = std::span(views_).last(columns);
   kept_bounds_.resize(columns);
-  bool keeps_texts = std::ranges::equal(
-      views, kept_bounds_, [](const ColumnView& view, const auto* kept) { return !view.own_codes || view.bounds == kept; });
+  bool keeps_texts = std::ranges::equal(views, kept_bounds_, [](const ColumnView& view, const auto* kept) {
+    return !view.own_codes || view.bounds == kept;
+  });
   const auto has_many_rows = [&](const ColumnView& view) {
     return !view.own_codes || (view.fixed_codes != 0 && view.fixed_codes <= rows.size() * kMostCodesForARow);
   };
@@ -121,7 +122,8 @@ void RowList::number_texts(std::size_t key, std::size_t begin, std::size_t end) 
   std::vector<std::uint32_t> new_codes(entries.size());
   std::size_t count = 0;
   for (std::size_t at = 0; at < entries.size(); ++at) {
-    const std::uint32_t code = new_codes[count] = groups[at] = static_cast<std::uint32_t>(column.values[entries[at].row]);
+    const std::uint32_t code = new_codes[count] = groups[at] =
+        static_cast<std::uint32_t>(column.values[entries[at].row]);
     const std::uint32_t is_new = group_of_code_[code] == UINT32_MAX ? 1 : 0;
     group_of_code_[code] += is_new;
     count += is_new;
@@ -148,7 +150,8 @@ Result<std::uint32_t> RowList::number_groups(std::size_t key) {
     end = at + (std::ranges::upper_bound(rest, rest[0].first_view, {}, &Entry::first_view) - rest.begin());
     TH_TRY(lease(entries_.size(), groups() + end - at));
     const auto integer_at = [rest, values = view(rest[0], key).values](std::size_t i) { return values[rest[i].row]; };
-    by_text ? number_texts(key, at, end) : integer_keys_.number_all(integer_at, std::span(group_of_).subspan(at, end - at));
+    by_text ? number_texts(key, at, end)
+            : integer_keys_.number_all(integer_at, std::span(group_of_).subspan(at, end - at));
   }
   return static_cast<std::uint32_t>(groups());
 }

@@ -98,7 +98,8 @@ Result<std::uint32_t> TableScan::next(std::span<std::byte> buffer, absl::Functio
     list_.clear();
     TH_TRY(copy_runs());
   }
-  if (writer_.rows() == 0 && !list_.rest().empty()) writer_.gather(list_, lends_ ? ChunkWriter::Texts::repeated : ChunkWriter::Texts::distinct);
+  if (writer_.rows() == 0 && !list_.rest().empty())
+    writer_.gather(list_, lends_ ? ChunkWriter::Texts::repeated : ChunkWriter::Texts::distinct);
   return writer_.finish();
 }
 

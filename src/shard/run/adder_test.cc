@@ -38,7 +38,11 @@ Result<> give(Adder& adder, const Batch& batch, std::size_t tallies = 1) {
     for (const Batch::Values& each : batch.measures) measures.push_back({each.values, each.entries, each.indexes});
   }
   const std::vector<std::span<const std::int64_t>> keys(tallies, batch.keys);
-  return adder.add({keys, measures, {dictionaries, static_cast<std::uint32_t>(batch.texts.size())}, {}, std::vector(tallies, batch.pairs)});
+  return adder.add({keys,
+                    measures,
+                    {dictionaries, static_cast<std::uint32_t>(batch.texts.size())},
+                    {},
+                    std::vector(tallies, batch.pairs)});
 }
 
 void merge_into(Cells::mapped_type& cells, std::pair<std::size_t, std::int64_t> cell, abi::Merge merge, Int128 value) {
@@ -157,12 +161,14 @@ TEST(Adder, APairIsTheKeyThatItSpellsHoweverItComes) {
         batch.texts.push_back(std::string(code % 40, '\0') + std::string(code / 80, 'a'));
       std::array<std::vector<std::int64_t>, 2> parts;
       for (std::size_t side = 0; side < parts.size(); ++side) {
-        while (parts[side].size() < entries) parts[side].push_back(static_cast<std::int64_t>(random.below(spreads[side])));
+        while (parts[side].size() < entries)
+          parts[side].push_back(static_cast<std::int64_t>(random.below(spreads[side])));
         batch.pairs.sides[side] = {parts[side], (texts >> side & 1) != 0};
       }
       for (std::size_t entry = 0; entry < entries; ++entry) {
         batch.keys.push_back(std::ssize(batch.texts));
-        append_key(batch.texts.emplace_back(), batch.pairs, entry, [&](std::int64_t code) { return batch.texts[code]; });
+        append_key(batch.texts.emplace_back(), batch.pairs, entry,
+                   [&](std::int64_t code) { return batch.texts[code]; });
       }
       if (random.chance(odd)) batch.pairs = {};
       batch.measures.push_back(draw_values(random, false, false, entries));

@@ -34,7 +34,8 @@ Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows,
 Result<> add_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance, Adder& adder,
                    SpanSums* sums) {
   WatchedRows watched(rows, adder);
-  return program.run_shaped(job.stage, job.args, watched, sums != nullptr ? sums->in_front_of(adder) : adder, allowance);
+  return program.run_shaped(job.stage, job.args, watched, sums != nullptr ? sums->in_front_of(adder) : adder,
+                            allowance);
 }
 
 bool can_reuse(const abi::Stage& stage) {

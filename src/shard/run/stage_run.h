@@ -8,7 +8,7 @@
 namespace th {
 
 // Runs a job's function over all that `rows` has, on this thread, and returns its partial, which is untrusted. A
-// `partition` stage is to get one whole partition, and makes its own partial. 
+// `partition` stage is to get one whole partition, and makes its own partial.
 Result<Bytes> run_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance);
 // The same for the other shapes, into an adder of the job. `sums` are those of the Feed that `rows` reads.
 Result<> add_stage(const Program& program, const Job& job, RowSource& rows, const Allowance& allowance, Adder& adder,
