@@ -38,7 +38,7 @@ class TextIndex {
   struct Batch;
 
   std::uint32_t mask() const { return static_cast<std::uint32_t>(slots_.size() - 1); }
-  std::uint32_t& slot_for(std::string_view key, std::uint32_t hash) const;
+  std::uint32_t& slot_for(std::string_view text, std::uint32_t hash) const;
   std::uint32_t insert(std::string_view key, std::uint32_t hash);
   void look_up(Batch& batch, std::span<std::uint32_t> numbers) const;
   void make_room(std::size_t more_keys) const;
