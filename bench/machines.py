@@ -4,6 +4,7 @@ Steps:
   start    hosts and gateways start their node; all begin to sample their CPU
   form     forms the cluster, and gives every machine its token
   load     the machines of --load-from each load a part of the ledger, and the first driver deploys the risk service
+  settle   each host waits until it has sorted the loaded blocks, which is the last part of a load
   run      each driver offers calls, and the first one also writes
   goodput  the first driver searches for the goodput
   stop     ends what `start` began
@@ -35,6 +36,7 @@ Value = TypeVar("Value")
 
 PATIENCE_S = 300
 SEEDS = 3
+IDLE_CORES, IDLE_S = 0.2, 2
 NAP_S = 0.05  # A machine that stands still for twice as long is sure to be seen.
 ROLES = ("hosts", "gateways", "drivers")
 # The writing driver keeps a copy of its state file in the cluster, from which the others learn what the ledger holds.
@@ -51,7 +53,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
     )
-    parser.add_argument("step", choices=["start", "form", "load", "run", "goodput", "stop", "report"])
+    parser.add_argument("step", choices=["start", "form", "load", "settle", "run", "goodput", "stop", "report"])
     for role in ROLES:
         parser.add_argument(f"--{role}", nargs="+", default=[], metavar="NAME")
     parser.add_argument("--me", default=socket.gethostname(), help="this machine's name (default: its host name)")
@@ -186,6 +188,13 @@ class Machine:
             service = self.args.bundle / "services/risk.wasm"
             print(keep_trying(lambda: self.tallyhost("deploy", service, "--token-file", self.token)).decode())
 
+    def settle(self) -> None:
+        began, before = time.monotonic(), 0
+        while (ticks := process_usage(self.pid("node"))[0]) - before > IDLE_CORES * IDLE_S * os.sysconf("SC_CLK_TCK"):
+            before = ticks
+            time.sleep(IDLE_S)
+        print(f"idle after {time.monotonic() - began:.0f} s")
+
     def run(self) -> None:
         if self.is_first_driver:
             self.tallybench("run", "gateways")
@@ -286,7 +295,7 @@ def main() -> None:
     machine = Machine(args, options)
     if args.sampler:
         machine.sample()
-    elif args.step in ("start", "form", "load", "stop") or machine.role == "drivers":
+    elif args.step in ("start", "form", "load", "settle", "stop") or machine.role == "drivers":
         getattr(machine, args.step)()
 
 

@@ -29,6 +29,7 @@ def test_hosts_load_their_parts_and_a_driver_gets_right_answers(tmp_path):
             on_all("start", "--cores", 1)
             on_all("form")
             on_all("load", "--load-from", "hosts", "--rows", 30_000, "--accounts", 3000, "--body-rows", 2000)
+            on_all("settle")
             calls = ["--rate", 20, "--seconds", 1, "--write-rate", 2000, "--deadline-ms", 30_000, "--min-exact", 5]
             on_all("run", "--class", "B", "--check-threads", 2, *calls)
         finally:
