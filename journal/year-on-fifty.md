@@ -50,3 +50,8 @@ While one host was behind, the gateways refused 80-95% of all calls as overloade
 3. **The load** does not keep its rate. The busiest partition's hosts bound it, as they do calls.
 
 Our wrong guess was that `share` bounds the cluster. `hot-share` does, from a cold start and with blocks that overlap, and it fits on one machine. So no more machines are needed until it holds 2,000 calls/s there.
+
+## The second question
+
+On one machine `hot-share` now has 99% of 2,000 calls/s on time. That host follows nothing, has every row of its merchants, and has a page cache that no neighbour shares. So the same 50 hosts are asked again:
+do they hold the peak with their followers in 4 GiB, what do tops and the tail cost across them, and what do a kill, a pause and a deploy cost when each stand-in holds a year?
