@@ -97,8 +97,8 @@ EncodedPage BlockReader::encoded(const StoredStrips& stored, Run rows) const {
           frames_from(map->nulls, stored.nulls, stored.rows.begin, rows.begin), map->codes, dictionary};
 }
 
-Result<OwnedColumn> BlockReader::decode(const StoredStrips& stored, Run rows) {
-  return blamed(decode_page(encoded(stored, rows), block_.shape().type(stored.position)));
+Result<OwnedColumn> BlockReader::decode(const StoredStrips& stored, Run rows, OnlyRows only) {
+  return blamed(decode_page(encoded(stored, rows), block_.shape().type(stored.position), only));
 }
 
 Page BlockReader::keep(PartId id, OwnedColumn decoded) const {

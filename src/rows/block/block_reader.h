@@ -50,8 +50,8 @@ class BlockReader {
   // It belongs to a long scan, and from now on marks nothing in the cache as used.
   void pass_by() { use_ = Use::in_passing; }
   Result<> read_stored(std::uint32_t position, Run rows, StoredStrips& into);
-  // Some of those rows, which start with a frame.
-  Result<OwnedColumn> decode(const StoredStrips& stored, Run rows);
+  // Some of those rows, which start with a frame. `only` is as for decode_page().
+  Result<OwnedColumn> decode(const StoredStrips& stored, Run rows, OnlyRows only = std::nullopt);
   // Null unless it is in the cache.
   Page find(PartId id) const { return caching_ == Caching::on ? block_.find<OwnedColumn>(id, use_) : nullptr; }
   Page keep(PartId id, OwnedColumn decoded) const;

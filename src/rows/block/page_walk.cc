@@ -46,7 +46,7 @@ Run PageWalk::next() {
   return {run.begin - page_.begin, run.end - page_.begin};
 }
 
-Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead) {
+Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead, OnlyRows only) {
   if (position >= summary_->columns) return &null_column();
   auto* slot = std::ranges::find(slots_, position, [](const Slot& each) { return each.stored.position; });
   if (slot == slots_.end()) slot = &slots_.emplace_back(Slot{.stored = {.position = position}});
@@ -59,7 +59,7 @@ Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead) {
     const std::uint32_t from = std::max(rest_.begin, page_.begin - std::min(page_.begin, ahead ? kMostRowsAhead : 0));
     TH_TRY(reader_->read_stored(position, {from / page_rows * page_rows, page_.end}, stored));
   }
-  page = reader_->keep(id, TH_TRY(reader_->decode(stored, page_)));
+  page = reader_->keep(id, TH_TRY(reader_->decode(stored, page_, is_cut_ ? only : std::nullopt)));
   return &page->view();
 }
 

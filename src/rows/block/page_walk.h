@@ -13,14 +13,16 @@ class PageWalk {
   void close();
 
   bool is_open() const { return reader_.has_value(); }
+  bool cuts_pages() const { return is_cut_; }
   bool has_more() const { return rest_.size() > 0; }
   // Moves to the next page, and returns the window's rows in it, counted from the page's first.
   Run next();
   // In the block, of the current page.
   std::uint32_t first_row() const { return page_.begin; }
 
-  // Of the current page. With `ahead`, a read takes in the next pages as well.
-  Result<const ColumnView*> column(std::uint32_t position, bool ahead);
+  // Of the current page. With `ahead`, a read takes in the next pages as well. A page that is cut may lack
+  // all rows but `only`.
+  Result<const ColumnView*> column(std::uint32_t position, bool ahead, OnlyRows only = std::nullopt);
   // Keeps the columns of the current page alive.
   std::shared_ptr<const void> owner() const;
 

@@ -146,8 +146,15 @@ std::unexpected<Error> bad_column() {
 }
 
 // Replaces the page's codes, which are in `storage`.
-Packed values_of_codes(const EncodedPage& page, const Packed& codes, Buffer& storage) {
+Packed values_of_codes(const EncodedPage& page, const Packed& codes, Buffer& storage, OnlyRows only) {
   const Packed& distinct = page.dictionary->view().values;
+  if (only && distinct.width == sizeof(std::int64_t)) {
+    Buffer values(page.rows * sizeof(std::int64_t));
+    for (auto* const out = reinterpret_cast<std::int64_t*>(values.data()); const std::uint32_t row : *only)
+      out[row] = distinct.as<std::int64_t>()[codes[row]];
+    storage = std::move(values);
+    return {storage.data(), distinct.base, distinct.width};
+  }
   // It is seldom in the CPU's cache, and comes faster in order.
   if (page.rows > page.codes / 8) distinct.prefetch({0, page.codes});
   if (distinct.width != 1 || codes.width != 1 || page.codes > 256) return look_up(distinct, codes, page.rows, storage);
@@ -239,15 +246,15 @@ Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t code
   return OwnedColumn(std::move(column), shared);
 }
 
-Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type) {
+Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type, OnlyRows only) {
   Buffer values;
   Buffer nulls;
   const Range allowed = page.dictionary ? Range{0, page.codes - 1} : allowed_numbers(type);
-  const auto stored = unpack_narrow(page.values, page.rows, allowed, values);
+  const auto stored = unpack_narrow(page.values, page.rows, allowed, values, only);
   const auto flags = page.nulls.bytes.empty() ? Packed() : unpack_narrow(page.nulls, page.rows, {0, 1}, nulls);
   if (!stored || !flags) return bad_column();
   ColumnView view = page.dictionary ? page.dictionary->view() : ColumnView();
-  view.values = page.dictionary && !view.own_codes ? values_of_codes(page, *stored, values) : *stored;
+  view.values = page.dictionary && !view.own_codes ? values_of_codes(page, *stored, values, only) : *stored;
   view.nulls = *flags;
   return OwnedColumn(view, std::move(values), std::move(nulls), view.own_codes ? page.dictionary : nullptr);
 }

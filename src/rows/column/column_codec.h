@@ -53,7 +53,8 @@ Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnT
 // Row c of the result has the value of code c.
 Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
                                       SharedDictionary* shared);
-Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type);
+// Beside `only`, the rows have any values of the type.
+Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type, OnlyRows only = std::nullopt);
 // Only these ascending rows, counted from the page's first.
 Result<ColumnValues> decode_rows(const EncodedPage& page, ColumnType type, std::span<const std::uint32_t> rows);
 

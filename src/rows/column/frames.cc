@@ -174,7 +174,8 @@ bool skip_frames(abi::Reader& reader, std::uint32_t count, std::int64_t& base) {
   return walk(reader, count, base, [](const Frame&) {});
 }
 
-std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage) {
+std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage,
+                                    OnlyRows only) {
   abi::Reader reader(frames.bytes);
   FrameList list;
   if (!list.read(reader, count, frames.base)) return std::nullopt;
@@ -183,6 +184,19 @@ std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, R
   const Packed packed = make_room(reach & allowed, count, storage);
   if (std::ranges::any_of(list.frames(), [&](const Frame& frame) { return frame.bits > packed.width * 8U; }))
     return std::nullopt;
+  if (only) {
+    bool are_allowed = true;
+    with_type_of(packed.width, [&]<class T>(T) {
+      T* const out = reinterpret_cast<T*>(storage.data());
+      std::fill_n(out, count, 0);
+      for (const Frame* const all = list.frames().data(); const std::uint32_t row : *only) {
+        const std::int64_t value = all[row / kFrameRows][row % kFrameRows];
+        are_allowed &= (reach & allowed).contains(value);
+        out[row] = static_cast<T>(Range{packed.base, value}.spread());
+      }
+    });
+    return are_allowed ? std::optional(packed) : std::nullopt;
+  }
   unpack_frames(list.frames(), packed.base, packed.width, storage.data());
   const bool may_exceed = reach.max >= allowed.max && packed.width < 8;
   if (may_exceed && highest_offset(packed, count) > Range{packed.base, allowed.max}.spread()) return std::nullopt;

@@ -15,6 +15,8 @@ constexpr std::uint64_t kMostNewerRows = 65'536;
 constexpr std::uint32_t kMostRowsAlwaysWhole = 16'384;
 // After this many pages in a row had a selected row, the filter is unlikely to spare a page.
 constexpr std::uint32_t kFruitfulPagesToReadAhead = 2;
+// To decode one row by itself takes as long as this many by vectors.
+constexpr std::uint32_t kDecodedAloneOneIn = 10;
 
 bool is_among_newest(std::span<const Segment> newer) {
   if (newer.size() > kMostNewerSegments) return false;
@@ -128,7 +130,8 @@ Result<Piece> RowSelector::next(std::uint32_t most_rows) {
     const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
     if (selected == 0) continue;
     if (std::exchange(outputs_due_, false))
-      TH_TRY(load_from_page(0, outputs_, ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered()));
+      TH_TRY(load_from_page(0, outputs_, ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered(),
+                            few_rows_of_page(run, selected)));
     return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
   }
   return Piece();
@@ -229,9 +232,32 @@ Result<> RowSelector::enter_page() {
   return load_from_page(outputs_, positions_.size(), true);
 }
 
-Result<> RowSelector::load_from_page(std::size_t begin, std::size_t end, bool ahead) {
-  for (std::size_t at = begin; at < end; ++at) views_[at] = TH_TRY(pages_.column(positions_[at], ahead));
+Result<> RowSelector::load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only) {
+  for (std::size_t at = begin; at < end; ++at) views_[at] = TH_TRY(pages_.column(positions_[at], ahead, only));
   return {};
+}
+
+// Those that may be selected, if they are few. mask_ is of the page's first run that has any.
+OnlyRows RowSelector::few_rows_of_page(Run run, std::uint32_t selected) {
+  if (!pages_.cuts_pages() || unfiltered() || selected * kDecodedAloneOneIn > run.size()) return std::nullopt;
+  TH_PROBE("rows_few_decoded");
+  few_rows_.clear();
+  const auto list = [this](Run some, const Mask& mask) {
+    const std::size_t before = few_rows_.size();
+    const std::size_t after = before + count_mask(some.size(), mask.data());
+    few_rows_.resize(after + kVectorSlackBytes / sizeof few_rows_[0]);
+    list_set(some, mask.data(), &few_rows_[before]);
+    few_rows_.resize(after);
+  };
+  list(run, mask_);
+  Mask mask;
+  for (Run rest = runs_.empty() ? Run() : runs_.back(); rest.size() > 0; rest.begin = run.end) {
+    run = rest.first(kMaskRows);
+    fill_mask(run.size(), mask.data());
+    keep_passing(views_.data(), run, mask.data());
+    list(run, mask);
+  }
+  return few_rows_;
 }
 
 // False if there is nothing to apply, and mask_ is not set.

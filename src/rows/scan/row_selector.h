@@ -88,7 +88,8 @@ class RowSelector {
   void leave();
   Result<> enter_block(const Segment& segment);
   Result<> enter_page();
-  Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead);
+  Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only = std::nullopt);
+  OnlyRows few_rows_of_page(Run run, std::uint32_t selected);
   bool apply_filters(Run run);
 
   std::shared_ptr<const Shape> shape_;
@@ -120,6 +121,7 @@ class RowSelector {
   const RowSet* dead_ = nullptr;
   std::vector<Run> runs_;      // Still to read here, none empty.
   std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
+  std::vector<std::uint32_t> few_rows_;
   Mask mask_{};
 };
 
