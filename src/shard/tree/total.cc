@@ -194,9 +194,9 @@ Result<> Total::add(const Slice& slice) {
   return check_caps();
 }
 
-// Only the winners of a local top matter, and each partition may add as many. A forecast names up to 76 keys for 20.
+// 85 for the usual top of 20, whose forecast names up to 76 keys.
 std::uint32_t Total::leaders_of(std::size_t tally) const {
-  return form_.listed[tally] / (form_.abridges(tally, abi::Ranking::local) ? 6 : 3);
+  return form_.listed[tally] / 3;
 }
 
 Result<> Total::add(std::span<const Slice* const> slices) {
