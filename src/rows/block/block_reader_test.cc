@@ -275,6 +275,39 @@ TEST_F(PagedBlock, AScanOfAnOldBlockDecodesOnlyThePagesThatItNeeds) {
   EXPECT_EQ(old.block->cached(), nullptr);
 }
 
+TEST_F(PagedBlock, AnEdgeHasTheRowsThatItsFilterPassesHoweverFew) {
+  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    const auto rows = static_cast<std::uint32_t>(1 + random.below(3000) + (round % 4 != 0 ? 17'000 : 0));
+    std::vector<ColumnValues> columns = draw_columns(rows);
+    for (std::int64_t& value : columns[kSmall].numbers) value = static_cast<std::int64_t>(random.below(1000));
+    const Sample sample = store(std::move(columns));
+    const auto below = random.one_of<std::int64_t>({1, 30, 100, 500});
+    const std::array filter{BoundFilter{ColumnId(4), abi::Compare::lt, std::vector{below}}};
+    const std::array positions{kKey, kText, kSmall, kNumber};
+    RowSelector selector(shape, positions, filter);
+    selector.set_caching(Caching::off);
+    const Layout layout(shape, {{sample.block}});
+    const rows::Run edge = rows::Run{static_cast<std::uint32_t>(random.below(rows)), rows}.first(9000);
+    ASSERT_TRUE(selector.open(layout.segments[0], edge));
+
+    std::multiset<std::array<Value, 4>> expected;
+    for (std::uint32_t row = edge.begin; row < edge.end; ++row) {
+      if (sample.at(kSmall, row) < Value(below))
+        expected.insert({sample.at(kKey, row), sample.at(kText, row), sample.at(kSmall, row), sample.at(kNumber, row)});
+    }
+    for (Piece piece; (piece = selector.next(1 + random.below(kMaskRows)).value()).selected > 0;) {
+      for (std::uint32_t at = 0; at < piece.run.size(); ++at) {
+        if (piece.mask != nullptr && (piece.mask[at / 64] >> (at % 64) & 1) == 0) continue;
+        std::array<Value, 4> row;
+        for (std::size_t column = 0; column < row.size(); ++column)
+          row[column] = selector.columns()[column]->value_at(piece.run.begin + at, sample.type(positions[column]));
+        ASSERT_TRUE(expected.extract(row));
+      }
+    }
+    EXPECT_TRUE(expected.empty());
+  }
+}
+
 TEST_F(PagedBlock, LongScansSideBySideShareOneDecodingAndPushOutNothingInUse) {
   constexpr std::uint32_t kRows = 20'000;
   const Sample edge = store(plain_columns(kRows));

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "rows/block/block_cache.h"
 #include "rows/column/kernels.h"
 #include "rows/column/search.h"
 
@@ -95,6 +96,9 @@ Result<> RowSelector::open(const Segment& segment, Run rows) {
   open(std::span<const Stretch>());
   leave();
   dead_ = segment.dead.get();
+  // The small blocks of a large table are few, and most of them hold corrections, which most windows overlap.
+  if (caching_ == Caching::off && segment.rows <= kMostRowsAlwaysWhole && segment.block->cache().roomy())
+    return enter_whole_columns(segment, rows, whole_window_);
   return pages_.open(*segment.block, rows, whole_window_, caching_);
 }
 
@@ -211,12 +215,17 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)) ||
       is_mostly_outside(segment, window_))
     return pages_.open(*segment.block, {0, segment.rows}, window_, caching_);
+  return enter_whole_columns(segment, {0, segment.rows}, window_);
+}
+
+Result<> RowSelector::enter_whole_columns(const Segment& segment, Run rows, Range window) {
   pinned_ = segment.block->pin();
   pinned_->mark_scanned();
 
   Run run{0, segment.rows};
-  if (shape_->order && !window_.contains(segment.order))
-    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, segment.order, window_);
+  if (shape_->order && !window.contains(segment.order))
+    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, segment.order, window);
+  run = run & rows;
   if (run.size() == 0) return {};
   for (std::size_t at = 0; at < positions_.size(); ++at)
     views_[at] = TH_TRY(pinned_->column(positions_[at], RowOrder::stored));

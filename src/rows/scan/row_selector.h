@@ -87,6 +87,7 @@ class RowSelector {
   void enter_memory();
   void leave();
   Result<> enter_block(const Segment& segment);
+  Result<> enter_whole_columns(const Segment& segment, Run rows, Range window);
   Result<> enter_page();
   Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only = std::nullopt);
   OnlyRows few_rows_of_page(Run run, std::uint32_t selected);

@@ -93,6 +93,22 @@ class Merit {
 
 }  // namespace
 
+// Under a threshold, most slices have the same minimum.
+void Total::Tally::count_holders(const abi::TallyView& added) {
+  holders.resize(added.columns.size());
+  for (std::size_t at = 0; at < holders.size(); ++at) {
+    if (added.columns[at].header.sparse) continue;
+    const abi::Wide best = flat.cells(at)[0];
+    if (holders[at].value != best) holders[at] = {best};
+    holders[at].rows += added.columns[at].values.wide(0) == best ? 1 : 0;
+  }
+}
+
+bool Total::Tally::keeps_a_holder(std::size_t column, std::span<const std::int64_t> removed) {
+  return column < holders.size() && holders[column].rows > 0 && holders[column].value == flat.cells(column)[0] &&
+         (holders[column].rows -= std::ranges::count(removed, holders[column].value.low)) > 0;
+}
+
 Total::Total(const Form& form, const abi::Budget& budget) : form_(form), budget_(budget) {
   tallies_.reserve(form.tallies.size());
   for (const abi::TallyLayout& layout : form.tallies) tallies_.push_back({FlatTally(layout)});
@@ -160,7 +176,8 @@ Result<> Total::add(const Emitted& emitted) {
     const std::size_t measures = layout.columns.size() - (layout.scalar ? 0 : 1);
     for (std::size_t measure = 0; measure < measures; ++measure, ++values) {
       if (removes_ && layout.columns[measure].merge != abi::Merge::sum) {
-        is_spoilt_ |= tallies_[at].flat.holds_any(measure, values->values, values->entries, values->indexes);
+        is_spoilt_ |= tallies_[at].flat.holds_any(measure, values->values, values->entries, values->indexes) &&
+                      !tallies_[at].keeps_a_holder(measure, values->values);
       } else {
         tallies_[at].flat.add(measure, values->values, values->entries, values->indexes);
       }
@@ -181,6 +198,7 @@ Result<> Total::add(const Slice& slice) {
     Tally& tally = tallies_[at];
     const std::span<const std::uint32_t> keys = tally.flat.locate(views[at]);
     tally.flat.add_located(views[at]);
+    if (form_.tallies[at].scalar) tally.count_holders(views[at]);
     const std::int64_t floor = slice.floor(at);
     if (floor == 0) continue;
     if (__builtin_add_overflow(tally.floor, floor, &tally.floor)) return out_of_range();
@@ -195,9 +213,7 @@ Result<> Total::add(const Slice& slice) {
 }
 
 // 85 for the usual top of 20, whose forecast names up to 76 keys.
-std::uint32_t Total::leaders_of(std::size_t tally) const {
-  return form_.listed[tally] / 3;
-}
+std::uint32_t Total::leaders_of(std::size_t tally) const { return form_.listed[tally] / 3; }
 
 Result<> Total::add(std::span<const Slice* const> slices) {
   // They lie anywhere in memory, so each is fetched while the one before it is read.

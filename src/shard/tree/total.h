@@ -58,12 +58,22 @@ class Total final : public EmitSink {
  private:
   static constexpr std::uint32_t kUnknown = UINT32_MAX;
 
+  struct Holders {
+    abi::Wide value;
+    std::int64_t rows = 0;
+  };
+
   struct Tally {
+    void count_holders(const abi::TallyView& added);
+    bool keeps_a_holder(std::size_t column, std::span<const std::int64_t> removed);
     std::int64_t doubt(std::size_t key) const { return floor - (key < listed_by.size() ? listed_by[key] : 0); }
 
     FlatTally flat;
     std::int64_t floor = 0;
     std::vector<std::int64_t> listed_by;  // By key: the part of the floor that is no doubt of it. It may end early.
+
+    // Of a scalar minimum or maximum, by column: at least this many rows have the best value of any slice.
+    absl::InlinedVector<Holders, 1> holders;
 
     std::unique_ptr<Spill> spill;
 

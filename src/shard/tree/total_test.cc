@@ -161,6 +161,30 @@ TEST(Total, AKeyGoesWithItsLastRowAndAMaximumCannotBeSubtracted) {
   EXPECT_FALSE(remove(highest, {{1, 7}}));
 }
 
+TEST(Total, AMinimumStaysWhileSomeSliceStillHasIt) {
+  const std::array<abi::TallyLayout, 1> least{{{.scalar = true, .columns = {{abi::Merge::min}}}}};
+  const Form form(least, {0});
+  const auto add = [](Total& total, const std::vector<std::int64_t>& values) {
+    const std::array<std::span<const std::int64_t>, 1> no_keys{};
+    ASSERT_TRUE(total.add(Emitted{no_keys, std::array{EmittedValues{values}}, {{}, 0}}));
+  };
+  const auto survives = [&](const std::vector<std::int64_t>& added, const std::vector<std::int64_t>& removed) {
+    Total total(form, kBudget);
+    for (const std::int64_t lowest : {7, 7, 5, 6, 5, 5}) {
+      Total part(form, kBudget);
+      add(part, {9, lowest});
+      EXPECT_TRUE(total.add(part.unabridged()));
+    }
+    add(total, added);
+    total.begin_removing();
+    for (const std::int64_t value : removed) add(total, {value});
+    return total.end_removing().value();
+  };
+  EXPECT_TRUE(survives({}, {5, 9, 5}));
+  EXPECT_FALSE(survives({}, {5, 5, 9, 5}));
+  EXPECT_FALSE(survives({4}, {4}));
+}
+
 TEST(Total, AnEntryThatIsMadeAgainCountsOnce) {
   const Form form = form_of(abi::Ranking::none, 0);
   Total total(form, kBudget);
