@@ -7,6 +7,8 @@ namespace th::slices {
 namespace {
 
 constexpr int kGentleRestsForATurn = 3;
+// While calls wait for slices, those of followed partitions can wait too.
+constexpr int kRestsWhileCallsWait = 30;
 // Newcomers ride along from where the others are, and later catch up together. Each that caught up at once would cost a
 // third of a pass. They get some turns all the same, as the newest blocks are all that most windows need.
 constexpr std::uint64_t kNewestFirstOneIn = 6;
@@ -15,7 +17,8 @@ constexpr std::uint64_t kNewestFirstOneIn = 6;
 constexpr std::ptrdiff_t kRidersForAQueue = 4;
 constexpr std::ptrdiff_t kMostWeight = 6;
 // A tree has fewer than two slices for each block, and a block may be made again for its leaves. A chore that has made
-// more than this is losing them to eviction.
+// more than this without getting any further is losing them to eviction. While it does get further, corrections may
+// have it make the same ones any number of times.
 constexpr std::size_t kMostSlicesForABlock = 3;
 
 bool repeats(const std::shared_ptr<const Errand>& errand) { return errand->family->repeats(); }
@@ -105,7 +108,10 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
   Crew& crew = crews_.at(name);
   for (std::size_t at = 0; at < errands.size(); ++at) {
     Chore& chore = crew.chores[at];
+    const bool got_further = progress[at].reached < chore.furthest || progress[at].looked_at > chore.progress.looked_at;
+    chore.furthest = std::min(chore.furthest, progress[at].reached);
     chore.progress = progress[at];
+    if (got_further) chore.progress.made_slices = 0;
     if (chore.errand->window.min < errands[at]->window.min && progress[at].state == Progress::State::done) {
       chore.progress.state = Progress::State::going;
     }
@@ -120,7 +126,8 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
     note_pressing(crew, false);
     crews_.erase(name);
   } else if (std::get<Pace>(name) == Pace::gentle) {
-    shelf_->env.loop.start_timer(kGentleRestsForATurn * worked, [this, name] { start_turn(name); });
+    const int rests = shelf_->urgent_crews > 0 ? kRestsWhileCallsWait : kGentleRestsForATurn;
+    shelf_->env.loop.start_timer(rests * worked, [this, name] { start_turn(name); });
   } else {
     start_turn(name);
   }

@@ -41,6 +41,7 @@ class Builder {
     std::shared_ptr<const Errand> errand;  // Its window contains those of all its waiters.
     Progress progress;
     std::vector<std::pair<std::int64_t, std::shared_ptr<Waiter>>> waiters;  // With the starts of their windows.
+    std::int64_t furthest = INT64_MAX;                                      // That it has reached.
   };
 
   struct Crew {

@@ -505,6 +505,33 @@ TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
   EXPECT_EQ(build(), 0);
 }
 
+TEST(Slices, CorrectionsDuringTheirMakingDoNotSendAFamilyToScans) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < 4 * kSpan; ++i) host.insert(0);
+  Families families{Sizes(host.world().limits())};
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  const auto shape = host.versions()[0]->find(kTable)->layout->shape;
+  const auto [family, window] = families.question_of(*program(), job, *shape, {}, 1min).value();
+  family->count_orders(Family::kOrdersToRepeat);
+  int turns = 0;
+  std::function<void()> correct_and_ask;
+  slices::Builder builder(std::make_shared<Shelf>(host.env()), host.scheduler(), [&](auto&&...) { correct_and_ask(); });
+  correct_and_ask = [&] {
+    // The turns take a block each, from the newest.
+    const std::int64_t made_rows = std::min<std::int64_t>(++turns * 8 * kPartitions, host.clock());
+    for (std::uint32_t i = 0; i < 2 * kPartitions; ++i) host.erase(host.clock() - 1 - host.below(made_rows));
+    const auto version = host.versions()[0];
+    builder.build({{{family, program(), job, window}, {PartitionId(0), version, version->find(kTable)}}},
+                  Builder::Pace::urgent, Instant::max(), [] {});
+  };
+  correct_and_ask();
+  host.world().run_for(1min);
+  EXPECT_GT(turns, 20);
+  EXPECT_FALSE(family->rests(Instant() + 1us));
+}
+
 TEST(Slices, StayWithinTheirBudget) {
   constexpr std::uint64_t kBudgetBytes = 512_KiB;
   Host host(1);
