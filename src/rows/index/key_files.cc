@@ -36,7 +36,8 @@ std::shared_ptr<const KeyCover> KeyFiles::cover_of(const Layout& layout) {
   lock.unlock();
   auto cover = std::make_shared<const KeyCover>(layout, *files);
   lock.lock();
-  if (files == files_ && layout.blocks_hash == layout_->blocks_hash) cover_ = cover;
+  // Also that of an earlier layout, or each order of a backlog would make its own, and so lengthen the backlog.
+  if (files == files_) cover_ = cover;
   return cover;
 }
 

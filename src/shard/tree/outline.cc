@@ -1,5 +1,7 @@
 #include "shard/tree/outline.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/hash.h"
 
@@ -17,6 +19,8 @@ constexpr std::uint64_t kTimesAsWide = 8;
 constexpr std::size_t kNeighbours = 4;
 // Only a block that is far larger than slice_rows would have more.
 constexpr std::uint32_t kMostLeaves = 32;
+// Each correction makes a new layout, while the builder and the orders in the queue still have earlier ones.
+constexpr std::size_t kMostOutlines = 8;
 
 std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
   return rows::mix_key(rows::mix_key(hash, 1), static_cast<std::int64_t>(more));
@@ -131,17 +135,24 @@ std::shared_ptr<const Outline> Outlines::of(PartitionId partition, const std::sh
                                             const Sizes& sizes) {
   const std::pair name(layout->shape->table, partition);
   std::unique_lock lock(mutex_);
-  std::shared_ptr<const Outline> earlier = latest_[name];
-  if (earlier && earlier->is_of(layout)) return earlier;
+  std::shared_ptr<const Outline> earlier;
+  for (const auto& each : latest_[name] | std::views::reverse) {
+    if (each->is_of(layout)) return each;
+    if (!earlier) earlier = each;
+  }
   lock.unlock();
   auto outline = std::make_shared<const Outline>(layout, sizes, earlier.get());
   lock.lock();
-  return latest_[name] = std::move(outline);
+  auto& kept = latest_[name];
+  std::erase_if(kept, std::mem_fn(&Outline::is_past));
+  if (kept.size() == kMostOutlines) kept.erase(kept.begin());
+  return kept.emplace_back(std::move(outline));
 }
 
 void Outlines::drop_past() {
   const std::lock_guard lock(mutex_);
-  std::erase_if(latest_, [](const auto& each) { return !each.second || each.second->is_past(); });
+  for (auto& [name, kept] : latest_) std::erase_if(kept, std::mem_fn(&Outline::is_past));
+  std::erase_if(latest_, [](const auto& each) { return each.second.empty(); });
 }
 
 Steps::Steps(rows::Run run, std::uint32_t step_rows, std::uint32_t all_rows) : before(run) {

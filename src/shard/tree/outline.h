@@ -74,7 +74,7 @@ class Outline {
   std::vector<std::uint32_t> roots_;
 };
 
-// The latest outline of each table in each partition. Safe from any thread.
+// The latest few outlines of each table in each partition. Safe from any thread.
 class Outlines {
  public:
   std::shared_ptr<const Outline> of(PartitionId partition, const std::shared_ptr<const rows::Layout>& layout,
@@ -83,7 +83,7 @@ class Outlines {
 
  private:
   std::mutex mutex_;
-  std::map<std::pair<TableId, PartitionId>, std::shared_ptr<const Outline>> latest_;
+  std::map<std::pair<TableId, PartitionId>, std::vector<std::shared_ptr<const Outline>>> latest_;
 };
 
 // A run of rows as whole steps, and what is left before and after them. The last step of all may be short.

@@ -68,6 +68,17 @@ TEST(Outline, GroupsBlocksThatCameInAnyOrderOfTime) {
   EXPECT_LT(cover.inside.size() + cover.cut.size(), segments.size() / 5);
 }
 
+TEST(Outline, IsMadeOnceThoughOrdersOfTwoLayoutsTakeTurns) {
+  Host host(1);
+  const auto first = host.versions()[0]->find(kTable)->layout;
+  const auto second = std::make_shared<const rows::Layout>(first->shape, first->segments);
+  const Sizes sizes(host.world().limits());
+  Outlines outlines;
+  const auto outline = outlines.of(PartitionId(0), first, sizes);
+  EXPECT_NE(outlines.of(PartitionId(0), second, sizes), outline);
+  EXPECT_EQ(outlines.of(PartitionId(0), first, sizes), outline);
+}
+
 TEST(Outline, AVeryLargePartitionHasNoLeaves) {
   Host host(1);
   Limits& limits = host.world().limits();
