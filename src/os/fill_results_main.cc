@@ -1,6 +1,9 @@
-// Adds made-up results and keys to the store of a node that has stopped, for bench/result_store.py.
+// Adds made-up results and keys to the store of a node that has stopped, for bench/result_stores.py.
 //
-//   fill_results FOLDER RESULTS KEYS
+//   fill_results FOLDER RESULTS KEYS [CALLS]
+//
+// With CALLS, it then does the store's part of so many calls and prints their cost. No node can use the folder after
+// that.
 
 #include <absl/strings/numbers.h>
 
@@ -32,16 +35,30 @@ class Filler {
 
   // Bodies like those of the benchmark's summaries and tops.
   void add_results(GroupId group, std::uint64_t count) {
-    for (std::uint64_t call = calls_ - count * kResultGroups; call < calls_; call += kResultGroups) {
-      StoredResult result{.id = {group, Term(), kFirstSerial + call},
-                          .published = epoch_of(call),
-                          .key = CallKey{digest(random_()), digest(random_())}};
-      result.response.content_type = "application/json";
-      for (int line = 0; line < 7; ++line)
-        result.response.body +=
-            fmt::format(R"({{"kind":{},"count":{},"total":{}}},)", line, random_() >> 50, random_() >> 36);
-      put(results::Keys(group).result(order_of(result.id)), encode(result));
-    }
+    for (std::uint64_t call = calls_ - count * kResultGroups; call < calls_; call += kResultGroups)
+      add_result(group, call);
+  }
+
+  void make_call() {
+    const GroupId group = result_group(random_() % kResultGroups);
+    const std::uint64_t call = calls_++;
+    const Bytes key = results::Keys(group).key_record(digest(random_()));
+    TH_CHECK(store_.get(key).has_value());
+    put(key, encode(results::KeyRecord{{Term(), kFirstSerial + call}, epoch_of(call)}));
+    put(results::Keys(group).progress(), encode(results::Progress{LogIndex(call)}));
+    add_result(group, call);
+    TH_CHECK(store_.write(std::exchange(batch_, {})).has_value());
+  }
+
+  void add_result(GroupId group, std::uint64_t call) {
+    StoredResult result{.id = {group, Term(), kFirstSerial + call},
+                        .published = epoch_of(call),
+                        .key = CallKey{digest(random_()), digest(random_())}};
+    result.response.content_type = "application/json";
+    for (int line = 0; line < 7; ++line)
+      result.response.body +=
+          fmt::format(R"({{"kind":{},"count":{},"total":{}}},)", line, random_() >> 50, random_() >> 36);
+    put(results::Keys(group).result(order_of(result.id)), encode(result));
   }
 
   void flush() { TH_CHECK(store_.write(std::exchange(batch_, {})) && store_.flush()); }
@@ -63,7 +80,7 @@ class Filler {
 
   const Limits limits_;
   RocksStore store_;
-  const std::uint64_t calls_;
+  std::uint64_t calls_;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<KeyValueStore::Change> batch_;
 };
@@ -75,8 +92,29 @@ void await_compactions() {
   }
 }
 
+double cpu_us(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
+}
+
+// Compactions that fall behind do less work in all, so they are awaited about as often as one is due.
+void time_calls(Filler& filler, std::uint64_t calls) {
+  constexpr std::uint64_t kCallsInRound = 250'000;
+  const double own_before_us = cpu_us(CLOCK_THREAD_CPUTIME_ID);
+  const double all_before_us = cpu_us(CLOCK_PROCESS_CPUTIME_ID);
+  for (std::uint64_t made = 1; made <= calls; ++made) {
+    filler.make_call();
+    if (made % kCallsInRound != 0) continue;
+    await_compactions();
+    const double own_us = (cpu_us(CLOCK_THREAD_CPUTIME_ID) - own_before_us) / static_cast<double>(made);
+    const double all_us = (cpu_us(CLOCK_PROCESS_CPUTIME_ID) - all_before_us) / static_cast<double>(made);
+    fmt::print(stderr, "{} calls: {:.1f} us each, and {:.1f} us in the background\n", made, own_us, all_us - own_us);
+  }
+}
+
 // In layers that each span all keys and have a tenth of the last, as the levels of a store that has grown by itself do.
-void fill(const char* folder, std::uint64_t results, std::uint64_t keys) {
+void fill(const char* folder, std::uint64_t results, std::uint64_t keys, std::uint64_t calls) {
   Filler filler(folder, keys);
   for (std::uint64_t layer = keys / kResultGroups * 9 / 10; layer > 0; layer /= 10, results = 0) {
     for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
@@ -86,6 +124,7 @@ void fill(const char* folder, std::uint64_t results, std::uint64_t keys) {
     filler.flush();
   }
   await_compactions();
+  time_calls(filler, calls);
 }
 
 }  // namespace
@@ -94,9 +133,11 @@ void fill(const char* folder, std::uint64_t results, std::uint64_t keys) {
 int main(int argc, char** argv) {
   std::uint64_t results = 0;
   std::uint64_t keys = 0;
-  if (argc != 4 || !absl::SimpleAtoi(argv[2], &results) || !absl::SimpleAtoi(argv[3], &keys) || results > keys) {
-    fmt::print(stderr, "usage: fill_results FOLDER RESULTS KEYS\n");
+  std::uint64_t calls = 0;
+  if (argc < 4 || argc > 5 || (argc == 5 && !absl::SimpleAtoi(argv[4], &calls)) ||
+      !absl::SimpleAtoi(argv[2], &results) || !absl::SimpleAtoi(argv[3], &keys) || results > keys) {
+    fmt::print(stderr, "usage: fill_results FOLDER RESULTS KEYS [CALLS]\n");
     return 2;
   }
-  th::fill(argv[1], results, keys);
+  th::fill(argv[1], results, keys, calls);
 }

@@ -108,6 +108,11 @@ class Keys {
   Bytes erasures_begin() const { return prefix_ + 'x'; }
   Bytes erasures_end() const { return prefix_ + 'y'; }
 
+  // Whether two keys are of one group, and both or neither lie among its results, which are written in their order.
+  static bool are_written_alike(std::string_view one, std::string_view other) {
+    return one.size() > 1 && other.size() > 1 && one[0] == other[0] && (one[1] == 'r') == (other[1] == 'r');
+  }
+
   bool is_key_record(std::string_view key) const { return key.starts_with(key_records_begin()); }
   bool is_long_key_record(std::string_view key) const { return key.starts_with(long_key_records_begin()); }
   bool is_note(std::string_view key) const { return key.starts_with(prefix_ + 'c'); }

@@ -8,6 +8,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/snapshot.h>
+#include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
 #include <unistd.h>
 
@@ -19,6 +20,7 @@
 #include "base/log.h"
 #include "os/disk/posix_files.h"
 #include "os/disk/rocks_faults.h"
+#include "results/records.h"
 
 #if __has_feature(thread_sanitizer)
 // Debian's RocksDB is not instrumented, so ThreadSanitizer sees its memory accesses but not its atomics.
@@ -57,6 +59,35 @@ class InsertHints final : public rocksdb::SliceTransform {
   const char* Name() const override { return "InsertHints"; }
   bool InDomain(const rocksdb::Slice& key) const override { return covers(key); }
   rocksdb::Slice Transform(const rocksdb::Slice& key) const override { return {key.data(), 2}; }
+};
+
+// Ends a compaction's files where a group's results begin and end. A file of nothing but new results overlaps no older
+// one, so it sinks through the levels without being written again. Beside keys, it was rewritten ten times in each.
+class ResultsApart final : public rocksdb::SstPartitionerFactory {
+ public:
+  const char* Name() const override { return "ResultsApart"; }
+  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
+      const rocksdb::SstPartitioner::Context& /*context*/) const override {
+    return std::make_unique<Cuts>();
+  }
+
+ private:
+  class Cuts final : public rocksdb::SstPartitioner {
+   public:
+    const char* Name() const override { return "Cuts"; }
+    bool CanDoTrivialMove(const rocksdb::Slice& /*first*/, const rocksdb::Slice& /*last*/) override { return true; }
+    rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& at) override {
+      if (results::Keys::are_written_alike(at.prev_user_key->ToStringView(), at.current_user_key->ToStringView()))
+        return rocksdb::kNotRequired;
+      is_large_ = is_large_ || at.current_output_file_size >= kLeastBytes;
+      return is_large_ ? rocksdb::kRequired : rocksdb::kNotRequired;
+    }
+
+   private:
+    static constexpr std::uint64_t kLeastBytes = 256_KiB;  // Less is rewritten sooner than 48 files are synced.
+
+    bool is_large_ = false;
+  };
 };
 
 rocksdb::Status add_erasure(rocksdb::WriteBatch& batch, rocksdb::Slice from, rocksdb::Slice to) {
@@ -109,6 +140,8 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
+  options.sst_partitioner_factory = std::make_shared<ResultsApart>();
+  options.max_bytes_for_level_base = 64_MiB;  // Each compaction of level 0 rewrites all of the next.
   // A stalled write stalls every call of the group, and checkpoints make many small files. Leave room for both.
   options.write_buffer_size = write_buffer_bytes(limits);
   // So that a file can be rewritten in the half of the reserve that results leave.
