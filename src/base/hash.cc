@@ -1,8 +1,11 @@
 #include "base/hash.h"
 
+// The newer interface allocates for each digest, and a call takes four short ones on the loop.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
@@ -12,10 +15,10 @@
 namespace th {
 
 Digest sha256(std::string_view bytes) {
-  // Fetched once: OpenSSL 3 would otherwise look the algorithm up, under a lock, for every digest.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  SHA256_CTX state;
   Digest digest;
-  TH_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, algorithm, nullptr) == 1);
+  TH_CHECK(SHA256_Init(&state) == 1 && SHA256_Update(&state, bytes.data(), bytes.size()) == 1 &&
+           SHA256_Final(digest.data(), &state) == 1);
   return digest;
 }
 

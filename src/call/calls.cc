@@ -93,7 +93,7 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
   early ? hold(key, std::move(arrival)) : admit(key, std::move(arrival));
 }
 
-void Calls::admit(Admission::Key key, Arrival arrival) {
+void Calls::admit(Admission::Key key, Arrival&& arrival) {
   const Instant now = env_.loop.now();
   const Number number = ++last_number_;
   const Admission::Verdict verdict = admission_.arrive(key, number, arrival.deadline - now);
@@ -242,10 +242,11 @@ void Calls::watch_soon() {
   if (!watch_timer_.pending()) watch_timer_.start(kWatchInterval, [this] { watch(); });
 }
 
-Calls::Pending& Calls::enter(Number number, Pending pending) {
+Calls::Pending& Calls::enter(Number number, Pending&& pending) {
   pending.timer = env_.loop.start_timer(pending.deadline - env_.loop.now(), [this, number] { give_up(number); });
   watch_soon();
-  return pending_.emplace_hint(pending_.end(), number, std::move(pending))->second;
+  pending.latest_try.number = number;
+  return pending_.try_emplace(number, std::move(pending)).first->second;
 }
 
 // No leader has term zero, so this id names no other call and never gets a result.
@@ -273,16 +274,22 @@ void Calls::release(Number number, Pending& pending) {
 
 void Calls::forward(Number number, Pending& pending) {
   bus_.abandon(pending.ticket);
-  pending.asked = router_.way(pending.message.group);
-  pending.asked_at = env_.loop.now();
+  set_asked(pending, router_.way(pending.message.group));
+  pending.latest_try.at = env_.loop.now();
   ++pending.tries;
-  const Duration time_left = std::max(pending.deadline - pending.asked_at, Duration{});
+  const Duration time_left = std::max(pending.deadline - pending.latest_try.at, Duration{});
   pending.message.time_left_us = (time_left - std::min(kReturnTrip, time_left / 8)).count();
   pending.own_ask = 0;
   if (pending.asked == Way{env_.self}) return ask_own_coordinator(number, pending);
   pending.ticket =
       detour::ask(bus_, pending.asked, pending.message, time_left + 1s,
                   [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
+}
+
+void Calls::set_asked(Pending& pending, Way way) {
+  pending.asked = way;
+  pending.latest_try.unlink();
+  tries_[{pending.message.group, way}].push_back(pending.latest_try);
 }
 
 // The way through the bus took a sixth of a gateway's loop.
@@ -296,7 +303,7 @@ void Calls::ask_own_coordinator(Number number, Pending& pending) {
   });
 }
 
-void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
+void Calls::on_reply(Number number, Result<ToCoordinator::Reply>&& reply) {
   Pending& pending = pending_.at(number);
   if (reply) router_.note_answer(pending.asked);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
@@ -311,7 +318,8 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply> reply) {
   }
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
-  const bool new_guess = router_.way(group) != std::exchange(pending.asked, {});
+  const bool new_guess = router_.way(group) != pending.asked;
+  set_asked(pending, {});
   if (!new_guess) return router_.doubt(group);
   if (pending.tries == 1) forward(number, pending);
 }
@@ -349,25 +357,36 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
   finish(number, std::move(pending.assembly->outcome));
 }
 
-// Tries again for calls that were turned away, and for those whose coordinator is silent and has a successor or a
-// detour.
 void Calls::watch() {
-  const Instant now = env_.loop.now();
   admission_.review();
   review_holds();
   announce_refusals();
-  for (auto next = pending_.begin(); next != pending_.end();) {
-    auto& [number, pending] = *next++;
-    if (pending.state == State::waiting) continue;
-    if (pending.asked.to && now - pending.asked_at < env_.limits.doubt_host_after) continue;
-    if (pending.asked == router_.way(pending.message.group)) {
-      router_.doubt(pending.message.group);
-    } else {
-      TH_PROBE("call_forwarded_again");
-      forward(number, pending);
+  review_tries();
+  if (!idle()) watch_soon();
+}
+
+// Tries again for calls that were turned away, and for those whose coordinator is silent and has a successor or a
+// detour. It must not visit every call, or a backlog would slow the loop that is to work it off.
+void Calls::review_tries() {
+  const Instant silent_since = env_.loop.now() - env_.limits.doubt_host_after;
+  std::erase_if(tries_, [](const auto& entry) { return entry.second.empty(); });
+  std::vector<Number> again;
+  for (const auto& [target, tries] : tries_) {
+    const auto [group, way] = target;
+    for (const Try& one : tries) {
+      if (way.to && one.at > silent_since) break;
+      if (way == router_.way(group)) {
+        router_.doubt(group);
+        break;
+      }
+      again.push_back(one.number);
     }
   }
-  if (!idle()) watch_soon();
+  std::ranges::sort(again);
+  for (const Number number : again) {
+    TH_PROBE("call_forwarded_again");
+    forward(number, pending_.at(number));
+  }
 }
 
 void Calls::give_up(Number number) {
@@ -385,7 +404,7 @@ void Calls::give_up(Number number) {
   finish(number, unstarted(group, std::move(error), pending.route));
 }
 
-void Calls::finish(Number number, CallOutcome outcome) {
+void Calls::finish(Number number, CallOutcome&& outcome) {
   const Pending& pending = pending_.at(number);
   if (pending.flow) {
     admission_.leave(*pending.flow, number, ending_of(outcome));
@@ -396,7 +415,7 @@ void Calls::finish(Number number, CallOutcome outcome) {
   answer(number, std::move(outcome));
 }
 
-void Calls::answer(Number number, CallOutcome outcome) {
+void Calls::answer(Number number, CallOutcome&& outcome) {
   auto entry = pending_.extract(number);
   env_.loop.cancel_timer(entry.mapped().timer);
   bus_.abandon(entry.mapped().ticket);

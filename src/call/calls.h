@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -42,6 +45,12 @@ class Calls {
     CallOutcome outcome;
     MemoryAccount::Lease lease;
   };
+  // A call's place among those that were last sent the same way, in the order of their tries.
+  struct Try : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Number number = 0;
+    Instant at;
+  };
+  using Tries = boost::intrusive::list<Try, boost::intrusive::constant_time_size<false>>;
   struct Pending {
     ToCoordinator message;
     Instant deadline;
@@ -52,7 +61,7 @@ class Calls {
     PrincipalId reader;  // Of a result.
     Loop::TimerId timer = 0;
     Way asked;  // To no one between tries.
-    Instant asked_at;
+    Try latest_try;
     Bus::Ticket ticket = 0;
     std::uint64_t own_ask = 0;  // Like the ticket, if it asks this node.
     unsigned tries = 0;
@@ -75,7 +84,7 @@ class Calls {
     Loop::TimerId timer = 0;  // While it is held.
   };
 
-  void admit(Admission::Key key, Arrival arrival);
+  void admit(Admission::Key key, Arrival&& arrival);
   void hold(Admission::Key key, Arrival arrival);
   void end_hold(Admission::Key key, Number number);
   void review_holds();
@@ -83,7 +92,7 @@ class Calls {
   GroupId group_for(const StartCall& call);
   void move_reads(GroupId group);
   void watch_soon();
-  Pending& enter(Number number, Pending pending);
+  Pending& enter(Number number, Pending&& pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);
   bool can_hold() const;
   std::vector<NodeId> other_doors() const;
@@ -91,15 +100,17 @@ class Calls {
   void on_verdict(Number number, Admission::Verdict verdict);
   void release(Number number, Pending& pending);
   void forward(Number number, Pending& pending);
+  void set_asked(Pending& pending, Way way);
   void ask_own_coordinator(Number number, Pending& pending);
-  void on_reply(Number number, Result<ToCoordinator::Reply> reply);
+  void on_reply(Number number, Result<ToCoordinator::Reply>&& reply);
   void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
   void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
   void ask_for_piece(Number number, Pending& pending, std::uint32_t piece);
   void watch();
+  void review_tries();
   void give_up(Number number);
-  void finish(Number number, CallOutcome outcome);
-  void answer(Number number, CallOutcome outcome);
+  void finish(Number number, CallOutcome&& outcome);
+  void answer(Number number, CallOutcome&& outcome);
 
   Env& env_;
   Bus& bus_;
@@ -111,7 +122,8 @@ class Calls {
   Admission admission_;
   BodyRoom bodies_;
   Number last_number_ = 0;
-  std::map<Number, Pending> pending_;
+  absl::node_hash_map<Number, Pending> pending_;
+  std::map<std::pair<GroupId, Way>, Tries> tries_;
   std::map<GroupId, Reads> reads_;
   EarlyRetries early_retries_;
   Refusing unannounced_;

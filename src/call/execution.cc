@@ -158,7 +158,10 @@ Allowance Execution::allowance() const {
 Result<Execution::Next> Execution::bind(Result<abi::Decision> decided) const {
   abi::Decision decision = TH_TRY(std::move(decided));
   if (auto* response = std::get_if<abi::Response>(&decision)) return std::move(*response);
-  return TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits));
+  const bool is_ranked = !std::get<abi::Plan>(decision).ranks.empty();
+  BoundPlan plan = TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits));
+  if (is_ranked) find_topics(scope_, plan);
+  return plan;
 }
 
 void Execution::follow(Result<Next> next) {

@@ -16,6 +16,7 @@ std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
 
 // The narrowest comes first.
 std::array<std::uint64_t, 3> topics_of(std::uint64_t stage, const BoundPlan& plan) {
+  if (plan.topics) return *plan.topics;
   Job job = decode<Job>(plan.job).value();
   for (ScanSpec& input : job.inputs) {
     for (BoundFilter& filter : input.filters) {
@@ -60,6 +61,8 @@ void Forecasts::remember(const CallScope& scope, const BoundPlan& plan, const By
     entry->second = Bytes(forecast);
   }
 }
+
+void find_topics(const CallScope& scope, BoundPlan& plan) { plan.topics = topics_of(stage_topic(scope, plan), plan); }
 
 void set_forecast(BoundPlan& plan, Bytes forecast) {
   if (forecast == plan.forecast) return;

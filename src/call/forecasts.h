@@ -31,6 +31,9 @@ class Forecasts {
   std::uint64_t young_bytes_ = 0;
 };
 
+// Does the dear part of find() and remember() beforehand, on any thread.
+void find_topics(const CallScope& scope, BoundPlan& plan);
+
 // Puts a forecast in the plan's job, or with an empty one takes it out.
 void set_forecast(BoundPlan& plan, Bytes forecast);
 

@@ -1,5 +1,7 @@
 #include "results/commands.h"
 
+#include <fmt/compile.h>
+
 #include <charconv>
 
 namespace th {
@@ -16,7 +18,7 @@ void take_number(std::string_view& text, Number& number) {
 }  // namespace
 
 std::string to_string(const CallId& id) {
-  return fmt::format("{:02x}-{:x}-{:016x}", id.group.value, id.term.value, id.serial);
+  return fmt::format(FMT_COMPILE("{:02x}-{:x}-{:016x}"), id.group.value, id.term.value, id.serial);
 }
 
 std::optional<CallId> parse_call_id(std::string_view text) {

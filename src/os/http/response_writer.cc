@@ -23,11 +23,14 @@ const std::string& date_line() {
 }
 
 bool sendable(const std::string& name, const std::string& value) {
-  for (const char* const own : {"content-length", "transfer-encoding", "connection", "date"}) {
-    if (absl::EqualsIgnoreCase(name, own)) return false;
+  for (const absl::string_view own : {"content-length", "transfer-encoding", "connection", "date"}) {
+    if (name.size() == own.size() && absl::EqualsIgnoreCase(name, own)) return false;
   }
+  std::uint8_t controls = 0;  // Without an early end, the loop takes many bytes a step.
+  for (const std::uint8_t byte : value)
+    controls |= static_cast<std::uint8_t>((byte < ' ' && byte != '\t') || byte == 0x7f);
   return !name.empty() && std::ranges::all_of(name, [](char c) { return absl::ascii_isgraph(c) && c != ':'; }) &&
-         std::ranges::none_of(value, [](char c) { return absl::ascii_iscntrl(c) && c != '\t'; });
+         controls == 0;
 }
 
 }  // namespace
