@@ -46,7 +46,9 @@ Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
   if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
   // Idle flows are forgotten once there are more than could all have a call in line.
   if (flows_.size() >= env_.limits.running_calls) {
-    std::erase_if(flows_, [](const auto& one) { return one.second.window.running() == 0 && one.second.line.empty(); });
+    std::erase_if(flows_, [](const auto& one) {
+      return one.second.started.empty() && one.second.stragglers == 0 && one.second.line.empty();
+    });
     std::erase_if(refused_at_, [this](const auto& one) { return !is_lately(one.second); });
   }
   // A shorter deadline is divided as the default one is.
@@ -106,7 +108,9 @@ void Admission::leave(Key key, Number number, Window::Ending ending) {
     flow.window.end(now - started.mapped(), ending, greedy ? Window::Manner::giving_way : Window::Manner::ordinary);
     return move_line(flow);
   }
-  waiting_ -= flow.line.erase(number);
+  std::size_t& count = flow.line.erase(number) == 1 ? waiting_ : flow.stragglers;
+  TH_CHECK(count > 0);
+  --count;
 }
 
 void Admission::set_stragglers_aside(Flow& flow) {
@@ -116,6 +120,7 @@ void Admission::set_stragglers_aside(Flow& flow) {
   while (!flow.started.empty() && flow.window.set_aside(flow.started.begin()->second))
     flow.started.erase(flow.started.begin());
   if (flow.started.size() == before) return;
+  flow.stragglers += before - flow.started.size();
   stragglers_.Increment(static_cast<double>(before - flow.started.size()));
   move_line(flow);
 }

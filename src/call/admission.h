@@ -63,6 +63,7 @@ class Admission {
     Window window;
     std::map<Number, Instant> line;            // With their deadlines.
     absl::btree_map<Number, Instant> started;  // Those in the window. They start in the order of their numbers.
+    std::size_t stragglers = 0;
     Instant line_since;
     bool reviewed = true;
     std::size_t latecomers = 0;  // They joined the line in the second half of its youth, or later.

@@ -106,6 +106,22 @@ TEST(Admission, CallsWithListsStartWhileTheRoutesOthersHang) {
   EXPECT_EQ(next(1000), Admission::Verdict::start);
 }
 
+TEST(Admission, AFlowThatHasOnlyAStragglerIsNotForgotten) {
+  fake::World world(1);
+  world.limits().running_calls = 1;
+  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
+  const Admission::Key key(flow_of(PrincipalId(1), "risk", 0), kDeadline);
+  admission.arrive(key, 1, kDeadline);
+  world.run_for(300ms);
+  admission.arrive(key, 2, kDeadline);
+  admission.leave(key, 2, {.kind = Window::Ending::Kind::finished, .passed_every_queue = true});
+  admission.review();
+  admission.arrive({flow_of(PrincipalId(2), "risk", 0), kDeadline}, 3, kDeadline);
+  admission.note_refusal(key);
+  admission.leave(key, 1, {});
+  EXPECT_TRUE(admission.is_refusing(key.flow));
+}
+
 TEST_P(AdmissionTest, NothingIsRefusedBelowTheCapacity) {
   run(0.2 * capacity_, 1s);
   EXPECT_EQ(run(0.9 * capacity_, 5s).refused, 0);
