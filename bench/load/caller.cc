@@ -38,7 +38,7 @@ void Caller::run(Arrivals arrivals, Random random, std::string_view types, int64
 
 void Caller::run_closed(size_t in_flight, Random random, std::string_view types, int64_t end_us) {
   after_end_ = [&] {
-    if (now_us() >= end_us) return;
+    if (now_us() >= end_us || have_arrivals_ended(now_us() - start_us_)) return;
     ++keys_;
     begin(traffic_->draw(random, types, present_us()), now_us() - start_us_);
   };

@@ -13,6 +13,8 @@ std::atomic<int64_t> early_end_us = INT64_MAX;
 
 void end_arrivals_at(int64_t time_us) { early_end_us = time_us; }
 
+bool have_arrivals_ended(int64_t time_us) { return time_us >= early_end_us; }
+
 Schedule parse_schedule(const std::string& text, double default_seconds) {
   const std::regex pattern(R"((\d{1,7}(?:\.\d+)?)(?::(\d{1,5}(?:\.\d+)?)s)?)");
   Schedule schedule;

@@ -19,6 +19,7 @@ int64_t length_us(const Schedule& schedule);
 
 // Ends all Arrivals of this process at that time of their schedules. Safe from any thread.
 void end_arrivals_at(int64_t time_us);
+bool have_arrivals_ended(int64_t time_us);
 
 // A Poisson process with `share` of a schedule's rate. Times count from the schedule's start, and the first phase
 // begins `warmup_us` before that.
