@@ -5,8 +5,14 @@
 
 #include <ranges>
 
+#include "base/codec.h"
+
 namespace th::cluster {
 namespace {
+
+// So many groups of one leader are dealt by lot. In turn, one change would give all later ones other successors.
+constexpr int kManyGroups = 32;
+constexpr unsigned kLots = 65521;
 
 // Leaders are levelled by their load, so the placement shows who has room: a host that leads few partitions leads heavy
 // ones, or is slow, and one that leads nothing is a standby.
@@ -65,8 +71,14 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
       const bool is_unfit = kind == GroupKind::results && node.profile.role != NodeRole::gateway;
       const int inherited = of_node[{kind, leader, id}];
       const auto room = kind == GroupKind::partition ? rooms.of(id, leader) : Rooms::Room::usual;
+      const int in_common = shared.at({kind, leader, id});
+      if (shared.at({kind, leader, leader}) >= kManyGroups) {
+        const int beyond_its_part = std::max(inherited + 1 - in_common / static_cast<int>(placed.size() - 1), 0);
+        const auto lot = static_cast<int>(checksum(encode(std::pair(group, id))) % kLots);
+        return std::tuple(!node.up(), is_unfit, room, beyond_its_part, lot, 0);
+      }
       // A follower that shares few groups with the leader has few chances to get its part.
-      return std::tuple(!node.up(), is_unfit, room, inherited, shared.at({kind, leader, id}),
+      return std::tuple(!node.up(), is_unfit, room, inherited, in_common,
                         of_zone[{kind, leader, node.profile.zone}]);
     });
     successors[group.value] = successor;

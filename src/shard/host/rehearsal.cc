@@ -11,22 +11,21 @@ namespace {
 
 constexpr Duration kSampleWithin = 1s;
 constexpr Duration kAskTimeout = 1500ms;
+constexpr std::size_t kMostSamples = 256;
 constexpr std::size_t kMostRequests = 64;
 constexpr std::size_t kMostSampledKeys = 4096;
+constexpr int kOrdersInTheMean = 64;
 
 // The figures are in journal/rehearsal.md.
-// A role is learnt once it has had the orders of this long a time, or this many, without falling far behind its leader.
-constexpr Duration kSpanToLearn = 4s;
-constexpr std::size_t kOrdersToLearn = 8192;
+constexpr Duration kSpanToLearn = 4s;           // A role is learnt once it has had the orders of this long a time.
+constexpr std::size_t kVisitsToSettle = 65536;  // The rare orders take far longer, and the pace stays up for them.
 constexpr std::size_t kMostInheritedRoles = 5;  // A host keeps caches for eight sets, and its own must stay.
-constexpr int kLearningPercent = 25;            // Of a core, on a node that leads. One that does not takes it all.
+constexpr int kLearningPercent = 25;            // Of a core.
+constexpr int kTimesIfIdle = 4;                 // A node that leads nothing takes this many times as much.
 constexpr int kBusyPercent = 75;                // A node with more to do prepares for no failure.
-// The rare orders take far longer to learn. So the pace stays up while they cost clearly more here than on the leader.
-constexpr int kTimesTheLeadersWork = 2;
-constexpr std::size_t kOrdersToSettle = 32768;  // Sheets and step sums are made only after several orders for each.
 constexpr Duration kWaitedForSlices = 50ms;
-constexpr Duration kMostExcess = 500ms;
-constexpr Duration kLongestLearning = 5min;  // Caches that are too small never get there.
+constexpr Duration kHandOffs = 30us;  // What an order costs beyond its work.
+constexpr Duration kTurn = 2ms;  // Of work between two rests.
 constexpr Duration kQuietRest = 5s;
 constexpr Duration kLongestRest = 2s;
 constexpr Duration kShortRest = 100ms;
@@ -61,7 +60,6 @@ void Rehearsal::serve(AskOrders ask, th::Done<AskOrders::Reply> reply) {
   });
 }
 
-// An order that is dear even here owes little to the caches, and would take the follower's time from those that do.
 Rehearsal::Done Rehearsal::watch(const OrderRun::Setup& setup, Done done) {
   if (arrivals_.size() == env_.limits.rehearsal_orders) arrivals_.pop_front();
   arrivals_.push_back(env_.loop.now());
@@ -69,20 +67,29 @@ Rehearsal::Done Rehearsal::watch(const OrderRun::Setup& setup, Done done) {
   if (requests_.empty() || (!targets.key_ends.empty() && targets.key_ends.back() > kMostSampledKeys)) return done;
   return [this, sample = AskOrders::Sample{setup.job, targets.keys ? targets : Targets(), setup.order.sources},
           done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    if (outcome.disclosure && !outcome.dear && outcome.worked < Scheduler::kLongTask) offer(sample, outcome.worked);
+    if (outcome.disclosure && !outcome.dear && is_drawn(outcome.worked)) offer(sample);
     done(std::move(outcome));
   };
 }
 
-void Rehearsal::offer(const AskOrders::Sample& sample, Duration worked) {
+// An order that is dear even here owes little to the caches. One in twenty takes two thirds of a host's time, and would
+// take as much of the follower's. So above half of the mean, an order's chance falls as its cost rises.
+bool Rehearsal::is_drawn(Duration worked) {
+  if (worked >= Scheduler::kLongTask) return false;
+  summed_work_ += worked - summed_work_ / kOrdersInTheMean;
+  const auto draw = env_.loop.random() % static_cast<std::uint64_t>(worked.count() + 1);
+  return Duration(draw) <= summed_work_ / kOrdersInTheMean / 2;
+}
+
+void Rehearsal::offer(const AskOrders::Sample& sample) {
   std::erase_if(requests_, [&](Request& request) {
     std::vector<std::size_t> wanted;
     for (std::size_t at = 0; at < sample.targets.partitions.size(); ++at) {
       if (std::ranges::binary_search(request.ask.partitions, sample.targets.partitions[at])) wanted.push_back(at);
     }
     if (sample.targets.keys && wanted.empty()) return false;
-    request.samples.push_back({sample.job, sample.targets.select(wanted), sample.sources, worked.count()});
-    if (request.samples.size() < env_.limits.rehearsal_orders) return false;
+    request.samples.push_back({sample.job, sample.targets.select(wanted), sample.sources});
+    if (request.samples.size() < kMostSamples) return false;
     env_.loop.cancel_timer(request.timer);
     request.reply(AskOrders::Reply{std::move(request.samples), (env_.loop.now() - request.came).count()});
     return true;
@@ -105,7 +112,7 @@ void Rehearsal::follow(const Catalog& catalog) {
   }
   std::ranges::stable_sort(inherited_, std::greater(), [](const RolePtr& role) { return role->partitions.size(); });
   inherited_.resize(std::min(inherited_.size(), kMostInheritedRoles));
-  if (!in_turn_) timer_.start(kShortRest, [this] { begin_turn(); });
+  if (!in_turn_) timer_.start(kShortRest, [this] { step(); });
 }
 
 bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
@@ -115,19 +122,13 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
   }
   if (!coming_ || !std::ranges::equal(partitions, coming_->partitions)) {
     coming_ = std::make_shared<Role>(std::vector(partitions.begin(), partitions.end()), env_.loop.now());
-    if (!in_turn_) timer_.start(0us, [this] { begin_turn(); });
+    if (!in_turn_) timer_.start(0us, [this] { step(); });
   }
   return !is_learnt(*coming_);
 }
 
 bool Rehearsal::is_learnt(const Role& role) const {
-  return role.is_quiet || role.progress.span >= kSpanToLearn || role.progress.orders >= kOrdersToLearn ||
-         env_.loop.now() >= role.began + env_.limits.slicing_patience;
-}
-
-bool Rehearsal::meets_news(const Role& role) const {
-  return (role.excess > kWaitedForSlices || role.orders < kOrdersToSettle) &&
-         env_.loop.now() < role.began + kLongestLearning;
+  return role.is_quiet || role.span >= kSpanToLearn || env_.loop.now() >= role.began + env_.limits.slicing_patience;
 }
 
 bool Rehearsal::is_warm(PartitionId partition) const {
@@ -144,73 +145,82 @@ bool Rehearsal::leads_any(std::span<const PartitionId> partitions) const {
 
 bool Rehearsal::has_time_to_spare() {
   const Instant now = env_.loop.now();
+  if (now < looked_at_ + kShortRest) return has_time_;
   const Duration busy = scheduler_.busy();
   const Duration span = (now - std::exchange(looked_at_, now)) * env_.executor.width(Pool::scan);
-  return 100 * (busy - std::exchange(busy_then_, busy)) <= kBusyPercent * span || !leads_any(held_);
+  return has_time_ = 100 * (busy - std::exchange(busy_then_, busy)) <= kBusyPercent * span || !leads_any(held_);
 }
 
-// What it is about to lead comes first, then what it has yet to learn, and then what has waited longest.
-Rehearsal::RolePtr Rehearsal::choose_role() {
-  const Instant now = env_.loop.now();
-  const bool has_time = has_time_to_spare();
-  if (coming_ && coming_->next_at <= now && !is_learnt(*coming_)) return coming_;
+std::vector<Rehearsal::RolePtr> Rehearsal::open_roles() const {
   std::vector<RolePtr> roles = inherited_;
   std::erase_if(roles, [this](const RolePtr& role) { return leads_any(role->partitions); });
   if (coming_) roles.push_back(coming_);
-  std::erase_if(roles, [&](const RolePtr& role) { return role->next_at > now; });
-  if (roles.empty() || !has_time) return nullptr;
-  return std::ranges::min(roles, {}, [this](const RolePtr& role) {
-    return std::tuple(is_learnt(*role), !meets_news(*role), role->next_at);
-  });
+  return roles;
 }
 
-void Rehearsal::begin_turn() {
-  if (inherited_.empty() && !coming_) return;
-  const RolePtr role = choose_role();
-  if (!role) {
-    const auto is_quiet = [](const RolePtr& each) { return !each || each->is_quiet; };
-    const bool all_quiet = is_quiet(coming_) && std::ranges::all_of(inherited_, is_quiet);
-    return timer_.start(all_quiet ? kQuietRest : kShortRest, [this] { begin_turn(); });
+// All roles gather their samples side by side. What this node is about to lead runs first, then what it has yet to
+// learn, and then what has waited longest.
+void Rehearsal::step() {
+  const std::vector<RolePtr> roles = open_roles();
+  if (in_turn_ || (inherited_.empty() && !coming_)) return;
+  const Instant now = env_.loop.now();
+  if (now < rests_until_) return timer_.start(rests_until_ - now, [this] { step(); });
+  const bool has_time = has_time_to_spare();
+  const auto is_urgent = [this](const RolePtr& role) { return role == coming_ && !is_learnt(*role); };
+  std::vector<RolePtr> ready;
+  for (const RolePtr& role : roles) {
+    if (!has_time && !is_urgent(role)) continue;
+    if (role->ask_at <= now - kQuietRest) role->samples.clear();
+    if (role->samples.empty() && role->ask_at <= now) ask(role);
+    if (!role->samples.empty()) ready.push_back(role);
   }
-  const NodeId leader = replicas_.hint(group_of(role->partitions[role->turns++ % role->partitions.size()])).leader;
-  const auto is_here = [this](PartitionId each) { return replicas_.machine(group_of(each)) != nullptr; };
-  role->next_at = env_.loop.now() + kShortRest;
-  if (!leader || !std::ranges::all_of(role->partitions, is_here)) return timer_.start(0us, [this] { begin_turn(); });
+  if (ready.empty()) {
+    const bool all_quiet = !roles.empty() && std::ranges::all_of(roles, &Role::is_quiet);
+    return timer_.start(all_quiet ? kQuietRest : kShortRest, [this] { step(); });
+  }
   in_turn_ = true;
+  turn_began_ = now;
+  run_next(std::ranges::min(
+      ready, {}, [&](const RolePtr& role) { return std::tuple(!is_urgent(role), is_learnt(*role), role->ask_at); }));
+}
+
+void Rehearsal::ask(const RolePtr& role) {
+  const NodeId leader = replicas_.hint(group_of(role->partitions[role->asks++ % role->partitions.size()])).leader;
+  const auto is_here = [this](PartitionId each) { return replicas_.machine(group_of(each)) != nullptr; };
+  if (!leader || !std::ranges::all_of(role->partitions, is_here)) return;
+  role->ask_at = Instant::max();
   bus_.ask(leader, AskOrders{role->partitions}, kAskTimeout, [this, role](Result<AskOrders::Reply> reply) {
-    const Instant now = env_.loop.now();
-    if (!reply) return end_turn(*role, {});
+    role->ask_at = env_.loop.now() + (!reply ? kShortRest : reply->span_us == 0 ? kQuietRest : 0us);
+    if (!reply) return;
     role->is_quiet = reply->samples.empty();
-    role->next_at = role->is_quiet ? now + kQuietRest : now;
-    role->progress.span += Duration(reply->span_us);
-    std::ranges::reverse(reply->samples);
-    run_next(role, std::move(reply->samples), now);
+    role->samples = std::move(reply->samples);
+    role->span_of_each = Duration(reply->span_us) / std::max<std::int64_t>(std::ssize(role->samples), 1);
+    std::ranges::reverse(role->samples);
+    step();
   });
 }
 
-// One at a time, so that a real order never waits behind more. A sample that takes long is cut short.
-void Rehearsal::run_next(RolePtr role, std::vector<AskOrders::Sample> samples, Instant began) {
-  while (!samples.empty() && env_.loop.now() < began + kSampleWithin) {
-    const Duration allowed = kTimesTheLeadersWork * Duration(samples.back().worked_us);
-    std::optional<OrderRun::Setup> setup = set_up(*role, std::move(samples.back()));
-    samples.pop_back();
+// One at a time, so that a real order never waits behind more.
+void Rehearsal::run_next(const RolePtr& role) {
+  while (!role->samples.empty() && turn_cost_ < kTurn) {
+    std::optional<OrderRun::Setup> setup = set_up(*role, std::move(role->samples.back()));
+    role->samples.pop_back();
     if (!setup) continue;
     TH_PROBE("order_rehearsed");
     rehearsed_.Increment();
-    ++role->progress.orders;
-    ++role->orders;
-    return runner_.run(*std::move(setup), [this, role = std::move(role), samples = std::move(samples), began, allowed,
-                                           sent = env_.loop.now()](const OrderRun::Outcome& outcome) mutable {
+    role->visits += setup->shards.size();
+    return runner_.run(*std::move(setup), [this, role, sent = env_.loop.now()](const OrderRun::Outcome& outcome) {
       // An order's own work leaves out the slices that were made while it waited.
       const Duration took = env_.loop.now() - sent;
-      const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
-      turn_cost_ += cost;
-      role->excess = std::clamp(role->excess + cost - allowed, 0us, kMostExcess);
-      if (role->excess == kMostExcess) role->progress = {};
-      run_next(std::move(role), std::move(samples), began);
+      turn_cost_ += took > kWaitedForSlices ? took : outcome.worked + kHandOffs;
+      role->span += role->span_of_each;
+      run_next(role);
     });
   }
-  end_turn(*role, env_.loop.now() - began);
+  in_turn_ = false;
+  const Duration turn_and_rest = std::exchange(turn_cost_, {}) * 100 / percent_for(*role);
+  rests_until_ = std::min(turn_began_ + turn_and_rest, env_.loop.now() + kLongestRest);
+  timer_.start(0us, [this] { step(); });
 }
 
 std::optional<OrderRun::Setup> Rehearsal::set_up(const Role& role, AskOrders::Sample sample) const {
@@ -233,12 +243,10 @@ std::optional<OrderRun::Setup> Rehearsal::set_up(const Role& role, AskOrders::Sa
   return setup.program && !setup.shards.empty() ? std::optional(std::move(setup)) : std::nullopt;
 }
 
-void Rehearsal::end_turn(const Role& role, Duration took) {
-  in_turn_ = false;
-  int percent = std::min<int>(static_cast<int>(env_.limits.rehearsal_percent), 100);
-  if (!is_learnt(role) || meets_news(role)) percent = leads_any(held_) ? std::max(percent, kLearningPercent) : 100;
-  const Duration rest = std::exchange(turn_cost_, {}) * 100 / percent - took;
-  timer_.start(std::clamp(rest, 0us, kLongestRest), [this] { begin_turn(); });
+int Rehearsal::percent_for(const Role& role) const {
+  int percent = static_cast<int>(std::min<std::uint32_t>(env_.limits.rehearsal_percent, 100));
+  if (!is_learnt(role) || role.visits < kVisitsToSettle) percent = std::max(percent, kLearningPercent);
+  return leads_any(held_) ? percent : kTimesIfIdle * percent;
 }
 
 }  // namespace th

@@ -8,14 +8,13 @@
 
 namespace th {
 
-// Asks a host for the next few orders that it runs cheaply. It gives none if it has little to do.
+// Asks a host for a sample of its next orders, which favours the cheap ones. It gives none if it has little to do.
 struct AskOrders {
   static constexpr MessageKind kKind{320, Lane::bulk};
   struct Sample {
     Job job;
     Targets targets;  // Empty if the order has no keys.
     std::uint32_t sources = 0;
-    std::int64_t worked_us = 0;
   };
   struct Reply {
     std::vector<Sample> samples;
@@ -48,15 +47,13 @@ class Rehearsal {
   struct Role {
     std::vector<PartitionId> partitions;
     Instant began;
-    std::size_t turns = 0;
-    struct Progress {
-      std::size_t orders = 0;  // That it has run,
-      Duration span{};         // and the time in which leaders got those.
-    } progress;
-    std::size_t orders = 0;
-    Duration excess{};      // By how much they have lately taken longer than they should.
-    bool is_quiet = false;  // The last leader that was asked had none to give.
-    Instant next_at;
+    std::vector<AskOrders::Sample> samples;  // Yet to be run, from the back.
+    Duration span_of_each{};                 // Of the leader's time.
+    Instant ask_at;                          // Instant::max() while it asks.
+    std::size_t asks = 0;
+    bool is_quiet = false;   // The last leader that was asked had none to give.
+    Duration span{};         // That its orders so far stand for.
+    std::size_t visits = 0;  // Of a partition, by those.
   };
   using RolePtr = std::shared_ptr<Role>;
 
@@ -69,18 +66,19 @@ class Rehearsal {
   };
 
   void serve(AskOrders ask, th::Done<AskOrders::Reply> reply);
-  void offer(const AskOrders::Sample& sample, Duration worked);
+  bool is_drawn(Duration worked);
+  void offer(const AskOrders::Sample& sample);
 
   void follow(const Catalog& catalog);
   bool is_learnt(const Role& role) const;
-  bool meets_news(const Role& role) const;
   bool leads_any(std::span<const PartitionId> partitions) const;
   bool has_time_to_spare();
-  RolePtr choose_role();
-  void begin_turn();
-  void run_next(RolePtr role, std::vector<AskOrders::Sample> samples, Instant began);
+  std::vector<RolePtr> open_roles() const;
+  void step();
+  void ask(const RolePtr& role);
+  void run_next(const RolePtr& role);
   std::optional<OrderRun::Setup> set_up(const Role& role, AskOrders::Sample sample) const;
-  void end_turn(const Role& role, Duration took);
+  int percent_for(const Role& role) const;
 
   Env& env_;
   Bus& bus_;
@@ -92,16 +90,20 @@ class Rehearsal {
   // As a leader.
   std::deque<Instant> arrivals_;  // Of the last orders.
   std::list<Request> requests_;
+  Duration summed_work_{};  // Of the last orders, fading.
 
   // As a follower.
   std::vector<PartitionId> held_;
   std::vector<RolePtr> inherited_;
   RolePtr coming_;  // May be null.
   bool in_turn_ = false;
+  Instant turn_began_;
   Duration turn_cost_{};
+  Instant rests_until_;
   Timer timer_;
   Instant looked_at_;
   Duration busy_then_{};
+  bool has_time_ = true;
   prometheus::Counter& rehearsed_;
 };
 
