@@ -43,9 +43,12 @@ bool is_first_and_small(Shelf& shelf, const SliceOrder& order, double rows) {
   Family& family = *order.question.family;
   const std::size_t partitions = order.setup.shards.size();
   ++shelf.orders;
-  if (rows >= shelf.sizes.many * static_cast<double>(partitions))
+  const auto [from, to] = order.question.window;
+  const bool is_counted = family.is_of_the_same_call(
+      static_cast<std::uint32_t>(rows::mix_key(rows::mix_key(1, from), to)), member_of(order.setup, 0).partition);
+  if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions))
     shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
-  std::uint64_t earlier = family.count_orders();
+  std::uint64_t earlier = is_counted ? family.count_orders(0) - 1 : family.count_orders();
   if (family.axis() != nullptr && rows <= shelf.sizes.turn) earlier += family.axis()->wider->count_orders();
   const auto workers = std::min<std::size_t>(shelf.env.executor.width(Pool::scan), partitions);
   return earlier == 0 && rows <= kPlainTurns * shelf.sizes.turn * static_cast<double>(workers);

@@ -56,6 +56,15 @@ class Family {
   // Returns how many there were before.
   std::uint64_t count_orders(std::uint32_t orders = 1) { return orders_.fetch_add(orders); }
   bool repeats() const { return orders_ >= kOrdersToRepeat; }
+  // One call is several orders on a host that stands in for others or rehearses. Returns whether an order has the last
+  // one's window but other partitions, and so is not to be counted.
+  bool is_of_the_same_call(std::uint32_t window_hash, PartitionId first) {
+    const std::uint64_t last = last_order_;
+    const std::uint64_t order = std::uint64_t{window_hash} << 32 | first.value;
+    if (last != order && last >> 32 == window_hash) return true;
+    last_order_ = order;
+    return false;
+  }
 
   // While its slices do not fit the store, its orders scan.
   static constexpr Duration kRest = 30s;
@@ -104,6 +113,7 @@ class Family {
 
   const Identity is_;
   std::atomic<std::uint64_t> orders_ = 0;
+  std::atomic<std::uint64_t> last_order_ = 0;
   std::atomic<Instant> rests_until_;
   std::atomic<Instant> rests_ahead_until_;
   std::atomic<int> overruns_ = 0;

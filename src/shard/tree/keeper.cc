@@ -64,6 +64,10 @@ std::vector<PartitionId> Keeper::held_partitions() const {
   return held;
 }
 
+bool Keeper::leads_any() const {
+  return std::ranges::any_of(held_partitions(), [this](PartitionId each) { return replicas_.leads(group_of(each)); });
+}
+
 std::vector<Recipe> Keeper::recipes() const {
   std::vector<Recipe> all;
   std::set<Bytes> jobs;
@@ -114,9 +118,7 @@ bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
 // A node that leads nothing sees no orders.
 void Keeper::ask_for_recipes(PartitionId partition, Task done) {
   const NodeId leader = replicas_.hint(group_of(partition)).leader;
-  const bool leads =
-      std::ranges::any_of(held_partitions(), [this](PartitionId each) { return replicas_.leads(group_of(each)); });
-  if ((leads && !recipes().empty()) || !leader || leader == env_.self) return done();
+  if ((leads_any() && !recipes().empty()) || !leader || leader == env_.self) return done();
   bus_.ask(leader, AskRecipes{}, kAskTimeout, [this, done = std::move(done)](Result<AskRecipes::Reply> theirs) mutable {
     std::vector<Recipe> later = std::move(theirs).value_or(std::vector<Recipe>());
     std::erase_if(later,
@@ -169,7 +171,7 @@ void Keeper::continue_round(std::vector<PartitionId> partitions) {
   if (partitions.empty() || !may_have_files_) return end_round();
   const PartitionId partition = partitions.back();
   partitions.pop_back();
-  const bool is_urgent = replicas_.leads(group_of(partition)) && !inherited_.empty();
+  const bool is_urgent = (replicas_.leads(group_of(partition)) && !inherited_.empty()) || !leads_any();
   warm({partition}, is_urgent ? Builder::Pace::urgent : Builder::Pace::gentle,
        [this, partition, partitions = std::move(partitions)] {
          Task go_on = [this, partitions] { continue_round(partitions); };

@@ -407,6 +407,23 @@ TEST(Slices, FilesOfAnyAgeOrDamageGiveWhatAScanGives) {
     EXPECT_GT(probe_counter(probe), 10) << probe;
 }
 
+TEST(Slices, TheOrdersOfOneCallOnAStandInMakeNoFamilyStanding) {
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  const Job totals = Host::job_for(kTotals, R"("k":40)");
+  const auto all = host.versions();
+  for (int calls = 1; calls <= 3; ++calls) {
+    for (std::size_t at = 0; at < all.size(); ++at) {
+      std::remove_const_t<decltype(all)> one(all.size());
+      one[at] = all[at];
+      host.expect_same_with_runner(totals, one);
+    }
+    host.keep_slices();
+    EXPECT_EQ(slice_files(host).empty(), calls < 3);
+  }
+}
+
 TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   constexpr std::uint32_t kNames = 10;
   Host host(1);
