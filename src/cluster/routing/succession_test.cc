@@ -3,14 +3,15 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "catalog/placement.h"
 
 namespace th::cluster {
 namespace {
 
-Catalog in_three_zones(std::uint32_t hosts) {
-  Catalog catalog{.cluster = ClusterId(1), .version = 1, .partitions = 4 * hosts, .replicas = 3};
+Catalog in_three_zones(std::uint32_t hosts, std::uint32_t each = 4) {
+  Catalog catalog{.cluster = ClusterId(1), .version = 1, .partitions = each * hosts, .replicas = 3};
   for (std::uint32_t id = 1; id <= hosts + 3; ++id) {
     const NodeRole role = id <= hosts ? NodeRole::data : NodeRole::gateway;
     catalog.nodes[NodeId(id)] = {Incarnation(1), {.zone = std::to_string(id % 3), .role = role}};
@@ -66,6 +67,17 @@ TEST(Succession, AHeavyPartitionFallsToAStandbyAndItsHostInheritsNothing) {
       }
     }
   }
+}
+
+TEST(Succession, AFewMovesAmongManyPartitionsChangeFewSuccessors) {
+  Catalog catalog = in_three_zones(12, 100);
+  for (std::uint32_t host = 1; host <= 12; ++host)
+    EXPECT_LE(largest_legacy(catalog, [&](NodeId id) { return id.value == host; }), 40);
+  const std::vector<NodeId> before = plan_successors(catalog);
+  for (std::vector<NodeId>& members : std::span(catalog.placement).subspan(kFirstPartitionGroup, 14))
+    std::swap(members[0], members[1]);
+  const std::vector<NodeId> after = plan_successors(catalog);
+  EXPECT_LE(std::inner_product(before.begin(), before.end(), after.begin(), 0, std::plus(), std::not_equal_to()), 50);
 }
 
 TEST(Succession, PassesOverANodeThatIsAway) {

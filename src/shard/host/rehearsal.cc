@@ -12,12 +12,16 @@ namespace {
 constexpr Duration kSampleWithin = 1s;
 constexpr Duration kAskTimeout = 1500ms;
 constexpr std::size_t kMostSamples = 256;
+constexpr std::size_t kMostOrderBytes = 256_KiB;
 constexpr std::size_t kMostRequests = 64;
 constexpr std::size_t kMostSampledKeys = 4096;
 constexpr int kOrdersInTheMean = 64;
 
 // The figures are in journal/rehearsal.md.
-constexpr Duration kSpanToLearn = 4s;           // A role is learnt once it has had the orders of this long a time.
+// An inherited role is learnt once it has had the orders of this long a time. A planned change can also wait until the
+// caches' misses would take less than this much of a core.
+constexpr Duration kSpanToLearn = 2s;
+constexpr int kMostExcessPercent = 15;
 constexpr std::size_t kVisitsToSettle = 65536;  // The rare orders take far longer, and the pace stays up for them.
 constexpr std::size_t kMostInheritedRoles = 5;  // A host keeps caches for eight sets, and its own must stay.
 constexpr int kLearningPercent = 25;            // Of a core.
@@ -66,8 +70,9 @@ Rehearsal::Done Rehearsal::watch(const OrderRun::Setup& setup, Done done) {
   const Targets& targets = setup.order.targets;
   if (requests_.empty() || (!targets.key_ends.empty() && targets.key_ends.back() > kMostSampledKeys)) return done;
   return [this, sample = AskOrders::Sample{setup.job, targets.keys ? targets : Targets(), setup.order.sources},
-          done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    if (outcome.disclosure && !outcome.dear && is_drawn(outcome.worked)) offer(sample);
+          order_bytes = setup.order.size_bytes(), done = std::move(done)](OrderRun::Outcome outcome) mutable {
+    sample.worked_us = outcome.worked.count();
+    if (outcome.disclosure && !outcome.dear && is_drawn(outcome.worked)) offer(sample, order_bytes);
     done(std::move(outcome));
   };
 }
@@ -81,15 +86,16 @@ bool Rehearsal::is_drawn(Duration worked) {
   return Duration(draw) <= summed_work_ / kOrdersInTheMean / 2;
 }
 
-void Rehearsal::offer(const AskOrders::Sample& sample) {
+void Rehearsal::offer(const AskOrders::Sample& sample, std::size_t order_bytes) {
   std::erase_if(requests_, [&](Request& request) {
     std::vector<std::size_t> wanted;
     for (std::size_t at = 0; at < sample.targets.partitions.size(); ++at) {
       if (std::ranges::binary_search(request.ask.partitions, sample.targets.partitions[at])) wanted.push_back(at);
     }
     if (sample.targets.keys && wanted.empty()) return false;
-    request.samples.push_back({sample.job, sample.targets.select(wanted), sample.sources});
-    if (request.samples.size() < kMostSamples) return false;
+    request.samples.push_back({sample.job, sample.targets.select(wanted), sample.sources, sample.worked_us});
+    request.order_bytes += order_bytes;
+    if (request.samples.size() < kMostSamples && request.order_bytes < kMostOrderBytes) return false;
     env_.loop.cancel_timer(request.timer);
     request.reply(AskOrders::Reply{std::move(request.samples), (env_.loop.now() - request.came).count()});
     return true;
@@ -128,7 +134,8 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
 }
 
 bool Rehearsal::is_learnt(const Role& role) const {
-  return role.is_quiet || role.span >= kSpanToLearn || env_.loop.now() >= role.began + env_.limits.slicing_patience;
+  const bool has_had_enough = &role == coming_.get() ? role.has_caught_up : role.span >= kSpanToLearn;
+  return role.is_quiet || has_had_enough || env_.loop.now() >= role.began + env_.limits.slicing_patience;
 }
 
 bool Rehearsal::is_warm(PartitionId partition) const {
@@ -203,17 +210,21 @@ void Rehearsal::ask(const RolePtr& role) {
 // One at a time, so that a real order never waits behind more.
 void Rehearsal::run_next(const RolePtr& role) {
   while (!role->samples.empty() && turn_cost_ < kTurn) {
+    const Duration on_leader(role->samples.back().worked_us);
     std::optional<OrderRun::Setup> setup = set_up(*role, std::move(role->samples.back()));
     role->samples.pop_back();
     if (!setup) continue;
     TH_PROBE("order_rehearsed");
     rehearsed_.Increment();
     role->visits += setup->shards.size();
-    return runner_.run(*std::move(setup), [this, role, sent = env_.loop.now()](const OrderRun::Outcome& outcome) {
+    return runner_.run(*std::move(setup), [this, role, on_leader, sent = env_.loop.now()](const OrderRun::Outcome& outcome) {
       // An order's own work leaves out the slices that were made while it waited.
       const Duration took = env_.loop.now() - sent;
-      turn_cost_ += took > kWaitedForSlices ? took : outcome.worked + kHandOffs;
+      const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
+      turn_cost_ += cost + kHandOffs;
       role->span += role->span_of_each;
+      role->excess += cost - on_leader - role->excess * role->span_of_each.count() / kSpanToLearn.count();
+      role->has_caught_up |= role->span >= kSpanToLearn && 100 * role->excess < kMostExcessPercent * kSpanToLearn;
       run_next(role);
     });
   }

@@ -15,6 +15,7 @@ struct AskOrders {
     Job job;
     Targets targets;  // Empty if the order has no keys.
     std::uint32_t sources = 0;
+    std::int64_t worked_us = 0;
   };
   struct Reply {
     std::vector<Sample> samples;
@@ -54,6 +55,8 @@ class Rehearsal {
     bool is_quiet = false;   // The last leader that was asked had none to give.
     Duration span{};         // That its orders so far stand for.
     std::size_t visits = 0;  // Of a partition, by those.
+    Duration excess{};       // By how much they have lately taken longer than on the leader, fading over kSpanToLearn.
+    bool has_caught_up = false;
   };
   using RolePtr = std::shared_ptr<Role>;
 
@@ -62,12 +65,13 @@ class Rehearsal {
     th::Done<AskOrders::Reply> reply;
     Instant came;
     std::vector<AskOrders::Sample> samples;
+    std::size_t order_bytes = 0;
     Loop::TimerId timer = 0;
   };
 
   void serve(AskOrders ask, th::Done<AskOrders::Reply> reply);
   bool is_drawn(Duration worked);
-  void offer(const AskOrders::Sample& sample);
+  void offer(const AskOrders::Sample& sample, std::size_t order_bytes);
 
   void follow(const Catalog& catalog);
   bool is_learnt(const Role& role) const;
