@@ -19,7 +19,7 @@ constexpr unsigned kLongestChain = 32;
 constexpr double kLeastStep = 0.005;
 // A host this near to a fair share is left alone: it is one partition for one that leads 33. Goals also fall by this.
 constexpr double kNearEnough = 0.03;
-// One host in this many may stand by. It is worth this much more on the busiest host, and twice that once it is there.
+// One host in this many may stand by. It is worth this much more on the busiest host, and thrice that once it is there.
 constexpr std::size_t kHostsPerStandby = 5;
 constexpr double kStandbyWorth = 0.15;
 
@@ -228,13 +228,16 @@ Nodes choose_standbys(std::span<const Nodes> partitions, std::span<const Nodes> 
                       const Loads& loads) {
   const double share = std::reduce(loads.weights.begin(), loads.weights.end()) / static_cast<double>(leaders.size());
   std::multimap<double, std::size_t, std::greater<>> heavy;
+  std::map<NodeId, double> led = led_weights(partitions, loads);
+  const auto stands_by = [&](NodeId id) { return !led.contains(id) && contains(leaders, id); };
   Nodes taken;
   for (std::size_t at = 0; at < partitions.size() && partitions.size() > 2 * leaders.size(); ++at) {
-    if (loads.weights[at] <= share) continue;
+    const bool has_one =
+        led[partitions[at].front()] == loads.weights[at] && std::ranges::any_of(partitions[at], stands_by);
+    if (loads.weights[at] <= (has_one ? share / 2 : share)) continue;
     heavy.emplace(loads.weights[at], at);
     taken.push_back(leveled[at].front());
   }
-  std::map<NodeId, double> led = led_weights(partitions, loads);
   std::erase_if(taken, [&](NodeId id) { return !led.contains(id); });
   Nodes standbys;
   for (const auto& [weight, at] : heavy) {
@@ -281,7 +284,7 @@ Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vect
     if (!clear_standbys(trial, standbys, others, loads)) continue;
     const bool is_new = led_weights(before, loads).contains(standbys.front());
     const double most = Leveler(trial, others, loads).run(leveling).most_after;
-    if (most > (1 + (is_new ? 1 : 2) * kStandbyWorth) * leveled.most_after) continue;
+    if (most > (1 + (is_new ? 1 : 3) * kStandbyWorth) * leveled.most_after) continue;
     std::ranges::move(trial, partitions.begin());
     leveled.most_after = most;
     leveled.adds_a_standby = is_new;

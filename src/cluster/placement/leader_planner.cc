@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/contains.h"
@@ -25,6 +26,7 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
+constexpr unsigned kMostColdWindows = 75;  // Cold caches say nothing of the load to come, unless they stay so for 5 min.
 // After a move, the next must gain this much more, or the leaders would chase the machines' wandering. Made-up hosts
 // did that with 0.18. Among 52 virtual machines, a move for 35% only cost calls, and one for 46% was needed.
 constexpr double kExtraGain = 0.3;
@@ -82,7 +84,10 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   calm_windows_ = leaders_changed || nodes_changed || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
   if (calm_windows_ == 0) return std::nullopt;
   const double least_load = static_cast<double>(limits_->balance_above_percent) / 100;
-  const bool learnt = model_.observe(samples, catalog->partitions, least_load);
+  const bool is_cold = std::ranges::any_of(samples | std::views::values, &HostSample::is_cold);
+  cold_windows_ = is_cold ? cold_windows_ + 1 : 0;
+  const bool is_telling = !is_cold || cold_windows_ > kMostColdWindows;
+  const bool learnt = is_telling && model_.observe(samples, catalog->partitions, least_load);
   windows_learnt_ += learnt ? 1 : 0;
   if (measured() ? !learnt || windows_learnt_ < next_review_at_ : learnt || !rows_changed_) return std::nullopt;
   std::optional<Loads> known = measured() ? model_.loads() : loads();

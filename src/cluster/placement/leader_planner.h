@@ -48,6 +48,7 @@ class LeaderPlanner {
   std::vector<NodeId> able_;
   Instant moved_at_;
   unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.
+  unsigned cold_windows_ = 0;  // In a row.
   unsigned windows_learnt_ = 0;
   unsigned next_review_at_ = 0;  // Of `windows_learnt_`.
   bool rows_changed_ = false;    // Since the last guess.

@@ -36,6 +36,7 @@ class Plant {
   double busy = 0.3;             // The scans of a host with the mean number of plain partitions.
   double stored = 0;
   NodeId down;
+  NodeId cold;
   bool down_answers = false;
   // As on virtual machines: speeds wander, hosts take turns as relays, part of an order's cost is the same for any
   // number of partitions, and a host whose partitions have changed is slow for a while.
@@ -92,6 +93,7 @@ class Plant {
     for (const auto& [id, factor] : slowness) {
       if (id == down && !down_answers) continue;
       samples[id] = {limits_.load_window.count(), 1, std::lround(0.1 * noise() * span_us)};
+      samples[id].is_cold = id == cold;
       moods[id] = noise();
       if (!restless) continue;
       // It forgets its past in about a minute, and is mostly within 20% of the host's usual speed.
@@ -251,6 +253,13 @@ TEST(PlanningLeaders, IgnoresAStallButNotAHostThatStaysSlow) {
   plant.slowness[NodeId(5)] = 3;
   plant.run(20s);
   EXPECT_LE(plant.led_by(NodeId(5)), 42);
+}
+
+TEST(PlanningLeaders, IgnoresAHostThatIsSlowForItsColdCachesUnlessThatLasts) {
+  Plant plant(12, 1200, 0);
+  plant.slowness[plant.cold = NodeId(5)] = 3;
+  EXPECT_EQ(plant.run(4min), 0);
+  EXPECT_GT(plant.run(2min), 0);
 }
 
 TEST(PlanningLeaders, WaitsOutARestartButRelievesTheStandInsOfANodeThatStaysAway) {

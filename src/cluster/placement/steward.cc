@@ -1,6 +1,7 @@
 #include "cluster/placement/steward.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/contains.h"
 #include "base/limits.h"
@@ -118,7 +119,10 @@ Beat Steward::hear(const News& news) {
   beat.stock = stock();
   check_strays();
   beat.warming = reclaimer_.prepare(bulletin_->to_lead);
-  if (bulletin_->wants_samples) beat.sample = meter_.take();
+  if (!bulletin_->wants_samples) return beat;
+  HostSample& sample = beat.sample.emplace(meter_.take());
+  for (Cache& cache : caches_)
+    sample.is_cold |= !std::ranges::all_of(sample.led | std::views::keys, std::ref(cache.is_warm));
   return beat;
 }
 

@@ -119,6 +119,7 @@ struct HostSample {
   std::int64_t loop_us = 0;  // For which the loop was busy.
   std::int64_t scan_us = 0;  // For which the scan workers had work, summed over them.
   std::map<PartitionId, PartitionSample> led;
+  bool is_cold = false;  // It has yet to make or load the slices of something that it leads.
 };
 
 // One node's answer to a sweep.
