@@ -26,7 +26,8 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
-constexpr unsigned kMostColdWindows = 75;  // Cold caches say nothing of the load to come, unless they stay so for 5 min.
+constexpr unsigned kMostColdWindows =
+    75;  // Cold caches say nothing of the load to come, unless they stay so for 5 min.
 // After a move, the next must gain this much more, or the leaders would chase the machines' wandering. Made-up hosts
 // did that with 0.18. Among 52 virtual machines, a move for 35% only cost calls, and one for 46% was needed.
 constexpr double kExtraGain = 0.3;

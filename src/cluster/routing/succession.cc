@@ -78,8 +78,7 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
         return std::tuple(!node.up(), is_unfit, room, beyond_its_part, lot, 0);
       }
       // A follower that shares few groups with the leader has few chances to get its part.
-      return std::tuple(!node.up(), is_unfit, room, inherited, in_common,
-                        of_zone[{kind, leader, node.profile.zone}]);
+      return std::tuple(!node.up(), is_unfit, room, inherited, in_common, of_zone[{kind, leader, node.profile.zone}]);
     });
     successors[group.value] = successor;
     ++of_node[{kind, leader, successor}];

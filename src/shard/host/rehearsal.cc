@@ -29,7 +29,7 @@ constexpr int kTimesIfIdle = 4;                 // A node that leads nothing tak
 constexpr int kBusyPercent = 75;                // A node with more to do prepares for no failure.
 constexpr Duration kWaitedForSlices = 50ms;
 constexpr Duration kHandOffs = 30us;  // What an order costs beyond its work.
-constexpr Duration kTurn = 2ms;  // Of work between two rests.
+constexpr Duration kTurn = 2ms;       // Of work between two rests.
 constexpr Duration kQuietRest = 5s;
 constexpr Duration kLongestRest = 2s;
 constexpr Duration kShortRest = 100ms;
@@ -217,16 +217,17 @@ void Rehearsal::run_next(const RolePtr& role) {
     TH_PROBE("order_rehearsed");
     rehearsed_.Increment();
     role->visits += setup->shards.size();
-    return runner_.run(*std::move(setup), [this, role, on_leader, sent = env_.loop.now()](const OrderRun::Outcome& outcome) {
-      // An order's own work leaves out the slices that were made while it waited.
-      const Duration took = env_.loop.now() - sent;
-      const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
-      turn_cost_ += cost + kHandOffs;
-      role->span += role->span_of_each;
-      role->excess += cost - on_leader - role->excess * role->span_of_each.count() / kSpanToLearn.count();
-      role->has_caught_up |= role->span >= kSpanToLearn && 100 * role->excess < kMostExcessPercent * kSpanToLearn;
-      run_next(role);
-    });
+    return runner_.run(
+        *std::move(setup), [this, role, on_leader, sent = env_.loop.now()](const OrderRun::Outcome& outcome) {
+          // An order's own work leaves out the slices that were made while it waited.
+          const Duration took = env_.loop.now() - sent;
+          const Duration cost = took > kWaitedForSlices ? took : outcome.worked;
+          turn_cost_ += cost + kHandOffs;
+          role->span += role->span_of_each;
+          role->excess += cost - on_leader - role->excess * role->span_of_each.count() / kSpanToLearn.count();
+          role->has_caught_up |= role->span >= kSpanToLearn && 100 * role->excess < kMostExcessPercent * kSpanToLearn;
+          run_next(role);
+        });
   }
   in_turn_ = false;
   const Duration turn_and_rest = std::exchange(turn_cost_, {}) * 100 / percent_for(*role);
