@@ -153,9 +153,11 @@ bool Rehearsal::leads_any(std::span<const PartitionId> partitions) const {
 bool Rehearsal::has_time_to_spare() {
   const Instant now = env_.loop.now();
   if (now < looked_at_ + kShortRest) return has_time_;
-  const Duration busy = scheduler_.busy();
-  const Duration span = (now - std::exchange(looked_at_, now)) * env_.executor.width(Pool::scan);
-  return has_time_ = 100 * (busy - std::exchange(busy_then_, busy)) <= kBusyPercent * span || !leads_any(held_);
+  const auto since = [](auto& last, auto present) { return present - std::exchange(last, present); };
+  const Duration span = since(looked_at_, now);
+  const Duration busy = std::max<Duration>(since(busy_then_, scheduler_.busy()) / env_.executor.width(Pool::scan),
+                                           span - since(rested_then_, env_.loop.rested()));
+  return has_time_ = 100 * busy <= kBusyPercent * span || !leads_any(held_);
 }
 
 std::vector<Rehearsal::RolePtr> Rehearsal::open_roles() const {

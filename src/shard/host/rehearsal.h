@@ -107,6 +107,7 @@ class Rehearsal {
   Timer timer_;
   Instant looked_at_;
   Duration busy_then_{};
+  Duration rested_then_{};  // By the loop.
   bool has_time_ = true;
   prometheus::Counter& rehearsed_;
 };
