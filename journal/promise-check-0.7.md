@@ -250,3 +250,41 @@ Every change to an existing test since 365c0680 was read. One had dropped the ch
 The records missed that removed blocks stayed open and kept their room, since none had a full disk. The project's own tests found it. One change came after the last record, 01a000db, which admits orders; it was only read.
 
 **Not checked again:** the directed checks, and so each promise above that rests on them alone; `follow`, S3, TLS and full disks; going back from an upgrade; links that fail among 50 nodes.
+
+## The third check
+
+Then the adding up of tops, the edges, tuple keys, admission, balance and the result store changed. The tester, again a model that wrote none of it, ran on eleven shared cores of a machine whose load was 45 to 440 on 32.
+The checker now also follows a PostgreSQL table, keeps its archive in a MinIO that dies and hangs, and fills disks.
+
+| Commit | Aimed at | Answers | Orders that slices served | Flags |
+|---|---|---|---|---|
+| bf2fd4cd | An archive in S3, restored to three times; `follow`; old and moved disks | 6,295 | 73,515 | |
+| bf2fd4cd | Nine full disks; `follow`, purges and a restored backup | 6,779 | 126,242 | |
+| 98631a25 | All clients, relays, S3 and `follow` | 5,584 | 43,121 | |
+| 98631a25 | Larger slices and spoilt derived files | 7,103 | 42,171 | |
+| 98631a25 | A table too large for the row cache, with indexes, windows and distinct rows | 2,766 | 12,983 | |
+
+**All three checks missed one wrong answer.** A ranking whose window filters an indexed column counted rows twice. The differential test found it once it drew such windows, and 0d8bc18a fixed it. The checker's windows had only been of time, and now are of indexed columns too.
+
+### The stale leader
+
+Its reproduction is now [a test](../tests/calls/test_outdated_leader.py). It failed in 4 runs of 4 on b4b186c and on bf2fd4cd without generations in its testimony, and passes with them.
+Its first forms passed on a faulty program, each for one of these reasons.
+
+- A leader that sees its connections close steps down at once, so the proxy hides that.
+- If the voter wins in place of the clone, it testifies to the later term. So the next in line is the witness, and the voter waits long for its turn.
+- b4b186c asks its peers only once, so the witness must be cut off before the voter answers.
+
+On a slow machine the witness hears of the election, and the test then passes without having tried the case. The simulator's test does not depend on that.
+
+### The gaps of the archive
+
+Each case ran once with a `scrub_interval` of 10 s and once with an hour, on three nodes under writes.
+
+| Fault | 10 s | 1 h |
+|---|---|---|
+| Each node in turn on a disk that is 12 s old; no majority for 25 s; four purges | no gap | no gap |
+| The archive's folder away for 25 s | **a gap, announced** | no gap |
+
+A node gives up a segment of its log one `scrub_interval` after closing it, whatever the archive still lacks. So with 10 s, whatever holds the archive back for 10 to 20 s while writes go on makes a gap, and old disks alone do not.
+The manual named only `log_keep_bytes`, and now names both. The logs of the second check were not kept, so what held its archive back is not known.
