@@ -1,7 +1,7 @@
 // The CPU that hosts spend on a summary of a list of accounts, from the start of an order to its encoded partial. One
 // thread plays the hosts of a quarter of the partitions in turn, and the times are scaled up from those. A host gets a
 // wave of calls at a time, and finds the core's own caches filled by other work.
-//   keyed_bench [calls] [account skew] [the only case] [compiled service]
+//   keyed_bench [calls] [account skew] [compiled service]
 
 #include <ctime>
 #include <fstream>
@@ -11,7 +11,7 @@
 
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
-#include "shard/host/order_runner.h"
+#include "shard/run/order_run.h"
 
 namespace th {
 namespace {
@@ -34,7 +34,6 @@ struct Case {
   std::uint32_t hosts = 12;
   std::uint32_t calls_a_wave = 8;
   bool whales = false;
-  bool repeats = false;  // The lists are the benchmark's 2,000, with Zipf 1.0. Otherwise each is new.
 };
 
 struct Spent {
@@ -96,11 +95,10 @@ class Bench {
             .budget = Limits().default_budget};
   }
 
-  using Keys = std::map<std::uint32_t, std::set<std::int64_t>>;
-  Keys draw_keys(bool whales) {
+  std::map<std::uint32_t, std::set<std::int64_t>> draw_keys(bool whales) {
     const double all_rows =
         static_cast<double>(std::ranges::max(versions_, {}, &PartitionVersion::stored_rows)->stored_rows());
-    Keys keys;
+    std::map<std::uint32_t, std::set<std::int64_t>> keys;
     for (auto left = static_cast<int>(50 * std::pow(20, below(1000) / 1e3) / kPlayedOneIn); left > 0;) {
       const auto at = static_cast<std::uint32_t>(below(kPlayed));
       if (!random().chance(static_cast<double>(versions_[at]->stored_rows()) / all_rows)) continue;
@@ -113,9 +111,7 @@ class Bench {
   void add_call(const Case& given, std::vector<std::vector<OrderRun::Setup>>& waves) {
     const Job job = draw_job();
     std::map<std::size_t, OrderRun::Setup> orders;
-    Keys& list = lists_[{given.whales, given.repeats ? std::lround(0.5 * std::pow(4000, below(9999) / 1e4)) : -1}];
-    if (list.empty() || !given.repeats) list = draw_keys(given.whales);
-    for (const auto& [at, keys] : list) {
+    for (const auto& [at, keys] : draw_keys(given.whales)) {
       OrderRun::Setup& setup = orders[at % waves.size()];
       Targets& targets = setup.order.targets;
       if (!targets.keys) targets.keys = std::vector<std::int64_t>();
@@ -141,7 +137,7 @@ class Bench {
     std::size_t left = wave.size();
     const double start_us = thread_us();
     for (OrderRun::Setup& setup : wave) {
-      runner_.run(std::move(setup), [&](const OrderRun::Outcome& outcome) {
+      OrderRun::start(env_, scheduler_, std::move(setup), [&](const OrderRun::Outcome& outcome) {
         TH_CHECK(outcome.disclosure.has_value());
         for (const CoveredDetail& detail : outcome.details) spent.rows += static_cast<double>(detail.rows);
         --left;
@@ -156,8 +152,6 @@ class Bench {
   Env& env_ = world_.boot(NodeId(1));
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
-  OrderRunner runner_{env_, scheduler_, [this](PartitionId id) { return versions_[id.value]; }};
-  std::map<std::pair<bool, std::int64_t>, Keys> lists_;
   std::shared_ptr<const Program> program_;
   std::deque<rig::Replica> replicas_;
   std::vector<Ledger> ledgers_;
@@ -171,13 +165,10 @@ class Bench {
 int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   using namespace th;
   const int calls = count > 1 ? std::stoi(arguments[1]) : 4000;
-  Bench bench(count > 2 ? std::stod(arguments[2]) : 0.8, count > 4 ? arguments[4] : TH_RISK_NATIVE);
+  Bench bench(count > 2 ? std::stod(arguments[2]) : 0.8, count > 3 ? arguments[3] : TH_RISK_NATIVE);
   bench.measure({.whales = true}, 1000);
   fmt::print("{:24} {:>10} {:>12} {:>12}\n", "", "us a call", "us an order", "rows a call");
-  for (const Case& given : {Case{"12 hosts"}, Case{"12 hosts, whales", 12, 8, true}, Case{"300 hosts", 300, 40},
-                            Case{"repeated", 12, 8, false, true}, Case{"repeated, whales", 12, 8, true, true}}) {
-    if (count > 3 && given.name != arguments[3]) continue;
-    if (given.repeats) bench.measure(given, 10 * calls);
+  for (const Case& given : {Case{"12 hosts"}, Case{"12 hosts, whales", 12, 8, true}, Case{"300 hosts", 300, 40}}) {
     const Spent spent = bench.measure(given, calls);
     fmt::print("{:24} {:10.0f} {:12.2f} {:12.0f}\n", given.name, spent.us * kPlayedOneIn / calls,
                spent.us / spent.orders, spent.rows * kPlayedOneIn / calls);

@@ -22,9 +22,7 @@ namespace rows {
 class Table;
 class SpanTaker;
 class TableScan;
-struct Bulk;
 struct KeySpan;
-struct Stretch;
 }  // namespace rows
 struct Contents;
 class DiskRelief;
@@ -86,9 +84,6 @@ class Scanner {
   // Before the first scan. See RowSelector for both.
   void offer_spans_to(rows::SpanTaker& taker) { taker_ = &taker; }
   void open(const rows::KeySpan& span);
-  // The same. The bulk outlives the scanner, and the stretches their scan. The version gives the table's shape.
-  void set_bulk(const rows::Bulk& bulk) { bulk_ = &bulk; }
-  Result<> open(const PartitionVersion& version, std::span<const rows::Stretch> stretches);
   // Before the first scan. See TableScan.
   void lend_texts() { lends_ = true; }
 
@@ -114,7 +109,6 @@ class Scanner {
   const ScanSpec& spec_;
   bool lends_ = false;
   rows::SpanTaker* taker_ = nullptr;
-  const rows::Bulk* bulk_ = nullptr;
   std::unique_ptr<rows::TableScan> scan_;
   bool open_ = false;
 };

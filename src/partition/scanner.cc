@@ -40,7 +40,6 @@ Result<> Scanner::bind(const PartitionVersion& version, const rows::TableVersion
   open_ = false;
   scan_ = TH_TRY(rows::TableScan::bind(spec_, shape, version.limits_->grouped_rows));
   scan_->offer_spans_to(taker_);
-  if (bulk_ != nullptr) scan_->set_bulk(*bulk_);
   if (lends_) scan_->lend_texts();
   return {};
 }
@@ -75,14 +74,6 @@ Result<> Scanner::open(const PartitionVersion& version, const abi::Values* keys)
   const rows::TableVersion* table = TH_TRY(version.require(spec_.table));
   TH_TRY(bind(version, *table));
   TH_TRY(scan_->open(*table, keys));
-  open_ = true;
-  return {};
-}
-
-Result<> Scanner::open(const PartitionVersion& version, std::span<const rows::Stretch> stretches) {
-  open_ = false;
-  TH_TRY(bind(version, *TH_TRY(version.require(spec_.table))));
-  scan_->open(stretches);
   open_ = true;
   return {};
 }

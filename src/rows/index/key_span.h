@@ -14,7 +14,7 @@ struct KeySpan {
 
 // On one node, spans with equal names have the same live rows, in any version of their table.
 struct SpanName {
-  std::uint64_t source = 0;  // The id of a KeyFile, a CachedBlock or a copy of a list's rows.
+  std::uint64_t source = 0;  // The id of a KeyFile or of a CachedBlock.
   std::int64_t token = 0;
   std::uint64_t texts_hash = 0;  // Of the scan's keys with that token, if they are strings.
   std::uint64_t dead_hash = 0;   // These two are of DeadKeys::Among.

@@ -67,13 +67,11 @@ void KeyedRows::open(const TableVersion& version, const Wanted& wanted) {
   const std::vector<Segment>& segments = version.layout->segments;
   files_ = version.keys ? version.keys->by(wanted.key_position) : nullptr;
   if (files_ == nullptr) wanted_.taker = nullptr;
-  const bool is_split = wanted.bulk.splits(*version.layout);
-  cover_ = !is_split && files_ != nullptr && files_->reaches(window.min) ? files_->cover_of(*version.layout) : nullptr;
+  cover_ = files_ != nullptr && files_->reaches(window.min) ? files_->cover_of(*version.layout) : nullptr;
   if (cover_) files_due_ = cover_->entries;
   for (std::size_t left = cover_ ? cover_->loose.size() : segments.size(); left-- > 0;) {
     const std::uint32_t at = cover_ ? cover_->loose[left] : static_cast<std::uint32_t>(left);
     if (segments[at].order_reach < window.min) break;
-    if (is_split && wanted.bulk.leaves_out(segments[at])) continue;
     if (segments[at].order.overlaps(window)) blocks_due_.push_back({at});
   }
 }

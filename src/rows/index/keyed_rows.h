@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "rows/block/cached_block.h"
-#include "rows/index/bulk.h"
 #include "rows/index/key_places.h"
 #include "rows/index/key_span.h"
 
@@ -21,7 +20,6 @@ class KeyedRows {
     Range window;
     std::span<const std::uint32_t> positions;
     SpanTaker* taker = nullptr;  // May be null.
-    Bulk bulk;
   };
 
   // All that the arguments point to outlives the scan.

@@ -69,16 +69,14 @@ bool KeyScan::list_sources(Located& target) {
   if (version.layout->shape.get() != &shape || shape.type(shape.partition) == ColumnType::string) return false;
   const Range window = selector_.window();
   const std::vector<Segment>& segments = version.layout->segments;
-  const bool is_split = selector_.bulk().splits(*version.layout);
-  if (!is_split && segments.size() > kRecentSegments && version.keys && version.keys->all()[0]->reaches(window.min))
-    return false;
+  if (segments.size() > kRecentSegments && version.keys && version.keys->all()[0]->reaches(window.min)) return false;
   if (version.memory_order.overlaps(window) && version.memory->may_hold_any(target.tokens)) {
     prefetch(version.memory.get(), 1);
     sources_.push_back({&target});
   }
   std::size_t probes = 0;
   for (auto segment = segments.rbegin(); segment != segments.rend() && segment->order_reach >= window.min; ++segment) {
-    if (!segment->order.overlaps(window) || (is_split && selector_.bulk().leaves_out(*segment))) continue;
+    if (!segment->order.overlaps(window)) continue;
     if ((probes += target.tokens.size()) > kMostProbesOfTarget) return false;
     segment->block->prefetch();
     sources_.push_back({&target, &*segment});

@@ -87,9 +87,9 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   window_ = whole_window_ & within;
   const bool hopeless =
       window_.empty() || (keys != nullptr && std::visit([](const auto& list) { return list.empty(); }, *keys));
-  memory_due_ = !hopeless && bulk_.side != Bulk::Side::inside && version_->memory_order.overlaps(window_);
+  memory_due_ = !hopeless && version_->memory_order.overlaps(window_);
   segments_due_ = hopeless || keys != nullptr ? 0 : version_->layout->segments.size();
-  if (keys != nullptr) keyed_.open(version, {key_position, keys, window_, positions_, taker_, bulk_});
+  if (keys != nullptr) keyed_.open(version, {key_position, keys, window_, positions_, taker_});
 }
 
 Result<> RowSelector::open(const Segment& segment, Run rows) {
@@ -192,8 +192,7 @@ void RowSelector::enter_stretch() {
   stretches_due_ = stretches_due_.subspan(1);
   for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &(*stretch.columns)[positions_[at]];
   window_ = whole_window_ & stretch.orders;
-  if (shape_->order && !stretch.is_in_window && !window_.contains(Range::all()))
-    order_column_ = &(*stretch.columns)[*shape_->order].values;
+  if (shape_->order && !window_.contains(Range::all())) order_column_ = &(*stretch.columns)[*shape_->order].values;
   if (stretch.run.size() > 0 && !window_.empty()) runs_.push_back(stretch.run);
   if (stretches_due_.empty()) return;
   const Stretch& next = stretches_due_.front();

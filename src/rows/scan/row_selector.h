@@ -25,7 +25,6 @@ struct Stretch {
   std::shared_ptr<const std::vector<ColumnView>> columns;  // By position in the table. Only those read need be set.
   Run run;
   Range orders = Range::all();
-  bool is_in_window = false;  // Of the scan, and in `orders`, so that no row need be tested.
 };
 
 // The filter whose values a scan without keys looks up in an index, or null.
@@ -51,9 +50,6 @@ class RowSelector {
   // For all later scans by key or by index. The taker may be null.
   void offer_spans_to(SpanTaker* taker) { taker_ = taker; }
   bool offers_spans() const { return taker_ != nullptr; }
-  // For all later scans by key.
-  void set_bulk(const Bulk& bulk) { bulk_ = bulk; }
-  const Bulk& bulk() const { return bulk_; }
 
   // Null `keys` means all rows. Otherwise they are sorted, distinct and of the partition column's kind.
   // `within` narrows the window.
@@ -105,7 +101,6 @@ class RowSelector {
   std::optional<std::uint32_t> indexed_position_;  // These two are of the indexed_filter(), which is also a predicate.
   abi::Values indexed_values_;
   SpanTaker* taker_ = nullptr;
-  Bulk bulk_;
 
   const TableVersion* version_ = nullptr;
   const abi::Values* keys_ = nullptr;

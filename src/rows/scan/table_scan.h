@@ -23,7 +23,6 @@ class TableScan {
   // For chunks that go to Program::run_shaped(). See LentTexts.
   void lend_texts() { lends_ = true; }
   void offer_spans_to(SpanTaker* taker) { selector_.offer_spans_to(taker); }
-  void set_bulk(const Bulk& bulk) { selector_.set_bulk(bulk); }
 
   // See Scanner for these. The version of open() has this shape, and `within` narrows the spec's window.
   Result<> open(const TableVersion& version, const abi::Values* keys, Range within = Range::all());

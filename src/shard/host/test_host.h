@@ -167,8 +167,7 @@ class Host {
   }
 
   // Orders with keys, whose partitions may be joined for the function, against a filter on all rows.
-  // With `by_runner`, it returns the share of the rows that the function was spared.
-  double expect_same_with_keys(const Job& job, const std::set<std::int64_t>& accounts, bool by_runner = false) {
+  void expect_same_with_keys(const Job& job, const std::set<std::int64_t>& accounts) {
     OrderRun::Setup keyed = setup_for(job, versions());
     OrderRun::Setup filtering = keyed;
     std::vector<std::int64_t> keys;
@@ -180,19 +179,10 @@ class Host {
     filtering.plain = true;
     filtering.job.inputs[0].filters.push_back({ColumnId(1), abi::Compare::in, keys});
     const Seen filtered = seen(run(filtering), job);
-    if (by_runner) {
-      const auto outcome = world_.await<OrderRun::Outcome>([&](auto done) { runner().run(keyed, done); });
-      const Seen got = seen(outcome, job);
-      const std::uint64_t rows = std::reduce(filtered.rows.begin(), filtered.rows.end());
-      EXPECT_EQ(got.partial, filtered.partial) << "stage " << job.stage << " at " << clock();
-      EXPECT_EQ(std::reduce(got.rows.begin(), got.rows.end()), rows);
-      return static_cast<double>(outcome.cached_rows) / static_cast<double>(rows + 1);
-    }
     for (const Duration expected : {0ms, 5ms, 0ms}) {
       keyed.expected = expected;
       EXPECT_EQ(seen(run(keyed), job), filtered) << "stage " << job.stage << " at " << clock();
     }
-    return 0;
   }
 
   // The way that a host would choose. It may answer from any versions that it was given since these were taken.

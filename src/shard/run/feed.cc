@@ -3,11 +3,6 @@
 namespace th {
 namespace {
 
-// The sums of a copy start and end at multiples of these. A window then reads half a step, and a step's sum is made of
-// half a stride.
-constexpr std::uint32_t kStepRows = 512;
-constexpr std::uint32_t kStrideRows = 8 * kStepRows;
-
 // Empty if the keys are strings.
 std::span<const std::int64_t> integer_keys(const Targets& targets, std::size_t position) {
   const auto* integers = std::get_if<std::vector<std::int64_t>>(&*targets.keys);
@@ -36,44 +31,7 @@ std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets
   return count;
 }
 
-void Feed::set_copy(const Copy& copy) {
-  copy_ = &copy;
-  scanners_[0].set_bulk(copy.bulk);
-}
-
-void Feed::add_stretch(rows::Run run) {
-  if (!stretches_.empty() && stretches_.back().run.end == run.begin) {
-    stretches_.back().run.end = run.end;
-  } else {
-    stretches_.push_back({.columns = copy_->rows.columns, .run = run, .is_in_window = true});
-  }
-}
-
-Result<> Feed::open_copy(const PartitionVersion& version) {
-  beside_copy_ = &version;
-  rows_ = 0;
-  sums_->begin(*TH_TRY(version.require(job_.inputs[0].table)), /*listed=*/true);
-  const auto inner = [this](rows::Run run, std::uint32_t unit) {
-    const std::uint32_t begin = std::min((run.begin + unit - 1) / unit * unit, run.end);
-    return rows::Run{begin, std::max(begin, run.end == copy_->source_rows ? run.end : run.end / unit * unit)};
-  };
-  const rows::Run all = copy_->rows.run;
-  const rows::Run steps = inner(all, kStepRows);
-  const rows::Run strides = inner(steps, kStrideRows);
-  const std::array cuts{all.begin, steps.begin, strides.begin, strides.end, steps.end, all.end};
-  stretches_.clear();
-  for (std::size_t at = 0; at + 1 < cuts.size(); ++at) {
-    const rows::Run run{cuts[at], cuts[at + 1]};
-    if (run.size() == 0) continue;
-    const bool recurs = at > 0 && at + 2 < cuts.size();
-    if (!recurs || !TH_TRY(sums_->take({.source = copy_->source, .rows = run}, {.rows = run})))
-      add_stretch(run);
-  }
-  return scanners_[0].open(version, std::span(stretches_.data(), stretches_.size()));
-}
-
 Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position) {
-  beside_copy_ = nullptr;
   partition_ = targets.partitions[position];
   joined_rows_ = 0;
   rows_ = 0;
@@ -103,13 +61,7 @@ Result<std::uint32_t> Feed::next_of_spans(std::span<std::byte> buffer) {
   rows_ += spared_rows;
   spared_rows_ += spared_rows;
   while (const rows::KeySpan* span = TH_TRY(sums_->next_span())) {
-    if (beside_copy_ != nullptr) {
-      stretches_.clear();
-      add_stretch(span->rows);
-      TH_TRY(scanners_[0].open(*beside_copy_, std::span(stretches_.data(), 1)));
-    } else {
-      scanners_[0].open(*span);
-    }
+    scanners_[0].open(*span);
     if (const std::uint32_t rows = TH_TRY(scanners_[0].next(buffer))) return rows;
   }
   return 0;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "partition/partition.h"
-#include "rows/scan/row_selector.h"
 #include "sandbox/program.h"
 #include "shard/run/protocol.h"
 #include "shard/run/span_sums.h"
@@ -38,18 +37,6 @@ class Feed {
     const PartitionVersion* version;
   };
 
-  // The rows that the keys of an order have in the bulk of its partitions, as far as they lie in its window.
-  struct Copy {
-    rows::Stretch rows;
-    std::uint32_t source_rows = 0;  // They are a run of this many,
-    std::uint64_t source = 0;       // which have this BlockCache::new_id().
-    rows::Bulk bulk;
-  };
-  // Before the first partition, whose scans then leave those rows out. It has sums, and the copy outlives it.
-  void set_copy(const Copy& copy);
-  // Moves to those rows, as to a partition. The version is any of the order's.
-  Result<> open_copy(const PartitionVersion& version);
-
   // Says, between partitions, that these come next. Returns how many of them it took.
   std::size_t prefetch(std::span<const Shard> shards, const Targets& targets);
   // Moves to the partition at `position` of `targets`. The version outlives its scan.
@@ -69,15 +56,11 @@ class Feed {
   std::uint64_t spared_rows() const { return spared_rows_; }
 
  private:
-  void add_stretch(rows::Run run);
   Result<std::uint32_t> next_of_spans(std::span<std::byte> buffer);
 
   const Job& job_;
   SpanSums* const sums_;
   absl::InlinedVector<Scanner, 2> scanners_;
-  const Copy* copy_ = nullptr;
-  const PartitionVersion* beside_copy_ = nullptr;  // Set while the copy is open.
-  absl::InlinedVector<rows::Stretch, 2> stretches_;
   PartitionId partition_;
   abi::Values keys_;
   std::uint64_t rows_ = 0;

@@ -77,20 +77,6 @@ std::unique_ptr<SpanSums> span_sums_for(const Limits& limits, const OrderRun::Se
   return function ? std::make_unique<SpanSums>(job, setup.program->manifest().stages[job.stage], *function) : nullptr;
 }
 
-// The cap on CPU is for each partition, so only a quick function takes the rows of several as one.
-bool is_quick(const OrderRun::Setup& setup) {
-  return !setup.guessed && setup.expected <= kQuickPartition * setup.shards.size();
-}
-
-// A copy does not tell the rows of each partition, and a local top needs all of a key's rows together.
-bool may_take_a_copy(const Limits& limits, const OrderRun::Setup& setup) {
-  const Job& job = setup.job;
-  const auto is_local = [](const abi::TallyLayout& tally) { return tally.ranking == abi::Ranking::local; };
-  return setup.find_copy && !setup.dear && is_quick(setup) && !job.wants_receipt &&
-         job.budget.rows >= limits.default_budget.rows &&
-         std::ranges::none_of(setup.program->manifest().stages[job.stage].tallies, is_local);
-}
-
 // Then its trial would be wasted, at a higher priority than the dear orders that it holds up.
 bool is_usually_dear(Scheduler& scheduler, const OrderRun::Setup& setup) {
   using enum Scheduler::Place;
@@ -110,14 +96,6 @@ class OrderRun::Slice final : RowSource {
         began_(run.env_.loop.now()),
         now_(began_) {
     if (setup_.program->manifest().stages[setup_.job.stage].shape != abi::Shape::partition) feed_.lend_texts();
-    if (setup_.find_copy) {
-      std::call_once(run.looked_for_copy_, [&] {
-        if (sums_ && may_take_a_copy(run.env_.limits, setup_)) run.copy_ = setup_.find_copy(setup_);
-        is_copy_due_ = run.copy_.has_value();
-        claimed_ahead_ = is_copy_due_ && claim();
-      });
-    }
-    if (run.copy_) feed_.set_copy(*run.copy_);
   }
 
   Result<Partial> scan() {
@@ -212,7 +190,6 @@ class OrderRun::Slice final : RowSource {
   }
 
   Error located(Error error) const {
-    if (is_in_copy_) return error;
     const auto partition = [this](std::size_t shard) {
       return setup_.order.targets.partitions[setup_.shards[shard].position];
     };
@@ -224,14 +201,7 @@ class OrderRun::Slice final : RowSource {
 
   Result<bool> next_partition() override {
     const bool fresh = std::exchange(fresh_instance_, false);
-    if (std::exchange(is_copy_due_, false)) {
-      is_in_copy_ = true;
-      TH_TRY(feed_.open_copy(*setup_.shards[shard_].version));
-      return true;
-    }
-    if (std::exchange(is_in_copy_, false)) {
-      run_.copied_rows_ = feed_.rows();
-    } else if (!fresh && std::exchange(claimed_ahead_, false)) {
+    if (!fresh && std::exchange(claimed_ahead_, false)) {
       price_closed();
     } else if (!fresh) {
       close_shard();
@@ -251,9 +221,10 @@ class OrderRun::Slice final : RowSource {
   }
 
   // What a row adds to a `row` stage depends on no other row, so the function may as well take the few rows of many
-  // partitions as those of one.
+  // partitions as those of one. A slow function does not, as the cap on CPU is for each partition.
   bool join_next() {
-    if (!can_reuse(*setup_.program, setup_.job) || setup_.plain || setup_.warms || !is_quick(setup_)) return false;
+    const bool quick = !setup_.guessed && setup_.expected <= kQuickPartition * setup_.shards.size();
+    if (!can_reuse(*setup_.program, setup_.job) || setup_.plain || setup_.warms || !quick) return false;
     close_shard();
     if (!claim()) return false;
     prefetch();
@@ -292,8 +263,6 @@ class OrderRun::Slice final : RowSource {
   bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
   bool claimed_ahead_ = false;   // The claimed shard is for the function's next partition.
   bool asked_for_help_ = false;
-  bool is_copy_due_ = false;
-  bool is_in_copy_ = false;
 };
 
 OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcome)> done)
@@ -380,9 +349,6 @@ void OrderRun::run_slice() {
 Result<Disclosure> OrderRun::conclude() {
   if (error_) return std::unexpected(*error_);
   TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
-  TH_ENSURE(copy_.has_value() == copied_rows_.has_value(), "the function took the rows that its partitions left out");
-  for (std::size_t at = 0; copied_rows_ && at < details_.size(); ++at)
-    details_[at].rows += (*copied_rows_ + at) / details_.size();
   const Job& job = setup_.job;
   Partial all;
   for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));

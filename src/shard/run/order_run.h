@@ -44,8 +44,6 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
     bool counted = false;                                // Its partial is one for a RunningPartial.
-    // May be null. Called on a worker, for an order with keys that could use a copy.
-    std::function<std::optional<Feed::Copy>(const Setup&)> find_copy;
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
   };
@@ -91,9 +89,6 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::atomic<std::size_t> shards_run_ = 0;
   std::atomic<unsigned> slices_ = 0;  // Queued or running. The last to end finishes the order.
   std::vector<CoveredDetail> details_;
-  std::once_flag looked_for_copy_;
-  std::optional<Feed::Copy> copy_;            // The worker that found it reads it before the first shard.
-  std::optional<std::uint64_t> copied_rows_;  // That matched, once it has.
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<Partial> partials_;

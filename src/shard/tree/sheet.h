@@ -15,7 +15,7 @@ class Sheet final : public Keepable {
   // Sorting a row into a sheet costs as much as reading this many.
   static constexpr double kCostOfSorting = 8;
 
-  // `columns` are ascending, and include the axis. All give null if a column is lacking or cannot be read.
+  // `columns` are ascending, and include the axis. Both give null if a column is lacking or cannot be read.
 
   // By order. Null also if there are more rows.
   static std::unique_ptr<const Sheet> of_moment(const Moment& moment, rows::Range orders,
@@ -26,11 +26,6 @@ class Sheet final : public Keepable {
                                                    std::span<const rows::Stretch> stretches,
                                                    std::span<const std::uint32_t> columns, std::uint32_t axis,
                                                    std::uint64_t serial);
-  // `open_next` opens one source after another, and is false once there is none.
-  static std::unique_ptr<const Sheet> make(const std::shared_ptr<const rows::Shape>& shape,
-                                           absl::FunctionRef<bool(rows::RowSelector&)> open_next,
-                                           std::span<const std::uint32_t> columns, std::uint32_t axis, double most_rows,
-                                           std::uint64_t serial);
 
   static rows::Stretch stretch(const std::shared_ptr<const Sheet>& sheet, rows::Run run) {
     return {{sheet, &sheet->views_}, run};
@@ -48,6 +43,11 @@ class Sheet final : public Keepable {
   std::uint64_t size_bytes() const override;
 
  private:
+  // `open_next` opens one source after another, and is false once there is none.
+  static std::unique_ptr<const Sheet> make(const std::shared_ptr<const rows::Shape>& shape,
+                                           absl::FunctionRef<bool(rows::RowSelector&)> open_next,
+                                           std::span<const std::uint32_t> columns, std::uint32_t axis, double most_rows,
+                                           std::uint64_t serial);
   std::uint32_t rows_below(std::int64_t value) const;
   std::int64_t value_at(std::uint32_t row) const { return views_[axis_].values[row]; }
 

@@ -16,7 +16,7 @@ constexpr std::uint32_t kAgesBetweenSweeps = 5;
 
 bool is_fleeting(SliceStore::Kind kind) {
   using enum SliceStore::Kind;
-  return kind == stack || kind == block_of_sheet || kind == run_of_sheet || kind == step_sums || kind == list;
+  return kind == stack || kind == block_of_sheet || kind == run_of_sheet || kind == step_sums;
 }
 
 }  // namespace
@@ -52,9 +52,9 @@ void SliceStore::note_use(Place entry) {
 Shared SliceStore::find(const Key& key, Use use) {
   const std::lock_guard lock(mutex_);
   const auto place = places_.find(key);
-  was_used_ = true;
   if (place == places_.end()) return nullptr;
   place->second->used_at = ages_;
+  was_used_ = true;
   if (use == Use::lasting) note_use(place->second);
   return place->second->kept;
 }

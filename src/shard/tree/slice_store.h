@@ -56,7 +56,6 @@ class SliceStore {
     run_of_sheet,
     roster,
     step_sums,
-    list,
     followed
   };
   enum class Use : std::uint8_t { lasting, in_passing };

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/metrics.h"
 #include "shard/run/stage_run.h"
-#include "shard/tree/list_sheets.h"
 
 namespace th::slices {
 namespace {
@@ -12,8 +11,6 @@ namespace {
 constexpr Duration kTendEvery = 1s;
 // Outlasts a report that is asked for once an hour.
 constexpr Duration kIdleLife = 2h;
-// Of the sheets of lists, on a host that gets no orders at all.
-constexpr Duration kListsLife = 2min;
 // About those of a block's slice, which should last as long as its family.
 constexpr double kLivesOfABlock = 16;
 // New slices may be evicted in a second, if a core does nothing but make them.
@@ -63,11 +60,6 @@ std::optional<Served> Slicer::reason_against(const Setup& setup) const {
 void Slicer::run(Setup setup, Done done) {
   if (const std::optional<Served> reason = reason_against(setup)) {
     setup.served = *reason;
-    if (reason == Served::keys && env_.limits.partial_cache_bytes != 0) {
-      start_tending();
-      listed_at_ = env_.loop.now();
-      setup.find_copy = [shelf = shelf_](const Setup& order) { return find_list_sheet(*shelf, order); };
-    }
     return run_plainly_(std::move(setup), std::move(done));
   }
   start_tending();
@@ -239,29 +231,27 @@ void Slicer::tend() {
     }
   }
   tending_ = true;
-  const bool has_lists = now < listed_at_ + kListsLife;
-  scheduler_.submit(
-      kUpkeepFlow, {}, Scheduler::Place::back, [this, shelf = shelf_, all = std::move(all), now, has_lists] {
-        std::uint64_t log_bytes = 0;
-        for (const auto& [name, timeline, members] : all) {
-          if (members.size() == name.partitions.size() && timeline->catch_up(members, {}, now)) {
-            log_bytes += timeline->trim(now);
-          } else {
-            shelf->timelines.end(name, *timeline);
-          }
-        }
-        shelf->outlines.drop_past();
-        const std::set<std::uint64_t> idle = shelf->families.forget_before(now - kIdleLife);
-        const bool any = has_lists || !all.empty() || !shelf->families.empty();
-        if (!idle.empty() || !any)
-          shelf->store.drop_if([&](const SliceStore::Key& key) { return !any || idle.contains(key.family); });
-        shelf->store.age(kLivesOfABlock * std::chrono::duration<double>(kTendEvery) / kIdleLife, log_bytes);
-        shelf->env.loop.post([this, any, size_bytes = shelf->store.size_bytes()] {
-          tending_ = false;
-          size_gauge_.Set(static_cast<double>(size_bytes));
-          if (any || !shelf_->families.empty()) start_tending();
-        });
-      });
+  scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, [this, shelf = shelf_, all = std::move(all), now] {
+    std::uint64_t log_bytes = 0;
+    for (const auto& [name, timeline, members] : all) {
+      if (members.size() == name.partitions.size() && timeline->catch_up(members, {}, now)) {
+        log_bytes += timeline->trim(now);
+      } else {
+        shelf->timelines.end(name, *timeline);
+      }
+    }
+    shelf->outlines.drop_past();
+    const std::set<std::uint64_t> idle = shelf->families.forget_before(now - kIdleLife);
+    const bool any = !all.empty() || !shelf->families.empty();
+    if (!idle.empty() || !any)
+      shelf->store.drop_if([&](const SliceStore::Key& key) { return !any || idle.contains(key.family); });
+    shelf->store.age(kLivesOfABlock * std::chrono::duration<double>(kTendEvery) / kIdleLife, log_bytes);
+    shelf->env.loop.post([this, any, size_bytes = shelf->store.size_bytes()] {
+      tending_ = false;
+      size_gauge_.Set(static_cast<double>(size_bytes));
+      if (any || !shelf_->families.empty()) start_tending();
+    });
+  });
 }
 
 }  // namespace th::slices

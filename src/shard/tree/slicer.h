@@ -67,8 +67,7 @@ class Slicer {
   std::map<PartitionId, std::set<std::uint64_t>> unsaved_;  // By name. Each partition has a save coming or under way.
   Timer tender_;
   bool tending_ = false;
-  Instant listed_at_ = Instant::min();  // Of the last order with keys.
-  std::uint64_t purges_ = 0;            // Calls of end_standing().
+  std::uint64_t purges_ = 0;  // Calls of end_standing().
   prometheus::Counter& orders_;
   prometheus::Counter& waits_;
   prometheus::Gauge& size_gauge_;

@@ -247,32 +247,6 @@ TEST(Slices, StepSumsGiveWhatAScanGivesWhileRowsChange) {
   }
 }
 
-TEST(Slices, SheetsOfListsGiveWhatAScanGivesWhileRowsChange) {
-  constexpr std::array<std::uint32_t, 6> kRowRoutes{0, 1, 4, 5, 7, 10};
-  int spared = 0;
-  for (std::uint64_t seed = 1; seed <= seeds_or(18) && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Host host(seed);
-    host.world().limits().memory_table_rows = 64;
-    host.world().limits().block_rows = host.random().one_of<std::uint32_t>({512, 2048, 8192});
-    for (int row = 0; row < 3 * kSpan; ++row) host.insert(0);
-    host.world().run_for(10s);
-    std::set<std::int64_t> accounts;
-    for (int draws = host.random().one_of({30, 1500}); draws > 0; --draws) accounts.insert(host.below(900));
-    for (int step = 0; step < 400 && !HasFailure(); ++step) {
-      if (host.random().chance(0.2)) change_rows(host, 0);
-      if (host.random().chance(0.01)) change_rows(host, 0.9);
-      host.world().run_for(5ms);
-      const std::string filter = host.random().chance(0.5) ? random_threshold(host, host.below(5)) : "";
-      const std::string window = random_window(host, kSpan / 2 + host.below(3 * kSpan));
-      const Job job = Host::job_for(kRowRoutes[seed % kRowRoutes.size()], R"("k":2)" + window + filter);
-      spared += host.expect_same_with_keys(job, accounts, /*by_runner=*/true) > 0.5 ? 1 : 0;
-    }
-  }
-  EXPECT_GT(spared, 100);
-  EXPECT_GT(probe_counter("slices.list_served"), 500);
-}
-
 TEST(Slices, AThresholdThatNeverRepeatsCostsAStepOfEachSheet) {
   Host host(1);
   slice_by(host, 4096);
