@@ -2,7 +2,8 @@
 
 #include <cmath>
 #include <numeric>
-#include <ranges>
+
+#include "rows/column/search.h"
 
 namespace th::slices {
 namespace {
@@ -32,6 +33,13 @@ std::vector<std::uint32_t> ascending(std::span<const std::int64_t> values) {
     rows.swap(spare);
   }
   return rows;
+}
+
+// They are counted through and not bisected, so that their lines are fetched at once.
+std::uint32_t last_below(std::span<const std::int64_t> fences, std::int64_t value) {
+  std::uint32_t below = 0;
+  for (const std::int64_t each : fences) below += each < value ? 1 : 0;
+  return below - 1;
 }
 
 void append(std::vector<std::int64_t>& numbers, const rows::Packed& from, const rows::Piece& piece) {
@@ -113,13 +121,7 @@ std::unique_ptr<const Sheet> Sheet::make(const std::shared_ptr<const rows::Shape
   sheet->axis_ = axis;
   sheet->serial_ = serial;
   const std::vector<std::int64_t>& along = values[std::ranges::find(columns, axis) - columns.begin()].numbers;
-  const std::vector<std::uint32_t> sorted = along.empty() ? std::vector<std::uint32_t>() : ascending(along);
-  sheet->rows_ = static_cast<std::uint32_t>(sorted.size());
-  if (!sorted.empty()) sheet->values_ = {along[sorted.front()], along[sorted.back()]};
-  for (std::uint32_t row = 0; row < sheet->rows_; row += kFenceRows) sheet->fences_.push_back(along[sorted[row]]);
-  for (std::size_t at = 0; at < sheet->fences_.size(); at += kFences) sheet->far_fences_.push_back(sheet->fences_[at]);
-  sheet->views_.resize(columns.back() + 1);
-  sheet->columns_.reserve(columns.size());
+  const std::vector<std::uint32_t> sorted = sheet->lay_out(along);
   for (std::size_t at = 0; at < columns.size(); ++at) {
     SharedDictionary* const dictionary = shape->dictionaries[columns[at]].get();
     std::vector<std::string_view>& texts = values[at].texts;
@@ -133,23 +135,73 @@ std::unique_ptr<const Sheet> Sheet::make(const std::shared_ptr<const rows::Shape
   return sheet;
 }
 
-// Each level is counted through and not bisected, so that its lines are fetched at once. That makes three waits for
-// memory, where bisection had nine.
+// Returns the places of the axis's values, in their order.
+std::vector<std::uint32_t> Sheet::lay_out(std::span<const std::int64_t> along) {
+  std::vector<std::uint32_t> sorted = along.empty() ? std::vector<std::uint32_t>() : ascending(along);
+  rows_ = static_cast<std::uint32_t>(sorted.size());
+  if (!sorted.empty()) values_ = {along[sorted.front()], along[sorted.back()]};
+  for (std::uint32_t row = 0; row < rows_; row += kFenceRows) fences_.push_back(along[sorted[row]]);
+  for (std::size_t at = 0; at < fences_.size(); at += kFences) far_fences_.push_back(fences_[at]);
+  views_.resize(positions_.back() + 1);
+  columns_.reserve(positions_.size());
+  return sorted;
+}
+
+// Columns that are packed already are picked as they are, which takes a third of the time.
+std::unique_ptr<const Sheet> Sheet::of_run(const std::shared_ptr<const rows::Shape>& shape,
+                                           const std::shared_ptr<const Sheet>& from, rows::Run run, std::uint32_t axis,
+                                           std::uint64_t serial) {
+  if (from->views_[axis].has_nulls() || std::ranges::any_of(from->views_, &rows::ColumnView::own_codes)) {
+    const rows::Stretch rows = stretch(from, run);
+    return of_stretches(shape, {&rows, 1}, from->columns(), axis, serial);
+  }
+  auto sheet = std::make_unique<Sheet>();
+  sheet->positions_ = from->positions_;
+  sheet->axis_ = axis;
+  sheet->serial_ = serial;
+  std::vector<std::int64_t> along;
+  append(along, from->views_[axis].values, {run, nullptr, run.size()});
+  std::vector<std::uint32_t> sorted = sheet->lay_out(along);
+  for (std::uint32_t& row : sorted) row += run.begin;
+  for (const std::uint32_t position : sheet->positions_) {
+    rows::ColumnView& view = sheet->views_[position] = from->views_[position];
+    rows::Buffer values;
+    rows::Buffer nulls;
+    view.values = pick(view.values, sorted, values);
+    view.nulls = pick(view.nulls, sorted, nulls);
+    sheet->columns_.emplace_back(view, std::move(values), std::move(nulls), nullptr);
+  }
+  return sheet;
+}
+
+// The value is above the lowest, as for the next.
+std::span<const std::int64_t> Sheet::fences_near(std::int64_t value) const {
+  const std::uint32_t first = last_below(far_fences_, value) * kFences;
+  return std::span(fences_).subspan(first, std::min<std::size_t>(kFences, fences_.size() - first));
+}
+
+rows::Run Sheet::rows_near(std::int64_t value) const {
+  const std::span near = fences_near(value);
+  const auto fence = static_cast<std::uint32_t>(near.data() - fences_.data()) + last_below(near, value);
+  return rows::Run{fence * kFenceRows, rows_}.first(kFenceRows);
+}
+
+void Sheet::prefetch(std::int64_t value, int depth) const {
+  if (depth == 0) {
+    rows::prefetch(far_fences_.data(), std::span(far_fences_).size_bytes());
+    rows::prefetch(views_.data(), std::span(views_).size_bytes());
+  }
+  if (value <= values_.min || value > values_.max) return;
+  if (depth == 1) rows::prefetch(fences_near(value).data(), kFences * sizeof value);
+  if (depth == 2) views_[axis_].values.prefetch(rows_near(value));
+}
+
 std::uint32_t Sheet::rows_below(std::int64_t value) const {
   if (value > values_.max) return rows_;
   if (value <= values_.min) return 0;
-  const auto last_below = [value](std::span<const std::int64_t> some) {
-    std::uint32_t below = 0;
-    for (const std::int64_t each : some) below += each < value ? 1 : 0;
-    return below - 1;
-  };
-  const std::uint32_t first = last_below(far_fences_) * kFences;
-  const std::span near = std::span(fences_).subspan(first, std::min<std::size_t>(kFences, fences_.size() - first));
-  const std::uint32_t row = (first + last_below(near)) * kFenceRows;
-  const auto between = std::views::iota(row, std::min(row + kFenceRows, rows_));
-  views_[axis_].values.prefetch({row, row + static_cast<std::uint32_t>(between.size())});
-  const auto is_below = [&](std::uint32_t each) { return value_at(each) < value; };
-  return row + static_cast<std::uint32_t>(std::ranges::partition_point(between, is_below) - between.begin());
+  const rows::Run near = rows_near(value);
+  views_[axis_].values.prefetch(near);
+  return rows::first_reaching(views_[axis_].values, near, value);
 }
 
 rows::Run Sheet::run_of(Range values) const {

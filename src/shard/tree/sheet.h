@@ -26,6 +26,10 @@ class Sheet final : public Keepable {
                                                    std::span<const rows::Stretch> stretches,
                                                    std::span<const std::uint32_t> columns, std::uint32_t axis,
                                                    std::uint64_t serial);
+  // The same for a run of another sheet.
+  static std::unique_ptr<const Sheet> of_run(const std::shared_ptr<const rows::Shape>& shape,
+                                             const std::shared_ptr<const Sheet>& from, rows::Run run,
+                                             std::uint32_t axis, std::uint64_t serial);
 
   static rows::Stretch stretch(const std::shared_ptr<const Sheet>& sheet, rows::Run run) {
     return {{sheet, &sheet->views_}, run};
@@ -38,6 +42,10 @@ class Sheet final : public Keepable {
   bool has(std::span<const std::uint32_t> columns) const { return std::ranges::includes(positions_, columns); }
   // The rows with these values on the axis.
   rows::Run run_of(rows::Range values) const;
+  // Hints to the CPU, ahead of run_of() from this value and of reading there. Each of the depths reads what the one
+  // before has fetched.
+  static constexpr int kDepths = 3;
+  void prefetch(std::int64_t value, int depth) const;
   // The rows with the same value there as this one.
   rows::Run run_like(std::uint32_t row) const { return run_of({value_at(row), value_at(row)}); }
   std::uint64_t size_bytes() const override;
@@ -48,6 +56,9 @@ class Sheet final : public Keepable {
                                            absl::FunctionRef<bool(rows::RowSelector&)> open_next,
                                            std::span<const std::uint32_t> columns, std::uint32_t axis, double most_rows,
                                            std::uint64_t serial);
+  std::vector<std::uint32_t> lay_out(std::span<const std::int64_t> along);
+  std::span<const std::int64_t> fences_near(std::int64_t value) const;
+  rows::Run rows_near(std::int64_t value) const;
   std::uint32_t rows_below(std::int64_t value) const;
   std::int64_t value_at(std::uint32_t row) const { return views_[axis_].values[row]; }
 

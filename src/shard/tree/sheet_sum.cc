@@ -77,6 +77,12 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
   if (const Family::Axis* axis = family_.axis()) {
     const rows::Shape& shape = *moment_.members()[0].table->layout->shape;
     const Range values = rows::Predicate(shape, axis->position, axis->filter.compare, axis->filter.values).bounds();
+    for (int depth = 0; depth < Sheet::kDepths; ++depth) {
+      for (const Piece& piece : cover.pieces) {
+        piece.sheet->prefetch(values.min, depth);
+        if (depth > 0 && values.max != INT64_MAX) piece.sheet->prefetch(values.max + 1, depth);
+      }
+    }
     for (Piece& piece : cover.pieces) piece.run = piece.sheet->run_of(values);
   }
   const auto is_empty = [](const Piece& piece) { return piece.run.size() == 0; };
@@ -156,15 +162,14 @@ std::shared_ptr<const Sheet> SheetSum::block_of(const std::shared_ptr<const Shee
     if (!is_due(kept, {sheet->serial(), name, shelf_.store.epoch()}, kWishesForABlock, cost_rows)) return nullptr;
     const Claims::Claim claim(shelf_.claims, key);
     if (!claim.is_held()) return nullptr;
-    const rows::Stretch rows = Sheet::stretch(sheet, block);
-    auto sorted = Sheet::of_stretches(moment_.members()[0].table->layout->shape, {&rows, 1}, sheet->columns(), axis,
-                                      ++shelf_.sheets);
+    auto sorted = Sheet::of_run(moment_.members()[0].table->layout->shape, sheet, block, axis, ++shelf_.sheets);
     if (!sorted) return nullptr;
     kept = shelf_.store.put(key,
                             {.stamp = sheet->serial(), .window = {block.begin, block.end}, .other = std::move(sorted)},
                             cost_rows, SliceStore::Use::lasting);
   }
   const Sheet* const sorted = &kept->as<Sheet>();
+  rows::prefetch(sorted, sizeof *sorted);
   return {std::move(kept), sorted};
 }
 
