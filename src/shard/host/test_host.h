@@ -246,6 +246,16 @@ class Host {
   void make_cold() {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()));
   }
+  // The partitions without their dead rows, as a node has them that has just started.
+  std::deque<rig::Replica> reopen_in(PartitionStore& store) {
+    std::deque<rig::Replica> reopened;
+    for (std::uint32_t i = 0; i < kPartitions; ++i) {
+      TH_CHECK(replicas_[i].checkpoint());
+      while (replicas_[i].partition().compact(rows::Effort::purge) > 0) TH_CHECK(replicas_[i].checkpoint());
+      TH_CHECK(reopened.emplace_back(env_, store, std::to_string(i)).restore(replicas_[i].stored()));
+    }
+    return reopened;
+  }
   // As a keeper's round does, for the families that are standing.
   void keep_slices() {
     slices::Slicer& slicer = runner().slicer();

@@ -209,6 +209,10 @@ rows::Run Sheet::run_of(Range values) const {
   return {rows_below(values.min), values.max >= values_.max ? rows_ : rows_below(values.max + 1)};
 }
 
+rows::Run Sheet::narrow(rows::Run run, std::uint32_t column, Range bounds, Range values) const {
+  return run.size() == 0 ? run : rows::narrow(views_[column].values, run, bounds, values);
+}
+
 std::uint64_t Sheet::size_bytes() const {
   std::uint64_t total = sizeof *this + views_.size() * sizeof views_[0] + fences_.capacity() * sizeof fences_[0];
   for (const rows::OwnedColumn& column : columns_) total += column.size_bytes();

@@ -42,6 +42,9 @@ class Sheet final : public Keepable {
   bool has(std::span<const std::uint32_t> columns) const { return std::ranges::includes(positions_, columns); }
   // The rows with these values on the axis.
   rows::Run run_of(rows::Range values) const;
+  // Those of these rows that have these values in another column, along which they ascend within `bounds`. Rows with
+  // one value on the axis keep the order of their source.
+  rows::Run narrow(rows::Run run, std::uint32_t column, rows::Range bounds, rows::Range values) const;
   // Hints to the CPU, ahead of run_of() from this value and of reading there. Each of the depths reads what the one
   // before has fetched.
   static constexpr int kDepths = 3;

@@ -24,6 +24,8 @@ constexpr std::uint32_t kBlocksOfALargerOne = 8;
 constexpr std::uint32_t kSumsForARow = 4;
 // So a threshold reads a 128th of a sheet on average, if it has slices in place of step sums.
 constexpr std::uint32_t kSlicedSteps = 64;
+// A slice of one value has few users, so its steps are this many times as long.
+constexpr std::uint32_t kStepsOfAValue = 4;
 // So the slices of all thresholds read each row of a sheet eight times, and not 32.
 constexpr std::uint32_t kStepsOfAStride = 8;
 
@@ -83,7 +85,13 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
         if (depth > 0 && values.max != INT64_MAX) piece.sheet->prefetch(values.max + 1, depth);
       }
     }
-    for (Piece& piece : cover.pieces) piece.run = piece.sheet->run_of(values);
+    for (Piece& piece : cover.pieces) {
+      piece.run = piece.sheet->run_of(values);
+      if (!is_of_a_value()) continue;
+      TH_CHECK(values.min >= values.max);
+      piece.of_value = piece.run;
+      piece.run = piece.sheet->narrow(piece.run, shape.order.value_or(0), piece.orders, window);
+    }
   }
   const auto is_empty = [](const Piece& piece) { return piece.run.size() == 0; };
   cover.pieces.erase(std::ranges::remove_if(cover.pieces, is_empty).begin(), cover.pieces.end());
@@ -101,8 +109,8 @@ bool SheetSum::cover_cell(Cell cell, Cover& cover) {
   TH_PROBE("slices.sheet_read");
   const Stack& stack = current.stack();
   const std::uint64_t name = rows::mix_key(static_cast<std::uint64_t>(cell.width_bits), cell.orders.min);
-  cover_run(stack.base, name, cover);
-  if (stack.added) cover_run(stack.added, ~name, cover);
+  cover_run(stack.base, name, cell.orders, cover);
+  if (stack.added) cover_run(stack.added, ~name, cell.orders, cover);
   if (stack.removed)
     cover.changes.removed.push_back(Sheet::stretch(stack.removed, stack.removed->run_of(cover.window)));
   for (const auto part : {&ChangeLog::Patch::added, &ChangeLog::Patch::removed}) {
@@ -112,10 +120,19 @@ bool SheetSum::cover_cell(Cell cell, Cover& cover) {
   return true;
 }
 
-void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Cover& cover) {
+void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Range orders, Cover& cover) {
   const rows::Run run = sheet->run_of(cover.window);
   if (family_.axis() == nullptr) return cover.pieces.push_back({sheet, run, name});
 
+  if (run.size() == 0) return;
+  const auto add_block = [&](std::uint32_t begin, std::uint32_t size) {
+    const std::uint64_t block_name =
+        rows::mix_key(rows::mix_key(name, family_.axis()->position), std::int64_t{begin} << 32 | size);
+    auto sorted = block_of(sheet, {begin, std::min(begin + size, sheet->rows())}, block_name);
+    if (!sorted) return false;
+    cover.pieces.push_back({std::move(sorted), {}, block_name, orders});
+    return true;
+  };
   const std::uint32_t least = std::bit_floor(kStepsOfTheLeastBlock * shelf_.sizes.step);
   const std::uint32_t all = std::bit_ceil(sheet->rows());
   const std::uint32_t end = run.end == sheet->rows() ? all : run.end;  // The last block may be short.
@@ -123,18 +140,19 @@ void SheetSum::cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_
   const auto read_up_to = [&](std::uint32_t row) {
     if (covered < row) cover.changes.added.push_back(Sheet::stretch(sheet, {covered, row}));
   };
+  if (is_of_a_value()) {
+    if (sheet->rows() < shelf_.sizes.step || !add_block(0, all)) read_up_to(run.end);
+    return;
+  }
   for (std::uint32_t begin = (run.begin + least - 1) / least * least; begin < run.end;) {
     const std::uint32_t room = std::min(begin == 0 ? all : begin & -begin, end - begin);
     const std::uint32_t larger = kBlocksOfALargerOne * least;
     const std::uint32_t size = room == all ? all : room >= larger ? larger : least;
     const rows::Run block{begin, std::min(begin + size, sheet->rows())};
     if (size > room || block.size() < shelf_.sizes.step) break;
-    const std::uint64_t block_name =
-        rows::mix_key(rows::mix_key(name, family_.axis()->position), std::int64_t{begin} << 32 | size);
-    if (auto sorted = block_of(sheet, block, block_name)) {
+    if (add_block(begin, size)) {
       read_up_to(begin);
       covered = block.end;
-      cover.pieces.push_back({std::move(sorted), {}, block_name});
     }
     begin = block.end;
   }
@@ -175,8 +193,11 @@ std::shared_ptr<const Sheet> SheetSum::block_of(const std::shared_ptr<const Shee
 
 SliceStore::Key SheetSum::roster_key() const { return {SliceStore::Kind::roster, wider_.id(), scope_.timeline->id()}; }
 
+// A float's zero is two values.
 bool SheetSum::is_of_a_value() const {
-  return family_.axis() != nullptr && family_.axis()->filter.compare == abi::Compare::eq;
+  const Family::Axis* const axis = family_.axis();
+  return axis != nullptr && axis->filter.compare == abi::Compare::eq &&
+         !std::holds_alternative<std::vector<double>>(axis->filter.values);
 }
 
 // One value has leaders of its own, which the slices of its runs list.
@@ -261,18 +282,18 @@ Result<Shared> SheetSum::steps_of(const Piece& piece, const Roster& roster) {
 
 Result<SheetSum::Ranges> SheetSum::add(Range window, Using slices, const Wanted& wanted, Terms& terms) {
   const Cover& covered = cover(window);
-  // The run of one value is the same for all who ask for it, so its slice needs no steps.
   const bool is_of_a_value = this->is_of_a_value();
   // The slices of a top would list most keys of so few rows, and still prove less.
   if (wider_.form().abridges_any && covered.rest.empty() && covered.rows <= shelf_.sizes.leaf / 2.0)
     slices = Using::none;
   for (const Piece& piece : covered.pieces) {
-    const std::uint32_t all_rows = piece.sheet->rows();
-    const std::uint32_t step_rows = std::max(shelf_.sizes.step, all_rows / kSlicedSteps);
-    const Steps steps(piece.run, is_of_a_value ? 1 : step_rows, all_rows);
+    const rows::Run stepped = is_of_a_value ? piece.of_value : rows::Run{0, piece.sheet->rows()};
+    const std::uint32_t step_rows =
+        std::max(shelf_.sizes.step * (is_of_a_value ? kStepsOfAValue : 1), stepped.size() / kSlicedSteps);
+    const Steps steps(piece.run, piece.run == piece.of_value ? 1 : step_rows, stepped.end);
     Shared slice;
     if (slices != Using::none && steps.whole.size() >= (is_of_a_value ? shelf_.sizes.step : step_rows))
-      slice = TH_TRY(slice_of(piece, steps.whole, is_of_a_value ? all_rows : step_rows, slices, wanted));
+      slice = TH_TRY(slice_of(piece, steps.whole, step_rows, slices, wanted));
     if (slice) TH_PROBE("slices.sheet_sliced");
     terms.unsliced_rows += piece.run.size() - (slice ? steps.whole.size() : 0);
     for (const rows::Run run : {slice ? steps.before : piece.run, slice ? steps.after : rows::Run()})

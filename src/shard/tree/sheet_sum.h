@@ -11,7 +11,8 @@ namespace th::slices {
 //
 // A window is a run of rows in the Stack of each cell that it touches. If the family has an axis, that run is cut into
 // *blocks*, which come in three sizes and are sheets sorted by the axis. So the window is some ten *pieces*,
-// each a run of a sheet, for whatever threshold.
+// each a run of a sheet, for whatever threshold. One value needs only the block of a whole sheet, in which its rows
+// are still sorted by order.
 class SheetSum {
  public:
   using Ranges = absl::InlinedVector<Range, 2>;
@@ -37,6 +38,8 @@ class SheetSum {
     std::shared_ptr<const Sheet> sheet;
     rows::Run run;
     std::uint64_t name;  // The same for the sheet that succeeds this one.
+    Range orders;        // Of its cell.
+    rows::Run of_value;  // If the family asks for one value: all the sheet's rows with it.
   };
 
   struct Cover {
@@ -49,7 +52,7 @@ class SheetSum {
 
   const Cover& cover(Range window);
   bool cover_cell(Cell cell, Cover& cover);
-  void cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Cover& cover);
+  void cover_run(const std::shared_ptr<const Sheet>& sheet, std::uint64_t name, Range orders, Cover& cover);
   std::shared_ptr<const Sheet> block_of(const std::shared_ptr<const Sheet>& sheet, rows::Run block, std::uint64_t name);
   bool is_due(const Shared& old, std::initializer_list<std::uint64_t> wanted, std::uint32_t wishes, double cost_rows);
 

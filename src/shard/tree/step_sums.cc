@@ -13,7 +13,7 @@ Result<std::unique_ptr<const StepSums>> StepSums::make(const Roster& roster, con
   for (std::uint32_t begin = 0; begin < sheet.rows(); made->bounds_.push_back(begin)) {
     const rows::Run ties =
         sheet.rows() - begin > step_rows ? sheet.run_like(begin + step_rows) : rows::Run{0, sheet.rows()};
-    begin = ties.begin > begin ? ties.begin : ties.end;
+    begin = ties.begin > begin ? ties.begin : std::min(ties.end, begin + step_rows);
   }
   made->narrow_.reserve((made->bounds_.size() - 1) * roster.sums());
   FlatSum sum(roster);

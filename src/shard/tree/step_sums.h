@@ -6,7 +6,7 @@
 namespace th::slices {
 
 // A family's FlatSum of the rows of a sheet up to the end of each *step*, so that any run of steps takes one
-// subtraction. A step ends where the sheet's axis changes. Immutable.
+// subtraction. A step ends where the sheet's axis changes, if it does. Immutable.
 class StepSums final : public Keepable {
  public:
   // `read` gives the function a run of the sheet's rows.
