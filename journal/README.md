@@ -28,6 +28,7 @@ outline that was written before the code.
 | [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay |
 | [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands |
 | [rosters.md](rosters.md) | short windows with any threshold, from flat running totals |
+| [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost |
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole |
 | [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
