@@ -72,6 +72,8 @@ class Block : public std::enable_shared_from_this<Block> {
   // than a row between most calls.
   std::optional<std::uint32_t> recall_cut(std::int64_t order) const;
   void note_cut(Range orders, std::uint32_t row) const;
+  // Counts a cut that had to read the file, and returns how many there were.
+  std::uint32_t count_read_cut() const { return ++read_cuts_; }
 
   // The block's whole columns and indexes in the cache, which stay in memory while they are held.
   std::shared_ptr<CachedBlock> pin() const;
@@ -131,6 +133,7 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::shared_ptr<File> kept_open_;  // Once it is retired.
   mutable std::atomic<std::uint32_t> key_misses_ = 0;
   mutable std::atomic<std::uint32_t> filter_misses_ = 0;
+  mutable std::atomic<std::uint32_t> read_cuts_ = 0;
   mutable bool retired_ = false;
   mutable std::optional<Instant> missing_since_;
   std::shared_ptr<const BlockHome> home_;

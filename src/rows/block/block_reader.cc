@@ -13,6 +13,9 @@ namespace {
 constexpr std::uint32_t kMostPageFrames = 31;
 // A block that is not full has about this many pages.
 constexpr std::uint32_t kUsualPages = 16;
+// Only cuts read the order column, and they would wait for the disk a hundred times before the operating system had all
+// of it. To read it at once takes about as long as this many.
+constexpr std::uint32_t kCutsToReadAllOrders = 16;
 
 // From this row on, which starts a frame, among the `bytes` of the strips from the row `first`. They were checked, so
 // their frames are sound.
@@ -59,6 +62,7 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   if (after == 0) return 0;
   const PartId id{PartKind::strip, position, after - 1};
   Page strip = find(id);
+  if (!strip && block_.count_read_cut() == kCutsToReadAllOrders) std::ignore = TH_TRY(read_column(position));
   if (!strip) strip = keep(id, TH_TRY(read_strip(position, after - 1)));
   const Run rows = rows_of({after - 1, after});
   const Range bounds{firsts[after - 1], after < firsts.size() ? firsts[after] : block_.summary().order.max};
