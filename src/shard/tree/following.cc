@@ -21,6 +21,8 @@ constexpr double kShareOfTheSameQuestion = 1.0 / 64;
 // its whole slice costs more to make and to keep than it saves. Only groups of many blocks are much smaller than their
 // rows.
 constexpr double kMostScannedTurns = 16;
+// A host that leads fewer has the busy ones. Its slices would be made on its followers too, which scan for their own.
+constexpr std::size_t kUsualPartitions = 4;
 
 // The parts of the first that are not in the second.
 std::array<Range, 2> outside(Range some, Range other) {
@@ -173,7 +175,8 @@ double Following::guess_rows(std::size_t window) const {
 }
 
 bool Following::is_for_slices(std::size_t window) const {
-  return guess_rows(window) > kMostScannedTurns * shelf_->sizes.turn * static_cast<double>(asked_.shards.size());
+  return guess_rows(window) >
+         kMostScannedTurns * shelf_->sizes.turn * static_cast<double>(std::max(asked_.shards.size(), kUsualPartitions));
 }
 
 void Following::scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup,
