@@ -7,6 +7,8 @@ constexpr std::uint32_t kUnknown = UINT32_MAX;
 // To clear the numbers of this many codes takes as long as to look up a fifth of a text, which is about the share of
 // the texts of a short batch that repeat.
 constexpr std::size_t kMostCodesForAnEntry = 64;
+// After this many entries the busy codes are known, and later ones only load their numbers.
+constexpr std::size_t kPieceEntries = 256;
 
 }  // namespace
 
@@ -20,20 +22,29 @@ void CodeNumbers::number(const CodedTexts& texts, KeySet& keys, std::span<std::u
   by_code_.resize(texts.lasting_codes, kUnknown);
   by_code_.resize(texts.code_count, kUnknown);
 
-  // Whether a code is new is a coin toss, so nothing branches on it. Until it has its number, a new one has 0.
-  new_codes_.resize(codes.size());
   std::uint32_t* const by_code = by_code_.data();
-  std::uint32_t* const new_codes = new_codes_.data();
-  std::size_t count = 0;
-  for (const std::int64_t code : codes) {
-    const auto is_new = static_cast<std::uint32_t>(by_code[code] == kUnknown);
-    by_code[code] += is_new;
-    new_codes[count] = static_cast<std::uint32_t>(code);
-    count += is_new;
+  std::array<std::uint32_t, kPieceEntries> unknown;
+  std::array<std::uint32_t, kPieceEntries> new_codes;
+  std::array<std::uint32_t, kPieceEntries> new_numbers;
+  // Whether a code is new is a coin toss, so nothing branches on it.
+  for (std::uint32_t entry = 0; entry < codes.size();) {
+    std::size_t count = 0;
+    for (const std::size_t end = std::min(entry + kPieceEntries, codes.size()); entry < end; ++entry) {
+      unknown[count] = entry;
+      numbers[entry] = by_code[codes[entry]];
+      count += numbers[entry] == kUnknown ? 1 : 0;
+    }
+    const auto entries = std::span(unknown).first(std::exchange(count, 0));
+    for (const std::uint32_t at : entries) {
+      // Until it has its number, a new one has 0.
+      const auto is_new = static_cast<std::uint32_t>(by_code[codes[at]] == kUnknown);
+      by_code[new_codes[count] = static_cast<std::uint32_t>(codes[at])] = 0;
+      count += is_new;
+    }
+    keys.insert([&](std::size_t at) { return texts.text_of(new_codes[at]); }, std::span(new_numbers).first(count));
+    for (std::size_t at = 0; at < count; ++at) by_code[new_codes[at]] = new_numbers[at];
+    for (const std::uint32_t at : entries) numbers[at] = by_code[codes[at]];
   }
-  keys.insert([&](std::size_t at) { return texts.text_of(new_codes[at]); }, numbers.first(count));
-  for (std::size_t at = 0; at < count; ++at) by_code[new_codes[at]] = numbers[at];
-  std::ranges::transform(codes, numbers.begin(), [by_code](std::int64_t code) { return by_code[code]; });
 }
 
 }  // namespace th

@@ -17,7 +17,6 @@ class CodeNumbers {
  private:
   std::uint64_t edition_ = 0;
   std::vector<std::uint32_t> by_code_;
-  std::vector<std::uint32_t> new_codes_;
 };
 
 }  // namespace th

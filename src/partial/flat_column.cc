@@ -11,6 +11,8 @@ namespace {
 
 // An addition to a word in memory waits about this many cycles for the one before it.
 constexpr std::size_t kLanes = 4;
+// A few columns of this many stay in a core's second cache.
+constexpr std::size_t kCachedCells = 32768;
 
 bool cannot_overflow(std::span<const std::int64_t> values) { return magnitude_of(values) <= INT64_MAX; }
 
@@ -62,7 +64,13 @@ void FlatColumn::add_each(CellOf cell_of, std::span<const std::int64_t> values) 
 
 void FlatColumn::add(std::span<const std::uint32_t> cells, std::span<const std::int64_t> values) {
   TH_CHECK(cells.size() == values.size());
-  add_each([cells](std::size_t i) { return cells[i]; }, values);
+  const std::size_t early = lows_.size() > kCachedCells ? cells.size() - std::min(cells.size(), kFetchedAhead) : 0;
+  const auto fetching = [cells, lows = lows_.data()](std::size_t i) {
+    __builtin_prefetch(lows + cells[i + kFetchedAhead]);
+    return cells[i];
+  };
+  add_each(fetching, values.first(early));
+  add_each([rest = cells.subspan(early)](std::size_t i) { return rest[i]; }, values.subspan(early));
 }
 
 void FlatColumn::add(std::uint32_t cell, std::span<const std::int64_t> values) {

@@ -7,6 +7,10 @@
 
 namespace th {
 
+// A loop over cells that lie anywhere fetches each this many turns ahead. Most are of busy keys and cached, so with
+// fewer there are hardly any misses under way: 32 gained half as much.
+inline constexpr std::size_t kFetchedAhead = 128;
+
 // One exact sum, minimum or maximum for each of some numbered cells, in a plain array of 64-bit integers. A sum that
 // passes 64 bits carries into a second array, which exists only from then on. One thread.
 class FlatColumn {

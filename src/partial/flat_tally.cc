@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint32_t kNone = FlatColumn::kNoCell;
 // A key with its two to four slots of a hash table, and a cell, in arrays that double.
 constexpr std::uint64_t kKeyBytes = 48;
+constexpr std::uint64_t kTextKeyBytes = 32;  // Beside its bytes.
 constexpr std::uint64_t kCellBytes = 12;
 
 std::uint32_t number_in(std::int64_t pair) { return static_cast<std::uint32_t>(pair >> 32); }
@@ -194,8 +195,8 @@ Footprint FlatTally::least_footprint() const {
 }
 
 std::uint64_t FlatTally::size_bytes() const {
-  std::uint64_t total =
-      std::max(size() * kKeyBytes, pair_numbers_ ? pair_numbers_->size_bytes() : 0) + keys_.key_bytes();
+  const std::uint64_t index_bytes = size() * (keys_.kind() == abi::KeyKind::bytes ? kTextKeyBytes : kKeyBytes);
+  std::uint64_t total = std::max(index_bytes, pair_numbers_ ? pair_numbers_->size_bytes() : 0) + keys_.key_bytes();
   for (const Measure& measure : measures_)
     total += measure.pairs ? measure.pairs->size() * (kKeyBytes + kCellBytes) : size() * kCellBytes;
   return total;

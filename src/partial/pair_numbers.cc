@@ -1,5 +1,7 @@
 #include "partial/pair_numbers.h"
 
+#include "partial/flat_column.h"
+
 namespace th {
 namespace {
 
@@ -9,27 +11,8 @@ constexpr std::uint64_t kMostCells = 16 << 20;
 constexpr std::uint64_t kMostCellsForAKey = 64;
 // A grid of up to this many is always worth it. It lets a few hundred countries get past their first rows.
 constexpr std::uint64_t kFewCells = 1 << 18;
-// Parts are copied in pieces of this size, and so a little past their ends.
-constexpr std::size_t kPieceBytes = 32;
-
-char* copy_in_pieces(std::string_view part, char* to) {
-  for (std::size_t at = 0; at < part.size(); at += kPieceBytes) std::memcpy(to + at, part.data() + at, kPieceBytes);
-  return to + part.size();
-}
 
 }  // namespace
-
-void PairNumbers::Side::number(const KeyPairs::Side& side, CodedTexts texts) {
-  by_entry.resize(side.values.size());
-  texts.codes = side.values;
-  side.is_text ? codes.number(texts, values, by_entry) : values.insert(side.values, by_entry);
-  spelled.resize(bounds.back());
-  for (auto value = static_cast<std::uint32_t>(bounds.size() - 1); value < values.size(); ++value) {
-    side.is_text ? append_key_part(spelled, values.text(value)) : append_key_part(spelled, values.integer(value));
-    bounds.push_back(static_cast<std::uint32_t>(spelled.size()));
-  }
-  spelled.append(kPieceBytes, '\0');
-}
 
 // False if the grid is not for these.
 bool PairNumbers::make_cells(const KeyPairs& pairs, const CodedTexts& texts) {
@@ -37,7 +20,11 @@ bool PairNumbers::make_cells(const KeyPairs& pairs, const CodedTexts& texts) {
     const abi::KeyKind kind = pairs.sides[at].is_text ? abi::KeyKind::bytes : abi::KeyKind::integer;
     if (at == sides_.size()) sides_.push_back({KeySet(kind)});
     if (sides_[at].values.kind() != kind) return false;
-    sides_[at].number(pairs.sides[at], texts);
+    auto& [values, codes, by_entry] = sides_[at];
+    by_entry.resize(pairs.size());
+    CodedTexts column = texts;
+    column.codes = pairs.sides[at].values;
+    pairs.sides[at].is_text ? codes.number(column, values, by_entry) : values.insert(column.codes, by_entry);
   }
   if (grid_.empty()) few_ = sides_[1].values.size() < sides_[0].values.size() ? 1 : 0;
   const Side& few = sides_[few_];
@@ -59,11 +46,19 @@ bool PairNumbers::make_cells(const KeyPairs& pairs, const CodedTexts& texts) {
   return true;
 }
 
-// The first loop only loads, so its misses of the cache overlap.
-void PairNumbers::fill_cells(KeySet& keys, std::span<std::uint32_t> numbers) {
+void PairNumbers::spell(const KeyPairs& pairs, std::size_t entry, const CodedTexts& texts) {
+  append_key(spelled_, pairs, entry, texts.text_of);
+  ends_.push_back(static_cast<std::uint32_t>(spelled_.size()));
+}
+
+void PairNumbers::fill_cells(const KeyPairs& pairs, const CodedTexts& texts, KeySet& keys,
+                             std::span<std::uint32_t> numbers) {
   std::uint32_t* const grid = grid_.data();
   const std::uint32_t* const cells = cells_.data();
-  std::ranges::transform(cells_, numbers.begin(), [grid](std::uint32_t cell) { return grid[cell] - 1; });
+  for (std::size_t entry = 0; entry < numbers.size(); ++entry) {
+    __builtin_prefetch(grid + cells[std::min(entry + kFetchedAhead, numbers.size() - 1)]);
+    numbers[entry] = grid[cells[entry]] - 1;
+  }
   new_entries_.resize(numbers.size());
   std::uint32_t* const first_new = new_entries_.data();
   std::uint32_t* end_of_new = first_new;
@@ -75,22 +70,15 @@ void PairNumbers::fill_cells(KeySet& keys, std::span<std::uint32_t> numbers) {
   // Keys that did not come through the grid may be any, so then the numbers that these get are only their places.
   const std::uint32_t known = filled_cells_;
   const bool are_new = keys.size() == known;
-  ends_.clear();
-  std::size_t end = 0;
   for (const std::uint32_t entry : std::span(first_new, end_of_new)) {
     std::uint32_t& cell = grid[cells[entry]];
     if (cell == 0) {
       cell = ++filled_cells_;
-      const std::string_view first = sides_[0].spelling(sides_[0].by_entry[entry]);
-      const std::string_view second = sides_[1].spelling(sides_[1].by_entry[entry]);
-      const std::size_t begin = std::exchange(end, end + first.size() + second.size());
-      if (end + kPieceBytes > spelled_.size()) spelled_.resize(2 * end + kPieceBytes);
-      copy_in_pieces(second, copy_in_pieces(first, &spelled_[begin]));
-      ends_.push_back(static_cast<std::uint32_t>(end));
+      spell(pairs, entry, texts);
     }
     numbers[entry] = cell - 1;
   }
-  if (are_new) return keys.append({spelled_.data(), end}, ends_);
+  if (are_new) return keys.append(spelled_, ends_);
   TallyRows by_place(ends_.size());
   insert_spelled(keys, by_place);
   for (const std::uint32_t entry : std::span(first_new, end_of_new)) {
@@ -107,17 +95,14 @@ void PairNumbers::insert_spelled(KeySet& keys, std::span<std::uint32_t> numbers)
 
 void PairNumbers::number(const KeyPairs& pairs, const CodedTexts& texts, KeySet& keys,
                          std::span<std::uint32_t> numbers) {
+  spelled_.clear();
+  ends_.clear();
   if (!has_given_up_) {
-    if (make_cells(pairs, texts)) return fill_cells(keys, numbers);
+    if (make_cells(pairs, texts)) return fill_cells(pairs, texts, keys, numbers);
     *this = {};
     has_given_up_ = true;
   }
-  spelled_.clear();
-  ends_.clear();
-  for (std::size_t entry = 0; entry < pairs.size(); ++entry) {
-    append_key(spelled_, pairs, entry, texts.text_of);
-    ends_.push_back(static_cast<std::uint32_t>(spelled_.size()));
-  }
+  for (std::size_t entry = 0; entry < pairs.size(); ++entry) spell(pairs, entry, texts);
   insert_spelled(keys, numbers);
 }
 

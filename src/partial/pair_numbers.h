@@ -17,20 +17,14 @@ class PairNumbers {
 
  private:
   struct Side {
-    void number(const KeyPairs::Side& side, CodedTexts texts);
-    std::string_view spelling(std::uint32_t value) const {
-      return {&spelled[bounds[value]], &spelled[bounds[value + 1]]};
-    }
-
     KeySet values;
     CodeNumbers codes;
-    std::string spelled;
-    std::vector<std::uint32_t> bounds{0};  // In `spelled`, by number.
-    TallyRows by_entry;                    // Of the current batch.
+    TallyRows by_entry;  // Of the current batch.
   };
 
   bool make_cells(const KeyPairs& pairs, const CodedTexts& texts);
-  void fill_cells(KeySet& keys, std::span<std::uint32_t> numbers);
+  void spell(const KeyPairs& pairs, std::size_t entry, const CodedTexts& texts);
+  void fill_cells(const KeyPairs& pairs, const CodedTexts& texts, KeySet& keys, std::span<std::uint32_t> numbers);
   void insert_spelled(KeySet& keys, std::span<std::uint32_t> numbers) const;
 
   std::vector<Side> sides_;
