@@ -98,6 +98,29 @@ void copy(const Packed& values, Run run, const std::uint64_t* mask, std::uint8_t
   }
 }
 
+template <class In>
+HWY_INLINE void gather_as(const Packed& values, std::span<const std::uint32_t> rows, std::uint64_t* out) {
+  const Tag<std::uint64_t> wide;
+  const hn::Rebind<In, decltype(wide)> lanes;
+  const hn::RebindToSigned<decltype(lanes)> places;
+  const auto bases = hn::Set(wide, static_cast<std::uint64_t>(values.base));
+  std::size_t at = 0;
+  for (; at + hn::Lanes(wide) <= rows.size(); at += hn::Lanes(wide)) {
+    const auto some = hn::GatherIndex(lanes, values.as<In>(), hn::BitCast(places, load_widened(lanes, &rows[at])));
+    if constexpr (sizeof(In) == 8) {
+      hn::StoreU(hn::Add(some, bases), wide, out + at);
+    } else {
+      hn::StoreU(hn::Add(hn::PromoteTo(wide, some), bases), wide, out + at);
+    }
+  }
+  for (; at < rows.size(); ++at) out[at] = static_cast<std::uint64_t>(values[rows[at]]);
+}
+
+// Of values that are 4 or 8 bytes wide.
+void gather(const Packed& values, std::span<const std::uint32_t> rows, std::uint64_t* out) {
+  values.width == 4 ? gather_as<std::uint32_t>(values, rows, out) : gather_as<std::uint64_t>(values, rows, out);
+}
+
 void list(Run run, const std::uint64_t* mask, std::uint32_t* out) {
   const Tag<std::uint32_t> lanes;
   const auto step = static_cast<std::uint32_t>(hn::Lanes(lanes));
@@ -256,6 +279,7 @@ namespace th::rows {
 namespace {
 
 HWY_EXPORT(copy);
+HWY_EXPORT(gather);
 HWY_EXPORT(list);
 HWY_EXPORT(test);
 HWY_EXPORT(unpack);
@@ -311,6 +335,9 @@ void list_set(Run run, const std::uint64_t* mask, std::uint32_t* rows) { HWY_DYN
 void copy_listed(const Packed& values, std::span<const std::uint32_t> rows, std::uint8_t out_width, std::byte* out) {
   if (values.width == 0)
     return copy_values(values, {0, static_cast<std::uint32_t>(rows.size())}, nullptr, out_width, out);
+  constexpr std::size_t kLeastGathered = 32;
+  if (values.width >= 4 && out_width == 8 && rows.size() >= kLeastGathered)
+    return HWY_DYNAMIC_DISPATCH(gather)(values, rows, reinterpret_cast<std::uint64_t*>(out));
   with_type_of(values.width, [&]<class In>(In) {
     with_type_of(out_width, [&]<class Out>(Out) {
       std::ranges::transform(rows, reinterpret_cast<Out*>(out),

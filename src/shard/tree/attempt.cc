@@ -39,15 +39,19 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
 
 // Counts the order, and returns whether it is the first of its kind and small enough to cost less on the plain way,
 // which has all the workers. Short windows share slices whatever they ask of their axis.
-bool is_first_and_small(Shelf& shelf, const SliceOrder& order, double rows) {
+bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows) {
   Family& family = *order.question.family;
   const std::size_t partitions = order.setup.shards.size();
   ++shelf.orders;
   const auto [from, to] = order.question.window;
   const bool is_counted = family.is_of_the_same_call(
       static_cast<std::uint32_t>(rows::mix_key(rows::mix_key(1, from), to)), member_of(order.setup, 0).partition);
-  if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions))
+  if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions)) {
     shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
+    if (shelf.families.has_menus() && (family.repeats() || shelf.sightings.seen_before({family.filters()})) &&
+        family.is_new_on_the_menu())
+      order.kin = shelf.families.kin_of(family, order.setup.job);
+  }
   std::uint64_t earlier = is_counted ? family.count_orders(0) - 1 : family.count_orders();
   if (family.axis() != nullptr && rows <= shelf.sizes.turn) earlier += family.axis()->wider->count_orders();
   const auto workers = std::min<std::size_t>(shelf.env.executor.width(Pool::scan), partitions);

@@ -8,7 +8,8 @@ namespace th::slices {
 // An order that is to be answered from slices.
 struct SliceOrder {
   OrderRun::Setup setup;
-  Families::Question question;  // Set by its first attempt.
+  Families::Question question;  // Set by its first attempt, like the next.
+  std::vector<Recipe> kin;      // To be made along with its family.
 };
 
 // Served says why the order is for a plain run, whose outcome stands.

@@ -10,23 +10,16 @@ namespace {
 
 using rows::kMaskRows;
 
-// With fewer rows selected, copying them one by one beats compressing vectors.
-constexpr std::uint32_t kSparseOneIn = 8;
+// The CPU does not foresee reads that are further apart than a stride. If narrow bands together touch most lines of its
+// cache, their columns are fetched beforehand.
+constexpr std::uint32_t kRowsOfALine = 8;
+constexpr std::uint32_t kRowsOfAStride = 64;
 constexpr std::size_t kChunkBytes = std::size_t{abi::kChunkRows} * sizeof(std::int64_t);
-
-std::uint64_t word_at(const Selection& selection, std::uint32_t row) {
-  const std::uint64_t* words = &selection.words[row / 64];
-  return words[0] >> (row % 64) | words[1] << 1 << (63 - row % 64);
-}
 
 }  // namespace
 
-bool Selection::contains(const Selection& other) const {
-  return std::ranges::equal(words, other.words, [](std::uint64_t own, std::uint64_t its) { return (its & ~own) == 0; });
-}
-
-BlockRows::BlockRows(const rows::Segment& segment, const rows::Shape& shape)
-    : segment_(segment), shape_(shape), reader_(*segment.block) {}
+BlockRows::BlockRows(const rows::Segment& segment, const rows::Shape& shape, std::uint64_t edition)
+    : segment_(segment), shape_(shape), edition_(edition), reader_(*segment.block) {}
 
 Result<const rows::ColumnView*> BlockRows::column(ColumnId id) {
   if (const auto found = columns_.find(id); found != columns_.end()) return &found->second.view();
@@ -40,25 +33,30 @@ std::uint32_t BlockRows::shared_codes(ColumnId id) {
   return shared_codes_.try_emplace(id, shape_.dictionaries[shape_.position_of(id).value_or(0)]->codes()).first->second;
 }
 
-Result<const Selection*> BlockRows::select(const std::vector<BoundFilter>& filters) {
-  Bytes name = encode(filters);
-  if (const auto found = selections_.find(name); found != selections_.end()) return &found->second;
-  Selection selection{std::vector<std::uint64_t>(rows::mask_words(segment_.rows) + 1)};
-  rows::fill_mask(segment_.rows, selection.words.data());
-  if (segment_.dead) segment_.dead->clear_from({0, segment_.rows}, selection.words.data());
+Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilter>& filters) {
+  std::vector<std::uint64_t> mask(rows::mask_words(segment_.rows));
+  rows::fill_mask(segment_.rows, mask.data());
+  if (segment_.dead) segment_.dead->clear_from({0, segment_.rows}, mask.data());
   for (const BoundFilter& filter : filters) {
     const rows::ColumnView& view = *TH_TRY(column(filter.column));
     rows::Predicate predicate(shape_, shape_.position_of(filter.column).value_or(0), filter.compare, filter.values);
     for (std::uint32_t begin = 0; begin < segment_.rows; begin += kMaskRows)
-      predicate.keep(view, rows::Run{begin, segment_.rows}.first(kMaskRows), &selection.words[begin / 64]);
+      predicate.keep(view, rows::Run{begin, segment_.rows}.first(kMaskRows), &mask[begin / 64]);
   }
-  selection.rows = rows::count_mask(segment_.rows, selection.words.data());
-  return &selections_.emplace(std::move(name), std::move(selection)).first->second;
+  const std::uint32_t count = rows::count_mask(segment_.rows, mask.data());
+  std::vector<std::uint32_t> listed(count + rows::kVectorSlackBytes);
+  rows::list_set({0, segment_.rows}, mask.data(), listed.data());
+  listed.resize(count);
+  return listed;
 }
 
 Result<> Portions::open(BlockRows& block, std::span<const ColumnId> columns) {
+  std::size_t rows = 0;
+  for (const Portion portion : portions_) rows += portion.size();
   for (const ColumnId id : columns) {
     const rows::ColumnView* view = TH_TRY(block.column(id));
+    if (rows > block.rows() / kRowsOfALine && rows / portions_.size() < block.rows() / kRowsOfAStride)
+      view->values.prefetch({0, block.rows()});
     const std::uint32_t position = block.shape().position_of(id).value_or(0);
     Output& output = outputs_.emplace_back(view, block.shape().type(position));
     output.values = rows::Buffer::to_overwrite(kChunkBytes);
@@ -73,54 +71,25 @@ Result<> Portions::open(BlockRows& block, std::span<const ColumnId> columns) {
     output.width = 2;
     cells.bounds = view->own_codes ? view->bounds : shared.bounds();
     cells.text = view->own_codes ? view->text : shared.bytes();
-    cells.edition = 1;  // Nothing that remembers the codes outlives the block.
+    cells.edition = block.edition();
   }
   return {};
 }
 
 Result<std::uint32_t> Portions::next_columns(std::uint32_t /*input*/, std::span<CellColumn> columns) {
-  for (; portion_ < portions_.size(); ++portion_, passed_ = 0) {
-    if (const std::uint32_t rows = fill_chunk(); rows != 0) {
-      for (std::size_t at = 0; at < outputs_.size(); ++at) {
-        finish(outputs_[at], rows);
-        columns[at] = outputs_[at].cells;
-      }
-      given_ += rows;
-      return rows;
-    }
-    TH_TRY(ended_(portion_, std::exchange(given_, 0)));
+  for (; portion_ < portions_.size() && given_ == portions_[portion_].size(); ++portion_)
+    TH_TRY(ended_(std::exchange(given_, 0)));
+  if (portion_ == portions_.size()) return 0;
+  const Portion rest = portions_[portion_].subspan(given_);
+  const auto rows = static_cast<std::uint32_t>(std::min<std::size_t>(rest.size(), abi::kChunkRows));
+  for (std::size_t at = 0; at < outputs_.size(); ++at) {
+    Output& output = outputs_[at];
+    rows::copy_listed(output.view->values, rest.first(rows), output.width, output.values.data());
+    if (output.view->has_nulls()) rows::copy_listed(output.view->nulls, rest.first(rows), 1, output.nulls.data());
+    finish(output, rows);
+    columns[at] = output.cells;
   }
-  return 0;
-}
-
-std::uint32_t Portions::fill_chunk() {
-  const auto& [whole, in, not_in] = portions_[portion_];
-  std::uint32_t rows = 0;
-  rows::Mask mask;
-  std::array<std::uint32_t, kMaskRows / kSparseOneIn + rows::kVectorSlackBytes> listed;
-  while (passed_ < whole.size() && rows < abi::kChunkRows / 4 * 3) {
-    const rows::Run run = rows::Run{whole.begin + passed_, whole.end}.first(kMaskRows);
-    rows::fill_mask(run.size(), mask.data());
-    for (std::uint32_t word = 0; word < rows::mask_words(run.size()); ++word) {
-      const std::uint32_t row = run.begin + word * 64;
-      mask[word] &= word_at(*in, row) & ~(not_in != nullptr ? word_at(*not_in, row) : 0);
-    }
-    const std::uint32_t selected = rows::count_mask(run.size(), mask.data());
-    if (rows + selected > abi::kChunkRows) break;
-    const bool is_sparse = selected * kSparseOneIn <= run.size();
-    if (is_sparse && selected != 0) rows::list_set(run, mask.data(), listed.data());
-    const auto copy = [&](const rows::Packed& values, std::uint8_t width, const rows::Buffer& to) {
-      std::byte* const out = to.data() + std::size_t{rows} * width;
-      if (is_sparse) return rows::copy_listed(values, std::span(listed).first(selected), width, out);
-      rows::copy_values(values, run, selected < run.size() ? mask.data() : nullptr, width, out);
-    };
-    for (const Output& output : outputs_) {
-      copy(output.view->values, output.width, output.values);
-      if (output.view->has_nulls()) copy(output.view->nulls, 1, output.nulls);
-    }
-    rows += selected;
-    passed_ += run.size();
-  }
+  given_ += rows;
   return rows;
 }
 

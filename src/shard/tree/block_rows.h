@@ -7,50 +7,40 @@
 
 namespace th::slices {
 
-// Some rows of a block: a bit for each, lowest first.
-struct Selection {
-  bool contains(const Selection& other) const;
-
-  std::vector<std::uint64_t> words;  // With a spare one at the end.
-  std::uint32_t rows = 0;
-};
-
-// One block while its slices are made. Each column is decoded once, and each list of filters is applied once, however
-// many families need them. Nothing goes into the row cache. One thread.
+// One block while its slices are made. Each column is decoded once, however many families need it. Nothing goes into
+// the row cache. One thread.
 class BlockRows {
  public:
   // Both outlive it. The shape is the table's, which may have more columns than the block's.
-  BlockRows(const rows::Segment& segment, const rows::Shape& shape);
+  // The edition tells the codes of its strings from those of other blocks that go into the same sink.
+  BlockRows(const rows::Segment& segment, const rows::Shape& shape, std::uint64_t edition);
 
   const rows::Shape& shape() const { return shape_; }
-  // What both return lasts as long as this.
+  std::uint32_t rows() const { return segment_.rows; }
+  std::uint64_t edition() const { return edition_; }
+  // It lasts as long as this.
   Result<const rows::ColumnView*> column(ColumnId id);
-  // The live rows that pass.
-  Result<const Selection*> select(const std::vector<BoundFilter>& filters);
+  // The live rows that pass, ascending.
+  Result<std::vector<std::uint32_t>> select(const std::vector<BoundFilter>& filters);
   // Enough for a column of strings that was decoded. It stays the same while the SharedDictionary grows.
   std::uint32_t shared_codes(ColumnId id);
 
  private:
   const rows::Segment& segment_;
   const rows::Shape& shape_;
+  const std::uint64_t edition_;
   rows::BlockReader reader_;
   std::map<ColumnId, rows::OwnedColumn> columns_;
-  std::map<Bytes, Selection> selections_;
   std::map<ColumnId, std::uint32_t> shared_codes_;
 };
 
 // Gives a `row` function some rows of a block, in *portions*. One thread.
 class Portions final : public ColumnSource {
  public:
-  // The rows of a run that are in one selection, and not in the other, which may be null.
-  struct Portion {
-    rows::Run run;
-    const Selection* in = nullptr;
-    const Selection* not_in = nullptr;
-  };
+  using Portion = std::span<const std::uint32_t>;
 
   // `ended` is called for each portion in turn, once all that it emitted has been added.
-  Portions(std::span<const Portion> portions, absl::FunctionRef<Result<>(std::size_t, std::uint32_t rows)> ended)
+  Portions(std::span<const Portion> portions, absl::FunctionRef<Result<>(std::uint32_t rows)> ended)
       : portions_(portions), ended_(ended) {}
   Result<> open(BlockRows& block, std::span<const ColumnId> columns);
 
@@ -70,16 +60,14 @@ class Portions final : public ColumnSource {
     std::string text;
   };
 
-  std::uint32_t fill_chunk();
   static void finish(Output& output, std::uint32_t rows);
 
   std::span<const Portion> portions_;
-  absl::FunctionRef<Result<>(std::size_t, std::uint32_t)> ended_;
+  absl::FunctionRef<Result<>(std::uint32_t)> ended_;
   std::vector<Output> outputs_;
   bool opened_ = false;
   std::size_t portion_ = 0;
-  std::uint32_t passed_ = 0;  // These two count rows of that portion's run.
-  std::uint32_t given_ = 0;
+  std::uint32_t given_ = 0;  // Of its rows.
 };
 
 }  // namespace th::slices

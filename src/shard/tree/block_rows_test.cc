@@ -1,6 +1,7 @@
 #include "shard/tree/block_rows.h"
 
 #include "shard/host/test_host.h"
+#include "shard/tree/chain.h"
 
 namespace th::slices {
 namespace {
@@ -29,21 +30,25 @@ TEST(BlockRows, PortionsHaveTheCellsOfTheirRows) {
     const auto layout = replica.partition().version()->find(kTable)->layout;
     ASSERT_EQ(layout->segments.size(), 1);
 
-    BlockRows block(layout->segments[0], *layout->shape);
-    const auto from = [&](std::int64_t least) {
-      return block.select({{ColumnId(4), abi::Compare::ge, std::vector{least}}}).value();
+    BlockRows block(layout->segments[0], *layout->shape, 1);
+    const auto from = [](std::int64_t least) {
+      return Chain::Filters{{ColumnId(4), abi::Compare::ge, std::vector{least}}};
     };
-    const std::array<Portions::Portion, 3> portions{
-        {{{0, kRows}, from(98)}, {{1001, 40'003}, from(30), from(98)}, {{77, 5000}, from(0)}}};
-    const std::array<Range, 3> amounts{{{98, 99}, {30, 97}, {0, 99}}};
+    const std::array lists{from(0), from(98), from(30)};
+    const Chain chain = Chain::of(std::array{lists.data(), &lists[1], &lists[2]}, *layout->shape).at(0);
+    const std::array<rows::Run, 3> runs{{{0, 1001}, {1001, 40'003}, {40'003, kRows}}};
+    const Chain::Sorted sorted = chain.sort(block, runs).value();
+    const std::array portions{sorted.of(0, {0, 1}), sorted.of(1, {1, 2}), sorted.of(2, {2, 3})};
+    const std::array<Range, 3> amounts{{{98, 99}, {30, 97}, {0, 29}}};
     std::vector<std::int64_t> got;
     std::size_t ended = 0;
-    const auto check = [&](std::size_t at, std::uint32_t count) {
+    const auto check = [&](std::uint32_t count) {
+      const std::size_t at = ended++;
       std::vector<std::int64_t> expected;
-      for (std::int64_t id = portions[at].run.begin; id < portions[at].run.end; ++id) {
+      for (std::int64_t id = runs[at].begin; id < runs[at].end; ++id) {
         if (amounts[at].contains(id * 37 % 100)) expected.push_back(id);
       }
-      EXPECT_EQ(std::pair(at, count), std::pair(ended++, static_cast<std::uint32_t>(expected.size())));
+      EXPECT_EQ(count, expected.size());
       EXPECT_EQ(std::exchange(got, {}), expected);
       return Result<>();
     };

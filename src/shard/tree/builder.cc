@@ -24,7 +24,7 @@ constexpr std::size_t kMostSlicesForABlock = 3;
 bool repeats(const std::shared_ptr<const Errand>& errand) { return errand->family->repeats(); }
 
 // A family that joins a block's pass costs a tenth of what its own pass would cost later.
-bool rides_along(const Errand& errand) { return errand.family->wants_leaves() && errand.wanted.partial().empty(); }
+bool rides_along(const Errand& errand) { return errand.family->repeats() && errand.wanted.partial().empty(); }
 
 }  // namespace
 
@@ -90,7 +90,7 @@ void Builder::start_turn(const Name& name) {
   note_pressing(crew, !is_dear && std::get<Pace>(name) == Pace::urgent);
   auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
                progress = std::move(progress),
-               first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::oldest]() mutable {
+               first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::commonest]() mutable {
     const Instant began = shelf->env.loop.now();
     auto made = make_pass(*shelf, member, errands, progress, first);
     shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),

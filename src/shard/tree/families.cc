@@ -1,5 +1,7 @@
 #include "shard/tree/families.h"
 
+#include <cmath>
+
 #include "base/codec.h"
 #include "base/contains.h"
 #include "rows/column/predicate.h"
@@ -11,9 +13,16 @@ namespace {
 constexpr std::size_t kMostFamilies = 8192;
 // It also does once their filters take this much, as long lists may.
 constexpr std::uint64_t kMostBytes = 16_MiB;
-constexpr std::size_t kMostSeats = kMostFamilies / 4;
-// As tops, these take 10 bytes a row on disk, and a minute of CPU to make for a host's year.
-constexpr std::size_t kMostStanding = 256;
+constexpr std::size_t kMostSeats = kMostFamilies / 2;
+constexpr std::size_t kMostArgumentBytes = 8_KiB;  // Of one with a seat.
+// Each has a file in each replica, and costs a visit to each in every round of the Keeper.
+constexpr std::size_t kMostStanding = kMostSeats / 2;
+// The rest is for leaves, sheets and the sums of windows.
+constexpr double kShareOfTrees = 0.55;
+// With fewer filters, each is asked with every function within seconds.
+constexpr std::size_t kLeastMenu = 24;
+// Uses count half as much after this long. The rarest families have about one a minute.
+constexpr Duration kHalfLife = 5min;
 
 // The first bound on a number, or else the first filter for one value.
 std::optional<std::size_t> axis_among(std::span<const BoundFilter> filters) {
@@ -58,7 +67,7 @@ Result<Families::Question> Families::question_of(const Program& program, const J
   }
   Function function{.account = static_cast<Family::Account>(rows::mix_key(0, principal_of(job.flow).value)),
                     .tallies = program.manifest().stages[job.stage].tallies};
-  function.listed = Form::listed_for(function.tallies, job.ranks, least_listed_);
+  function.listed = Form::listed_for(function.tallies, job.ranks, sizes_.listed_keys);
   function.name =
       encode(TH_TRY(program.row_digest(job.stage, job.args, {job.budget, time_left}))) + encode(function.listed);
 
@@ -78,6 +87,7 @@ std::shared_ptr<Family> Families::family_of(Function& function, ScanSpec input, 
   Family::Identity identity{Family::id_of(++last_serial_, function.account),
                             sha256(name),
                             sha256(function.name + encode(input.columns)),
+                            checksum(encode(input.filters)),
                             function.form,
                             input,
                             columns_of(input, shape)};
@@ -124,7 +134,7 @@ void Families::adopt(const std::shared_ptr<Family>& family, const Recipe& recipe
 
 void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::int64_t first, Instant asked,
                     std::uint32_t orders) {
-  if (job.args.size() > kMostBytes / kMostSeats) return;
+  if (job.args.size() > kMostArgumentBytes) return;
   const std::lock_guard lock(mutex_);
   if (seats_.size() >= kMostSeats && !seats_.contains(family->id())) {
     absl::flat_hash_map<Family::Account, int> counts;
@@ -134,7 +144,11 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
     }));
   }
   Seat& seat = seats_[family->id()];
-  if (!seat.family) seat = {family, {.first = first}, asked};
+  if (!seat.family) {
+    seat = {family, {.first = first}, asked};
+    // The quickest way to a first answer.
+    family->grain().set(sizes_.turn);
+  }
   // A deploy may leave the function as it was, and the family then passes to the new artifact.
   if (seat.recipe.job.inputs.empty() || (seat.recipe.job.native != job.native && asked >= seat.asked)) {
     seat.recipe.job = {
@@ -144,7 +158,57 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
   seat.asked = std::max(seat.asked, asked);
   if (seat.long_orders == Family::kOrdersToRepeat) return;
   seat.long_orders = std::min(seat.long_orders + orders, Family::kOrdersToRepeat);
-  if (seat.long_orders == Family::kOrdersToRepeat) ++edition_;
+  if (seat.long_orders != Family::kOrdersToRepeat) return;
+  ++edition_;
+  if (!crowded_.contains(Family::account_in(family->id()))) family->grain().set(0);
+}
+
+void Families::apportion(Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto passed = std::chrono::duration<double>(now - std::exchange(apportioned_, std::max(now, apportioned_)));
+  const double factor = std::exp2(-std::max(passed / kHalfLife, 0.0));
+  std::map<Family::Account, std::vector<Grain*>> by_account;
+  std::map<std::pair<Family::Account, Digest>, std::vector<const Recipe*>> by_function;
+  // The Builder makes each for the longest window of any.
+  std::map<std::pair<Family::Account, TableId>, double> covered_rows;
+  for (const auto& [id, seat] : seats_) {
+    double& most = covered_rows[{Family::account_in(id), seat.family->input().table}];
+    if (seat.long_orders == Family::kOrdersToRepeat) most = std::max(most, seat.family->grain().covered_rows());
+  }
+  for (const auto& [id, seat] : seats_) {
+    if (seat.long_orders > 1) by_function[{Family::account_in(id), seat.family->function()}].push_back(&seat.recipe);
+    if (seat.long_orders != Family::kOrdersToRepeat) continue;
+    seat.family->grain().cover(covered_rows[{Family::account_in(id), seat.family->input().table}]);
+    seat.family->list_grains(by_account[Family::account_in(id)]);
+  }
+  menus_.clear();
+  for (const auto& [function, recipes] : by_function) {
+    if (recipes.size() >= kLeastMenu) menus_.push_back(*std::ranges::min(recipes, {}, &Recipe::first));
+  }
+  has_menus_ = !menus_.empty();
+
+  std::vector<std::pair<Family::Account, std::vector<Grain*>>> accounts(by_account.begin(), by_account.end());
+  std::ranges::stable_sort(accounts, {}, [](const auto& each) { return each.second.size(); });
+  crowded_.clear();
+  double left_bytes = kShareOfTrees * sizes_.store_bytes;
+  for (std::size_t others = accounts.size(); const auto& [account, grains] : accounts) {
+    for (Grain* grain : grains) grain->fade(factor);
+    const double share_bytes = left_bytes / static_cast<double>(others--);
+    const std::optional<double> taken_bytes = Grain::apportion(grains, share_bytes, sizes_);
+    if (!taken_bytes) crowded_.insert(account);
+    left_bytes -= taken_bytes.value_or(share_bytes);
+  }
+}
+
+std::vector<Recipe> Families::kin_of(const Family& family, const Job& job) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Recipe> kin;
+  for (const Recipe& menu : menus_) {
+    if (menu.job.native == job.native && principal_of(menu.job.flow) == principal_of(job.flow) &&
+        menu.job.inputs[0].table == family.input().table)
+      kin.emplace_back(menu).job.inputs[0].filters = family.input().filters;
+  }
+  return kin;
 }
 
 std::vector<Families::Standing> Families::standing(Instant now) const {
@@ -158,7 +222,6 @@ std::vector<Families::Standing> Families::standing(Instant now) const {
   std::ranges::sort(turns, {}, [](const auto& each) { return std::pair(each.first, each.second->family->id()); });
   std::vector<Standing> all;
   for (const auto& [turn, seat] : turns) {
-    seat->family->set_crowded_out(all.size() == kMostStanding);
     if (all.size() < kMostStanding)
       all.emplace_back(seat->family, seat->recipe).recipe.idle_us = (now - seat->asked).count();
   }

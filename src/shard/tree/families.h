@@ -26,7 +26,7 @@ class Families {
     Recipe recipe;
   };
 
-  explicit Families(const Sizes& sizes) : least_listed_(sizes.listed_keys) {}
+  explicit Families(const Sizes& sizes) : sizes_(sizes) {}
 
   // For a job that can_reuse(). It may run the guest. After an error, a plain run tells what is wrong.
   Result<Question> question_of(const Program& program, const Job& job, const rows::Shape& shape, Instant now,
@@ -41,6 +41,15 @@ class Families {
   std::uint64_t edition() const { return edition_; }
   // They stay known, and further orders make them standing ones again.
   void unseat_if(absl::FunctionRef<bool(const Recipe&)> unwanted);
+
+  // Sets the grains of those that have had long orders. The accounts get equal shares of the store, and what one leaves
+  // goes to the others.
+  void apportion(Instant now);
+
+  // A function that is standing with dozens of filters has a *menu*, and will sooner or later be asked with any other
+  // that repeats. These are the recipes of this family's filters for all such functions of its service and table.
+  bool has_menus() const { return has_menus_; }
+  std::vector<Recipe> kin_of(const Family& family, const Job& job) const;
 
   // Forgets those that were last asked before then, and returns their ids.
   std::set<std::uint64_t> forget_before(Instant then);
@@ -74,13 +83,17 @@ class Families {
   void seat(const std::shared_ptr<Family>& family, const Job& job, std::int64_t first, Instant asked,
             std::uint32_t orders);
 
-  const std::uint32_t least_listed_;
+  const Sizes sizes_;
   std::atomic<std::uint64_t> edition_ = 0;
+  std::atomic<bool> has_menus_ = false;
   mutable std::mutex mutex_;                 // Guards the rest.
   absl::flat_hash_map<Bytes, Known> known_;  // By what their digests are of.
   std::map<std::uint64_t, Seat> seats_;      // By id: those of the known ones that have had long orders.
   std::uint64_t size_bytes_ = 0;
   std::uint64_t last_serial_ = 0;
+  Instant apportioned_;
+  std::vector<Recipe> menus_;          // One for each such function.
+  std::set<Family::Account> crowded_;  // Their families did not all get the finest grain.
 };
 
 }  // namespace th::slices

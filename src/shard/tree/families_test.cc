@@ -22,11 +22,11 @@ TEST(Families, APrincipalWithManyQuestionsLeavesAnothersStanding) {
   };
   const PrincipalId greedy(1);
   const PrincipalId usual(2);
-  repeat_new_questions(greedy, 300);
+  repeat_new_questions(greedy, 2400);
   repeat_new_questions(usual, 50);
-  repeat_new_questions(greedy, 2000);
+  repeat_new_questions(greedy, 2200);
   const std::vector<Families::Standing> standing = families.standing({});
-  ASSERT_EQ(standing.size(), 256);
+  ASSERT_EQ(standing.size(), 2048);
   const auto principal = [](const Families::Standing& each) { return principal_of(each.recipe.job.flow); };
   EXPECT_EQ(std::ranges::count(std::span(standing).first(100), usual, principal), 50);
 }

@@ -22,9 +22,16 @@ std::shared_ptr<Family> Family::whole() {
   auto form = std::make_shared<Form>(*is_.form);
   std::ranges::fill(form->listed, 0);
   form->abridges_any = form->abridges_local = false;
-  Identity twin{is_.id + 1, {}, sha256(encode(is_.function)), std::move(form), is_.input, is_.columns, is_.axis};
+  Identity twin{is_.id + 1,  {},      sha256(encode(is_.function)), is_.filters, std::move(form), is_.input,
+                is_.columns, is_.axis};
   if (twin.axis) twin.axis->wider = twin.axis->wider->whole();
   return whole_ = std::make_shared<Family>(std::move(twin));
+}
+
+void Family::list_grains(std::vector<Grain*>& grains) {
+  const std::lock_guard lock(mutex_);
+  grains.push_back(&grain_);
+  if (whole_) grains.push_back(&whole_->grain_);
 }
 
 void Family::note_overrun(Instant began, Instant ended) {
@@ -63,6 +70,7 @@ std::shared_ptr<const Bytes> Family::leaders(PartitionId partition) const {
 }
 
 void Family::note_slice(PartitionId partition, const Slice& slice) {
+  if (partition != kSheets) grain_.note_slice(slice.tallies.size());
   if (!slice.abridged()) return;
   const std::lock_guard lock(mutex_);
   Leaders& leaders = leaders_[partition];

@@ -8,6 +8,7 @@
 #include "rows/column/packed.h"
 #include "rows/column/scan_spec.h"
 #include "shard/run/protocol.h"
+#include "shard/tree/grain.h"
 #include "shard/tree/slice.h"
 
 namespace th::slices {
@@ -31,8 +32,9 @@ class Family {
 
   struct Identity {
     std::uint64_t id = 0;
-    Digest digest{};    // Of all that decides its slices.
-    Digest function{};  // Of all that but its filters.
+    Digest digest{};            // Of all that decides its slices.
+    Digest function{};          // Of all that but its filters.
+    std::uint64_t filters = 0;  // A hash of those alone.
     std::shared_ptr<const Form> form;
     ScanSpec input;                      // Without a window.
     std::vector<std::uint32_t> columns;  // The positions of those that it reads or filters by, ascending.
@@ -44,12 +46,16 @@ class Family {
   std::uint64_t id() const { return is_.id; }
   const Digest& digest() const { return is_.digest; }
   const Digest& function() const { return is_.function; }
+  std::uint64_t filters() const { return is_.filters; }
   const Form& form() const { return *is_.form; }
   const ScanSpec& input() const { return is_.input; }
   std::span<const std::uint32_t> columns() const { return is_.columns; }
   const Axis* axis() const { return is_.axis ? &*is_.axis : nullptr; }
   // The same, but with no top abridged.
   std::shared_ptr<Family> whole();
+  Grain& grain() { return grain_; }
+  // Its own, and that of its whole() if there is one.
+  void list_grains(std::vector<Grain*>& grains);
 
   // A question that is asked once or twice is not worth keeping, or making on every replica.
   static constexpr std::uint32_t kOrdersToRepeat = 3;
@@ -65,6 +71,8 @@ class Family {
     last_order_ = order;
     return false;
   }
+  // True the first time. See Families::kin_of().
+  bool is_new_on_the_menu() { return !is_on_the_menu_ && !is_on_the_menu_.exchange(true); }
 
   // While its slices do not fit the store, its orders scan.
   static constexpr Duration kRest = 30s;
@@ -83,10 +91,8 @@ class Family {
   void note_chore(int change, rows::Range window);
 
   // Whether leaves are worth making with their blocks.
-  bool wants_leaves() const { return repeats() && has_small_leaves_ && !is_crowded_out_; }
+  bool wants_leaves() const { return repeats() && has_small_leaves_ && grain_.rows() == 0; }
   void note_large_leaf() { has_small_leaves_ = false; }
-  // It would be standing if there were not so many.
-  void set_crowded_out(bool is) { is_crowded_out_ = is; }
 
   // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
   void keep_whole(rows::Range window);
@@ -118,7 +124,8 @@ class Family {
   std::atomic<Instant> rests_ahead_until_;
   std::atomic<int> overruns_ = 0;
   std::atomic<bool> has_small_leaves_ = true;
-  std::atomic<bool> is_crowded_out_ = false;
+  std::atomic<bool> is_on_the_menu_ = false;
+  Grain grain_;
 
   std::mutex loading_;  // Guards the next.
   std::map<PartitionId, Instant> loaded_;

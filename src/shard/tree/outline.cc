@@ -10,9 +10,6 @@ namespace {
 
 // As much as the slice of a top takes. The scrub rewrites a block with dead rows once an hour.
 constexpr std::size_t kMostListedDead = 1024;
-// A group has four children on average, at which a window has about as many parts as a correction has to add up.
-constexpr int kBitsOfALevel = 2;
-constexpr std::size_t kLevels = 64 / kBitsOfALevel + 1;
 // A block is wide if it spans this many times as much as half of its neighbours on either side. Those of a load by a
 // few clients overlap, but are about as wide as each other.
 constexpr std::uint64_t kTimesAsWide = 8;
@@ -24,6 +21,11 @@ constexpr std::size_t kMostOutlines = 8;
 
 std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
   return rows::mix_key(rows::mix_key(hash, 1), static_cast<std::int64_t>(more));
+}
+
+const DeadList& no_rows() {
+  static const DeadList kNone = std::make_shared<std::vector<std::uint32_t>>();
+  return kNone;
 }
 
 }  // namespace
@@ -54,30 +56,42 @@ Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes&
     };
     return 2 * std::ranges::count_if(others, is_narrow) >= std::ssize(others);
   };
-  std::array<std::vector<std::uint32_t>, kLevels> open;
-  for (std::size_t at = 0; at < in_order.size(); ++at) {
-    const std::uint32_t block = in_order[at];
-    if (is_wide(at)) {
-      roots_.push_back(block);
-      continue;
-    }
-    open[0].push_back(block);
-    for (int level = 0; level < std::countr_zero(parts_[block].name) / kBitsOfALevel; ++level) {
-      open[level + 1].push_back(add_group(open[level]));
-      open[level].clear();
-    }
+  std::vector<std::uint32_t> narrow;
+  for (std::size_t at = 0; at < in_order.size(); ++at) (is_wide(at) ? roots_ : narrow).push_back(in_order[at]);
+  add_groups(std::move(narrow));
+}
+
+void Outline::add_groups(std::vector<std::uint32_t> level) {
+  // Of the first order if that tells blocks apart, so that one which is written again stays in its group.
+  std::vector<std::uint64_t> hashes;
+  for (std::size_t at = 0; at < level.size(); ++at) {
+    const Part& block = parts_[level[at]];
+    const bool is_tied = at > 0 && block.orders.min == parts_[level[at - 1]].orders.min;
+    hashes.push_back(is_tied ? block.name : static_cast<std::uint64_t>(block.orders.min));
   }
-  for (const std::vector<std::uint32_t>& level : open) roots_.insert(roots_.end(), level.begin(), level.end());
+  while (!level.empty()) {
+    for (std::uint64_t& hash : hashes) hash = mixed(hash, 0);
+    std::vector<std::uint32_t> groups;
+    std::vector<std::uint64_t> their_hashes;
+    std::size_t begin = 0;
+    for (std::size_t at = 1; at + 1 < level.size(); ++at) {
+      if (hashes[at] >= std::min(hashes[at - 1], hashes[at + 1])) continue;
+      groups.push_back(add_group(std::span(level).subspan(begin, at + 1 - begin)));
+      their_hashes.push_back(hashes[at]);
+      begin = at + 1;
+    }
+    roots_.insert(roots_.end(), level.begin() + std::ptrdiff_t(begin), level.end());
+    std::tie(level, hashes) = std::pair(std::move(groups), std::move(their_hashes));
+  }
 }
 
 void Outline::add_block(const rows::Segment& segment, const Earlier& earlier) {
-  static const DeadList kNone = std::make_shared<std::vector<std::uint32_t>>();
   const auto at = static_cast<std::uint32_t>(parts_.size());
   Part& part = parts_.emplace_back(Part{.name = mixed(segment.block->summary().sum, segment.rows),
                                         .orders = segment.order,
                                         .rows = segment.rows,
                                         .segment = at,
-                                        .dead = kNone});
+                                        .dead = no_rows()});
   if (!dead_.emplace_back(segment.dead)) return;
   if (const auto same = earlier.find(segment.dead.get()); same != earlier.end()) {
     std::tie(part.stamp, part.dead) = std::tie(same->second->stamp, same->second->dead);
@@ -90,15 +104,22 @@ void Outline::add_block(const rows::Segment& segment, const Earlier& earlier) {
 }
 
 std::uint32_t Outline::add_group(std::span<const std::uint32_t> children) {
-  TH_CHECK(!children.empty());
-  if (children.size() == 1) return children[0];
-  Part group{.children = {children.begin(), children.end()}};
+  TH_CHECK(children.size() > 1);
+  Part group{.children = {children.begin(), children.end()}, .level = parts_[children[0]].level + 1};
+  std::vector<std::uint32_t> dead;
+  bool are_listed = true;
   for (const std::uint32_t child : children) {
+    are_listed = are_listed && parts_[child].dead;
+    for (const std::uint32_t row : *(are_listed ? parts_[child].dead : no_rows()))
+      dead.push_back(static_cast<std::uint32_t>(group.rows + row));
+    parts_[child].parent = static_cast<std::uint32_t>(parts_.size());
     group.name = mixed(group.name, parts_[child].name);
     group.stamp = mixed(group.stamp, parts_[child].stamp);
     group.orders = group.orders | parts_[child].orders;
     group.rows += parts_[child].rows;
   }
+  if (are_listed && dead.size() <= kMostListedDead && group.rows <= UINT32_MAX)
+    group.dead = dead.empty() ? no_rows() : std::make_shared<std::vector<std::uint32_t>>(std::move(dead));
   parts_.push_back(std::move(group));
   return static_cast<std::uint32_t>(parts_.size() - 1);
 }
@@ -117,18 +138,26 @@ absl::InlinedVector<rows::Run, 8> Outline::leaves(const Part& block) const {
   return runs;
 }
 
-Outline::Cover Outline::cover(Range window) const {
+absl::InlinedVector<const Outline::Part*, 16> Outline::blocks_of(const Part& part) const {
+  if (part.is_block()) return {&part};
+  absl::InlinedVector<const Part*, 16> blocks;
+  for (const std::uint32_t child : part.children)
+    std::ranges::copy(blocks_of(parts_[child]), std::back_inserter(blocks));
+  return blocks;
+}
+
+Outline::Cover Outline::cover(Range window, double grain_rows) const {
   Cover found;
-  for (const std::uint32_t root : roots_) cover(parts_[root], window, found);
+  for (const std::uint32_t root : roots_) cover(parts_[root], window, grain_rows, found);
   std::ranges::sort(found.inside, std::greater(), [](const Part* part) { return std::pair(part->orders.max, part); });
   return found;
 }
 
-void Outline::cover(const Part& part, Range window, Cover& found) const {
+void Outline::cover(const Part& part, Range window, double grain_rows, Cover& found) const {
   if (!window.overlaps(part.orders)) return;
   if (window.contains(part.orders) && part.rows >= least_block_) return found.inside.push_back(&part);
-  if (part.is_block()) return found.cut.push_back(&part);
-  for (const std::uint32_t child : part.children) cover(parts_[child], window, found);
+  if (part.is_atom(grain_rows)) return found.cut.push_back(&part);
+  for (const std::uint32_t child : part.children) cover(parts_[child], window, grain_rows, found);
 }
 
 std::shared_ptr<const Outline> Outlines::of(PartitionId partition, const std::shared_ptr<const rows::Layout>& layout,

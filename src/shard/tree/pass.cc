@@ -13,8 +13,8 @@ using enum Progress::State;
 constexpr Duration kTurn = 2ms;
 // So that a turn also ends where time stands still.
 constexpr Duration kLeastStep = 5us;
-// A family's slices of a block take up to 0.1 ms, so this many take a few turns.
-constexpr std::size_t kMostOfABlock = 128;
+// Fewer coarse families than this read their rows one by one, in pieces that stay in the CPU's cache.
+constexpr std::size_t kLeastToShare = 3;
 
 struct Walk {
   Walk(Shelf& shelf, const Moment::Member& member, const Errand& its_errand, Progress& its_progress)
@@ -26,9 +26,9 @@ struct Walk {
     if (errand.wanted.partial().empty()) tree.work_ahead();
   }
 
-  bool lacks(const Outline::Part& block) const {
-    return progress.state == going && errand.window.contains(block.orders) &&
-           (tree.needs_all_rows(block) || (errand.completes && tree.is_incomplete(block)));
+  bool lacks(const Outline::Part& part) const {
+    return progress.state == going && errand.window.contains(part.orders) && !errand.family->grain().is_bulky() &&
+           (tree.needs_all_rows(part) || (errand.completes && tree.is_incomplete(part)));
   }
 
   const Errand& errand;
@@ -64,10 +64,17 @@ void advance(Walk& walk, const Loop& loop, Duration& left) {
     timed([&] { walk.tree.missing_rows(walk.errand.window); });
     walk.progress.state = going;
   }
+  const std::span parts = walk.tree.parts();
+  // Most of a thousand errands stand where they did.
+  if (const auto [place, name, window] = walk.progress.stop;
+      walk.progress.state == going && window.contains(walk.errand.window) && place < parts.size() &&
+      parts[place].name == name && walk.tree.needs_all_rows(parts[place]))
+    return void(walk.next = &parts[place]);
   while (walk.progress.state == going) {
     const Outline::Part* part = walk.tree.next_missing(walk.errand.window);
     if (part == nullptr) return look_for_incomplete(walk, timed, left);
     walk.progress.reached = part->orders.max;
+    walk.progress.stop = {part - parts.data(), part->name, walk.errand.window};
     if (walk.tree.needs_all_rows(*part)) return void(walk.next = part);
     if (left <= 0us) return;
     timed([&] { walk.progress.state = walk.tree.slice_of(*part) ? going : failed; });
@@ -75,20 +82,45 @@ void advance(Walk& walk, const Loop& loop, Duration& left) {
   }
 }
 
-void make_block(std::deque<Walk>& walks, Walk& leader) {
-  const Outline::Part& block = *leader.next;
-  std::vector<Walk*> lacking{&leader};
-  std::vector<TreeSum*> trees{&leader.tree};
-  for (Walk& walk : walks) {
-    if (&walk == &leader || lacking.size() == kMostOfABlock || !walk.lacks(block)) continue;
-    lacking.push_back(&walk);
-    trees.push_back(&walk.tree);
+void make_together(const Outline::Part& part, std::span<Walk* const> walks) {
+  if (walks.empty()) return;
+  std::vector<TreeSum*> trees;
+  for (Walk* walk : walks) trees.push_back(&walk->tree);
+  const std::vector<Commission> commissions = TreeSum::make_part(part, trees);
+  for (std::size_t at = 0; at < walks.size(); ++at) {
+    ++walks[at]->progress.made_slices;
+    if (!commissions[at].made) walks[at]->progress.state = failed;
   }
-  const std::vector<Commission> commissions = TreeSum::make_block(block, trees);
-  for (std::size_t at = 0; at < lacking.size(); ++at) {
-    ++lacking[at]->progress.made_slices;
-    if (!commissions[at].made) lacking[at]->progress.state = failed;
+}
+
+// The leader's next part, for all who lack it. Coarse families take a group of blocks at a time. Returns its rows.
+std::uint64_t make_next(std::deque<Walk>& walks, Walk& leader, std::vector<std::uint64_t>& made_blocks) {
+  const std::span parts = leader.tree.parts();
+  const Outline::Part& next = *leader.next;
+  const auto lacking = [&](const Outline::Part& part) {
+    std::vector<Walk*> some;
+    for (Walk& walk : walks) {
+      if ((&walk == &leader && &part == &next) || walk.lacks(part)) some.push_back(&walk);
+    }
+    return some;
+  };
+  const auto make_block = [&](const Outline::Part& block) {
+    const std::vector<Walk*> some = lacking(block);
+    if (!some.empty()) made_blocks.push_back(block.name);
+    make_together(block, some);
+  };
+  const Outline::Part& group = next.is_block() && next.parent ? parts[*next.parent] : next;
+  const std::vector<Walk*> coarse = group.is_block() ? std::vector<Walk*>() : lacking(group);
+  if (coarse.size() >= kLeastToShare && !leader.errand.family->grain().is_bulky()) {
+    make_together(group, coarse);
+    for (const std::uint32_t child : group.children) make_block(parts[child]);
+    return group.rows;
   }
+  if (next.is_block()) return make_block(next), next.rows;
+  const Outline::Part& atom = leader.tree.atom_around(next, leader.errand.window);
+  ++leader.progress.made_slices;
+  if (!leader.tree.slice_of(atom)) leader.progress.state = failed;
+  return atom.rows;
 }
 
 }  // namespace
@@ -104,17 +136,18 @@ std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
   for (double rows = 0; rows == 0 || (rows < shelf.sizes.turn && loop.now() < end);) {
     Walk* leader = nullptr;
     Duration left = kTurn;
+    absl::flat_hash_map<const Outline::Part*, int> claims;
+    std::pair<int, std::int64_t> best_claim;
     for (Walk& walk : walks) {
       advance(walk, loop, left);
       if (walk.next == nullptr) continue;
-      const auto newer = leader != nullptr ? walk.next->orders.max <=> leader->next->orders.max : 0 <=> 0;
-      if (leader == nullptr || (first == First::newest ? newer > 0 : newer < 0)) leader = &walk;
+      const std::int64_t order = walk.next->orders.max;
+      const auto claim = first == First::newest ? std::pair(0, order) : std::pair(++claims[walk.next], ~order);
+      if (leader == nullptr || claim > best_claim) std::tie(leader, best_claim) = std::pair(&walk, claim);
     }
     if (leader == nullptr) break;
-    made.push_back(leader->next->name);
-    make_block(walks, *leader);
+    rows += static_cast<double>(make_next(walks, *leader, made));
     shelf.passes.Increment();
-    rows += static_cast<double>(leader->next->rows);
   }
   return made;
 }

@@ -20,10 +20,12 @@ struct Progress {
   State state = State::starting;
   std::int64_t reached = INT64_MAX;  // No slice of later orders is missing.
   std::size_t made_slices = 0;
+  // The place and the name of the part at which it stood, and its window then.
+  std::tuple<std::size_t, std::uint64_t, Range> stop;
   std::size_t looked_at = 0;  // The last parts of the outline, which were found complete.
 };
 
-enum class First : std::uint8_t { oldest, newest };
+enum class First : std::uint8_t { commonest, newest };
 
 // One turn of the Builder in one partition, on a worker. Each errand goes from its newest block to its oldest. The turn
 // takes the `first` of their next blocks, and makes its slices for all the errands that lack them. If it is short, it

@@ -172,10 +172,18 @@ void Recording::add_portion(std::size_t portion) {
           count_entries(entries, tally.counts.data(), present + tally.present_count, add_value) - present;
     };
     if (!tally.scalar && !rest.empty() && rest[0].is_in_step && rest[0].merge == abi::Merge::sum) {
-      count([cells = rest[0].cells.data(), values = rest[0].values.of(portion).data()](
-                std::uint32_t key, std::size_t at) { cells[key] += values[at]; });
+      count([&tally, bar = std::min(tally.bar, kHighestFloor), cells = rest[0].cells.data(),
+             values = rest[0].values.of(portion).data()](std::uint32_t key, std::size_t at) {
+        const std::int64_t room = bar - cells[key];
+        const std::int64_t value = values[at];
+        cells[key] += value;
+        // One test, since whether a key is above the bar is a coin toss.
+        if ((~room & (room - value)) < 0) [[unlikely]]
+          tally.risen.push_back(std::uint32_t{key});
+      });
       rest = rest.subspan(1);
     } else {
+      tally.bar = INT64_MAX;
       count([](std::uint32_t /*key*/, std::size_t /*at*/) {});
     }
     for (Measure& measure : rest) {
@@ -194,6 +202,7 @@ void Recording::add_portion(std::size_t portion) {
 void Recording::clear_sum() {
   rows_ = 0;
   for (Tally& tally : tallies_) {
+    tally.bar = INT64_MAX;
     const std::span present(tally.present.data(), std::exchange(tally.present_count, 0));
     // A vector clears as many cells in the time of one store.
     const bool clears_all = tally.scalar || present.size() > tally.counts.size() / 8;
@@ -216,6 +225,22 @@ void Recording::enrol(std::string_view partial, Roster& roster) {
   }
 }
 
+// As append_leading() for all keys of the sum. A narrow band moves few of them, so it looks at the others only if too
+// few are above the bar.
+std::int64_t Recording::append_leaders(Tally& tally, std::uint32_t count, TallyRows& keys) {
+  const std::span<const std::int64_t> scores = tally.measures[0].cells;
+  std::erase_if(tally.risen, [&](std::uint32_t key) {
+    return scores[key] <= tally.bar || std::exchange(tally.listed[key], 1) != 0;
+  });
+  for (const std::uint32_t key : tally.risen) tally.listed[key] = 0;
+  const bool are_enough = tally.risen.size() >= count - count / 8;
+  const auto looked_at = are_enough ? std::span(tally.risen) : std::span(tally.present).first(tally.present_count);
+  const std::int64_t floor = std::max(append_leading(looked_at, scores, count, keys), are_enough ? tally.bar : 0);
+  tally.bar = floor < kHighestFloor ? floor : INT64_MAX;
+  tally.risen = keys;
+  return floor;
+}
+
 // Returns the floor.
 std::int64_t Recording::choose_keys(std::size_t at, const Roster& roster, Cut how, TallyRows& keys) {
   Tally& tally = tallies_[at];
@@ -223,7 +248,7 @@ std::int64_t Recording::choose_keys(std::size_t at, const Roster& roster, Cut ho
   const std::uint32_t listed = how.listed(form_, at);
   if (listed != 0 && present.size() > std::max<std::size_t>(listed + listed / 4, how.whole_keys)) {
     TH_PROBE("slices.abridged");
-    const std::int64_t floor = append_leading(present, tally.measures[0].cells, listed, keys);
+    const std::int64_t floor = append_leaders(tally, listed, keys);
     for (const std::uint32_t key : keys) tally.listed[key] = 1;
     for (const std::uint32_t key : roster.empty() ? std::span<const std::uint32_t>() : roster[at]) {
       if (std::exchange(tally.listed[key], 1) == 0) keys.push_back(key);

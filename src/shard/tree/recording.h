@@ -70,12 +70,16 @@ class Recording final : public EmitSink {
     std::vector<std::uint32_t> counts;  // By key.
     TallyRows present;                  // The keys with entries, and room for one more.
     std::size_t present_count = 0;
+    // Since the last cut, only these keys have had a first measure above the bar. Some may be there twice.
+    std::int64_t bar = INT64_MAX;
+    TallyRows risen;
     std::vector<std::uint8_t> listed;  // By key. All zeros between cuts.
   };
 
   Result<> record(Tally& tally, Measure& measure, const EmittedValues& emitted, std::span<const std::uint32_t> keys,
                   std::uint32_t repeated);
   static void make_cells(Tally& tally);
+  static std::int64_t append_leaders(Tally& tally, std::uint32_t count, TallyRows& keys);
   std::int64_t choose_keys(std::size_t at, const Roster& roster, Cut how, TallyRows& keys);
 
   const Form& form_;

@@ -11,7 +11,9 @@ namespace th::slices {
 struct Sizes {
   explicit Sizes(const Limits& limits)
       : scale(limits.slice_rows),
+        block(limits.block_rows),
         least_block(std::min(leaf / 4, limits.block_rows / 2)),
+        store_bytes(static_cast<double>(limits.partial_cache_bytes)),
         cached(static_cast<double>(limits.row_cache_bytes) / 32) {}
 
   std::uint32_t scale;
@@ -20,8 +22,11 @@ struct Sizes {
   // 100 million. A partition with more has no leaves. Its host leads little else, so a window has two edges there in
   // place of eight, and leaves would take most of the time and room of its slices (journal/hot-partition.md).
   double leafless = scale * 384.0;
+  // 131,072: a full one.
+  double block;
   // 4,096. A smaller block is soon merged, and is read in about the time that it takes to open it.
   std::uint32_t least_block;
+  double store_bytes;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.
   double cached;
   // 1,024. Fewer rows are tallied in the time that it takes to set up a Spill.
@@ -35,6 +40,8 @@ struct Sizes {
   double many = scale / 8.0;
   // About a million: what one task reads before it gives way to other calls, 5 ms or so.
   double turn = scale * 4.0;
+  // 4 million: the coarsest Grain. Making such a slice takes 10 to 30 ms, in one turn.
+  double atom = scale * 16.0;
   // 4 million, at any scale. A plain run is better for more, as it has all the workers and takes turns with other
   // calls.
   double most_read = Limits().slice_rows * 16.0;

@@ -100,6 +100,7 @@ Form::Form(std::span<const abi::TallyLayout> stage_tallies, std::vector<std::uin
     : tallies(stage_tallies.begin(), stage_tallies.end()), listed(std::move(listed_keys)) {
   for (std::size_t at = 0; at < tallies.size(); ++at) {
     if (!tallies[at].scalar) tallies[at].columns.push_back({abi::Merge::sum});
+    for (const abi::ColumnHeader column : tallies[at].columns) has_extremes |= column.merge != abi::Merge::sum;
     abridges_any = abridges_any || listed[at] != 0;
     abridges_local = abridges_local || abridges(at, abi::Ranking::local);
   }

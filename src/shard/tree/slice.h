@@ -21,6 +21,7 @@ struct Form {
   std::vector<std::uint32_t> listed;
   bool abridges_any = false;
   bool abridges_local = false;
+  bool has_extremes = false;
 };
 
 // A tally whose floor would be higher lists all its keys, so that a thousand floors still add up in 64 bits.
@@ -28,10 +29,10 @@ inline constexpr std::int64_t kHighestFloor = std::int64_t{1} << 52;
 
 // How many keys a slice lists of a top.
 struct Cut {
-  std::uint32_t listed(const Form& form, std::size_t tally) const { return form.listed[tally] / (is_leaf ? 2 : 1); }
+  std::uint32_t listed(const Form& form, std::size_t tally) const { return form.listed[tally] / (is_brief ? 2 : 1); }
 
   std::size_t whole_keys = 0;  // One that is whole, and has at most these, stays so.
-  bool is_leaf = false;        // Leaves are most of all slices, and list half as many.
+  bool is_brief = false;       // Leaves, and the slices of families that lack room, list half as many.
 };
 
 // What a `row` function made of some rows, in a form that adds up and subtracts (docs/formats/slices.md).

@@ -267,8 +267,10 @@ std::vector<StoredSlice> SliceFiles::slices_of(const Name& name, const Tree& tre
   return slices;
 }
 
-// Of the blocks that `written` has none of, or none with the leaves that they have gained since.
+// Of the blocks that `written` has none of, or none with the leaves that they have gained since. All the slices of a
+// coarse family fit the memory, and so go into its crown.
 Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const NewBlocks& only, Written& written) {
+  if (tree.family->grain().rows() > 0) return {};
   Bytes bytes;
   for (const Outline::Part& block : tree.outline->parts()) {
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);

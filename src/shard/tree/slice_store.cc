@@ -128,6 +128,11 @@ void SliceStore::drop(Place entry) {
   entry->clock->entries.erase(entry);
 }
 
+void SliceStore::drop(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto place = places_.find(key); place != places_.end()) drop(place->second);
+}
+
 void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {
   const std::lock_guard lock(mutex_);
   for (auto& [name, clock] : clocks_) {

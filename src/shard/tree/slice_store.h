@@ -27,9 +27,10 @@ struct Kept {
   // Of a part of a tree, its Outline::Part::stamp. Of a window or a stack, its position on the timeline. Of a block or
   // a run of a sheet, that sheet's serial number.
   std::uint64_t stamp = 0;
-  DeadList dead;  // Of a block or a leaf.
+  DeadList dead;  // Of a part or a leaf.
   Range window;
   bool has_leaves = false;  // Of a block: they were made with it.
+  bool is_coarse = false;   // Of a group: some of its blocks got no slices.
   std::unique_ptr<const Keepable> other;
 };
 using Shared = std::shared_ptr<const Kept>;
@@ -92,6 +93,7 @@ class SliceStore {
   // Making it again would cost about as much as scanning `cost_rows`.
   Shared put(const Key& key, Kept kept, double cost_rows, Use use);
 
+  void drop(const Key& key);
   void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
   // Moves the hand by this share of a turn, so that unused entries go even while there is room. `other_bytes` count
   // against the budget from now on.

@@ -96,6 +96,12 @@ void Slicer::submit(std::shared_ptr<Pending> pending) {
 }
 
 void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
+  if (auto& [setup, question, kin] = pending->order; !kin.empty()) {
+    TH_PROBE("slices.kin_made");
+    std::vector<Loaded> loaded;
+    for (Recipe& recipe : std::exchange(kin, {})) loaded.push_back({std::move(recipe), setup.program});
+    build(std::move(loaded), setup.order.targets.partitions, Builder::Pace::urgent, [] {}, setup.job.flow);
+  }
   if (auto* outcome = std::get_if<OrderRun::Outcome>(&result)) {
     orders_.Increment();
     return pending->done(std::move(*outcome));
@@ -139,7 +145,8 @@ void Slicer::wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack
   });
 }
 
-void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done) {
+void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done,
+                   FlowId payer) {
   std::erase_if(recipes, [](const Loaded& each) { return !can_reuse(*each.program, each.recipe.job); });
   if (recipes.empty() || env_.limits.partial_cache_bytes == 0) return env_.loop.post(std::move(done));
   start_tending();
@@ -147,13 +154,12 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
   std::ranges::transform(partitions, versions.begin(), versions_);
   // Telling a recipe's family may run its guest.
   auto adopt = [this, shelf = shelf_, recipes = std::move(recipes), partitions = std::move(partitions),
-                versions = std::move(versions), now = env_.loop.now(), purges = purges_, pace,
+                versions = std::move(versions), now = env_.loop.now(), purges = purges_, pace, payer,
                 done = std::move(done)]() mutable {
     std::vector<Builder::Wish> wishes;
     std::vector<std::pair<std::shared_ptr<Family>, Recipe>> adopted;
     for (auto& [recipe, program] : recipes) {
-      const Job job{
-          .flow = kUpkeepFlow, .stage = recipe.job.stage, .args = recipe.job.args, .budget = recipe.job.budget};
+      const Job job{.flow = payer, .stage = recipe.job.stage, .args = recipe.job.args, .budget = recipe.job.budget};
       std::shared_ptr<Family> family;
       for (std::size_t at = 0; at < partitions.size(); ++at) {
         Moment::Member member = member_of(partitions[at], versions[at], recipe.job.inputs[0].table);
@@ -162,6 +168,7 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
               shelf->families.question_of(*program, recipe.job, *member.table->layout->shape,
                                           now - Duration(recipe.idle_us), shelf->env.limits.longest_deadline);
           if (question) adopted.emplace_back(family = question->family, recipe);
+          if (family && !family->repeats()) family->grain().note_use(static_cast<double>(member.table->live_rows()));
         }
         if (member.table != nullptr && family && !family->rests_ahead(now))
           wishes.push_back(
@@ -172,6 +179,7 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
                           done = std::move(done)]() mutable {
       if (purges != purges_) return done();
       for (const auto& [family, recipe] : adopted) shelf_->families.adopt(family, recipe, now);
+      shelf_->families.apportion(now);
       builder_.build(std::move(wishes), pace, Instant::max(), std::move(done));
     });
   };
@@ -184,7 +192,7 @@ void Slicer::save(PartitionId partition, Task done, SliceFiles::NewBlocks only) 
     std::vector<SliceFiles::Tree> trees;
     for (auto& [family, recipe] : shelf->families.standing(shelf->env.loop.now())) {
       const rows::TableVersion* table = member_of(partition, version, family->input().table).table;
-      if (table == nullptr) continue;
+      if (table == nullptr || (only && family->grain().rows() > 0)) continue;
       trees.push_back(
           {std::move(family), shelf->outlines.of(partition, table->layout, shelf->sizes), table->layout->size_bytes});
     }
@@ -241,6 +249,7 @@ void Slicer::tend() {
       }
     }
     shelf->outlines.drop_past();
+    shelf->families.apportion(now);
     const std::set<std::uint64_t> idle = shelf->families.forget_before(now - kIdleLife);
     const bool any = !all.empty() || !shelf->families.empty();
     if (!idle.empty() || !any)

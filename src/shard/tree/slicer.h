@@ -34,7 +34,8 @@ class Slicer {
     std::shared_ptr<const Program> program;
   };
   // Makes the recipes' families standing ones, and makes or loads their slices of these partitions.
-  void build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done);
+  void build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done,
+             FlowId payer = kUpkeepFlow);
   // Brings the partition's files up to the slices that the standing families have in memory.
   void save(PartitionId partition, Task done, SliceFiles::NewBlocks only = {});
   // No family is standing any more, until further orders make it so.

@@ -367,6 +367,43 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
   EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);
 }
 
+TEST(Slices, MoreFiltersThanFitGiveWhatAScanGives) {
+  constexpr std::array<std::uint32_t, 6> kTestedRoutes{kTotals, kSums, 2, 4, 7, 10};
+  const std::array probes{"slices.crowded",       "slices.group_shared",    "slices.atom_read",
+                          "slices.group_patched", "slices.atom_subtracted", "slices.kin_made"};
+  std::map<std::string, std::uint64_t> before;
+  for (const char* probe : probes) before[probe] = probe_counter(probe);
+  for (std::uint64_t seed = 1; seed <= seeds_or(6) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    Limits& limits = host.world().limits();
+    limits.slice_rows = host.random().one_of<std::uint32_t>({64, 512});
+    limits.block_rows = limits.memory_table_rows = host.random().one_of<std::uint32_t>({32, 128});
+    limits.partial_cache_bytes = host.random().one_of<std::uint64_t>({1_MiB, 4_MiB});
+    for (int i = 0; i < 2 * kSpan; ++i) host.insert(0);
+    std::vector<std::string> menu(60);
+    for (std::uint64_t kind = 0; std::string & filter : menu) {
+      filter = random_threshold(host, ++kind);
+      if (kind % 10 < 2) filter += random_threshold(host, 2 + host.below(2));
+    }
+    const auto job = [&](const std::string& window) {
+      return Host::job_for(kTestedRoutes[(seed + host.below(2)) % 6], R"("k":2)" + window + host.random().pick(menu));
+    };
+    for (int step = 0; step < 10 && !HasFailure(); ++step) {
+      std::vector<Job> jobs(48);
+      for (Job& each : jobs) each = job(fmt::format(R"(,"from":{})", host.below(kSpan)));
+      host.expect_same_in_a_burst(jobs, INT_MAX);
+      host.world().run_for(2s);
+      for (int i = 0; i < 10; ++i) {
+        change_rows(host, 0.5);
+        host.expect_same_with_runner(job(random_window(host, 1 + host.below(3 * kSpan))), host.versions());
+      }
+      if (step == 8) host.keep_slices(), host.lose_memory();
+    }
+  }
+  for (const char* probe : probes) EXPECT_GT(probe_counter(probe), before[probe]) << probe;
+}
+
 std::map<std::string, Bytes> slice_files(Host& host) {
   std::map<std::string, Bytes> files;
   for (const std::string& path : host.world().host(NodeId(1)).disk().paths("groups/"))

@@ -7,6 +7,8 @@ namespace {
 
 // A stack is made once this many of some orders in a row have wanted it. Windows that lie anywhere seldom do that.
 constexpr std::uint32_t kWishes = 4;
+// In a few large partitions, a stack spares few visits, and takes memory that their trees need.
+constexpr std::uint32_t kWishesIfLarge = 32;
 constexpr std::uint64_t kAmongOrders = 2048;
 // A new sheet, with the blocks and sums that are made of it, costs as much as reading each of its rows this often.
 constexpr std::uint64_t kCostOfRemaking = 64;
@@ -79,8 +81,10 @@ std::optional<Stack::Current> Stack::try_to_find(Shelf& shelf, const Scope& scop
     if (!claim.is_held()) claim.await_holder();
     return std::nullopt;
   }
+  const double large_rows = shelf.sizes.most_read * static_cast<double>(moment.members().size());
+  const std::uint32_t wishes = static_cast<double>(moment.rows()) > large_rows ? kWishesIfLarge : kWishes;
   if (!stored && !shelf.sightings.is_nth(
-                     {key.owner, key.name, key.detail, shelf.orders / kAmongOrders, shelf.store.epoch()}, kWishes))
+                     {key.owner, key.name, key.detail, shelf.orders / kAmongOrders, shelf.store.epoch()}, wishes))
     return found;
   if (auto next = takes_patch ? found.stack().with(shelf, moment, found.patch) : nullptr) return keep(std::move(next));
   if (allowed_rows <= 0) return found;

@@ -12,6 +12,12 @@ namespace {
 constexpr double kShareOfADeadRow = 1.0 / 256;
 // The same for reading its record from the disk.
 constexpr double kShareOfARecord = 1.0 / 16;
+// It also costs as much as adding and cutting this much of a slice.
+constexpr double kBytesOfADeadRow = 8_KiB;
+
+double changed_rows(const Shared& kept, const Outline::Part& part) {
+  return static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*part.dead)));
+}
 
 }  // namespace
 
@@ -30,22 +36,46 @@ SliceStore::Key TreeSum::key_of(const Part& part, rows::Run leaf) const {
 }
 
 bool TreeSum::serves(const Shared& kept, const Part& part) const {
+  if (kept && kept->is_coarse && is_ahead_ && grain_rows_ == 0) return false;
   return kept && (kept->stamp == part.stamp || planted(PlantedFault::stale_slice)) && wanted_.are_in(kept->slice);
 }
 
-bool TreeSum::can_patch(const Shared& kept, const Part& block) const {
-  return kept && kept->dead && block.dead && wanted_.are_in(kept->slice) &&
-         static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*block.dead))) * kShareOfADeadRow < 1;
+// The groups of the finest trees are added up again instead, which keeps all their slices fit for the disk.
+bool TreeSum::can_patch(const Shared& kept, const Part& part) const {
+  return kept && kept->dead && part.dead && (part.is_block() || grain_rows_ > 0) && wanted_.are_in(kept->slice) &&
+         changed_rows(kept, part) * kShareOfADeadRow < 1;
+}
+
+bool TreeSum::is_at_hand(const Part& part) const {
+  const Shared kept = find(part);
+  return serves(kept, part) || can_patch(kept, part);
+}
+
+bool TreeSum::has_any_within(const Part& group) const {
+  return std::ranges::any_of(group.children, [this](std::uint32_t child) {
+    return is_at_hand(parts()[child]) || has_any_within(parts()[child]);
+  });
 }
 
 bool TreeSum::needs_all_rows(const Part& part) const {
-  if (!part.is_block()) return false;
-  const Shared kept = find(part);
-  return !serves(kept, part) && !can_patch(kept, part);
+  return part.level <= (grain_rows_ > 0 ? 1 : 0) && !is_in_a_made_atom(part) && !is_at_hand(part) &&
+         !has_any_within(part);
+}
+
+// Of this grain or an earlier one. Its own slice can wait for an order, whom it costs about what an edge did.
+bool TreeSum::is_in_a_made_atom(const Part& part) const {
+  const Part* above = part.parent && grain_rows_ > 0 ? &parts()[*part.parent] : nullptr;
+  return above != nullptr && above->is_atom(shelf_.sizes.atom) && (is_at_hand(*above) || is_in_a_made_atom(*above));
+}
+
+const TreeSum::Part& TreeSum::atom_around(const Part& part, Range window) const {
+  if (!part.parent) return part;
+  const Part& above = parts()[*part.parent];
+  return above.is_atom(grain_rows_) && window.contains(above.orders) ? atom_around(above, window) : part;
 }
 
 bool TreeSum::is_incomplete(const Part& part) const {
-  if (outline_->leaf_rows(part) == 0) return false;
+  if (outline_->leaf_rows(part) == 0 || grain_rows_ > 0) return false;
   using enum SliceFiles::Stored;
   const SliceFiles::Stored stored = shelf_.files.stored(family_, partition_, part);
   if (stored == with_leaves) return false;
@@ -60,13 +90,16 @@ bool TreeSum::load() {
 }
 
 double TreeSum::missing_rows(Range window) {
-  const Outline::Cover cover = outline_->cover(window);
+  const Outline::Cover cover = outline_->cover(window, grain_rows_);
   absl::InlinedVector<SliceStore::Key, 24> keys;
   for (const Part* part : cover.inside) keys.push_back(key_of(*part));
   shelf_.store.prefetch(keys);
   const auto count = [&] {
     double rows = 0;
-    for (const Part* part : cover.inside) rows += rows <= shelf_.sizes.turn ? missing_rows(*part) : 0;
+    for (const Part* part : cover.inside) {
+      const double missing = rows <= shelf_.sizes.turn ? missing_rows(*part) : 0;
+      rows += missing > 0 && is_in_a_made_atom(*part) ? 0 : missing;
+    }
     return rows;
   };
   const double rows = count();
@@ -80,7 +113,7 @@ double TreeSum::coming_rows(Range window) const {
   const Range being_built = family_.being_built();
   if (!being_built.overlaps(window)) return 0;
   double rows = 0;
-  for (const Part* block : outline_->cover(window).cut) {
+  for (const Part* block : outline_->cover(window, grain_rows_).cut) {
     if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
         !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) &&
         !shelf_.files.has(family_, partition_, *block))
@@ -93,13 +126,10 @@ double TreeSum::coming_rows(Range window) const {
 double TreeSum::missing_rows(const Part& part) const {
   const Shared kept = shelf_.store.find(key_of(part), use_of(part));
   if (serves(kept, part)) return 0;
-  if (part.is_block()) {
-    if (!kept && shelf_.files.has(family_, partition_, part)) return static_cast<double>(part.rows) * kShareOfARecord;
-    const auto changed = [&] {
-      return static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*part.dead)));
-    };
-    return static_cast<double>(part.rows) * (can_patch(kept, part) ? changed() * kShareOfADeadRow : 1);
-  }
+  const auto all_rows = static_cast<double>(part.rows);
+  if (can_patch(kept, part))
+    return std::min(all_rows, shelf_.sizes.block) * changed_rows(kept, part) * kShareOfADeadRow;
+  if (part.is_block()) return all_rows * (!kept && shelf_.files.has(family_, partition_, part) ? kShareOfARecord : 1);
   double rows = 0;
   for (const std::uint32_t child : part.children)
     rows += rows <= shelf_.sizes.turn ? missing_rows(outline_->parts()[child]) : 0;
@@ -107,14 +137,16 @@ double TreeSum::missing_rows(const Part& part) const {
 }
 
 const TreeSum::Part* TreeSum::next_missing(Range window) {
-  for (const Part* part : outline_->cover(window).inside) {
+  for (const Part* part : outline_->cover(window, grain_rows_).inside) {
     if (const Part* missing = next_missing(*part)) return missing;
   }
   return nullptr;
 }
 
 const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
-  if (serves(find(part), part)) return nullptr;
+  // A coarse family is seldom asked, so it takes in its dead rows only when it is.
+  if (grain_rows_ > 0 ? is_at_hand(part) : serves(find(part), part)) return nullptr;
+  if (part.level == 1 && needs_all_rows(part)) return &part;
   for (const std::uint32_t child : part.children | std::views::reverse) {
     if (const Part* missing = next_missing(outline_->parts()[child])) return missing;
   }
@@ -122,15 +154,14 @@ const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
 }
 
 Result<> TreeSum::add(Range window, Using slices, Terms& terms) {
-  const Outline::Cover cover = outline_->cover(window);
-  for (const Part* part : cover.inside) {
-    if (slices == Using::whole_ones) {
-      TH_TRY(add_whole(*part, terms));
-    } else {
-      terms.slices.push_back(TH_TRY(slice_of(*part)));
-    }
-  }
-  for (const Part* block : cover.cut) TH_TRY(add_edge(*block, window, slices, terms));
+  const Outline::Cover cover = outline_->cover(window, grain_rows_);
+  for (const Part* part : cover.inside)
+    TH_TRY(slices == Using::whole_ones ? add_whole(*part, terms) : add_part(*part, terms));
+  // So many of all rows would be subtracted that they would often hold an extreme.
+  if (grain_rows_ > 0 && cover.inside.empty() && family_.form().has_extremes) subtracts_ = false;
+  for (const Part* atom : cover.cut)
+    TH_TRY(atom->is_block() && grain_rows_ == 0 ? add_edge(*atom, window, slices, terms)
+                                                : add_cut_atom(*atom, window, slices, terms));
   if (table_.memory_order.overlaps(window)) {
     terms.added.push_back({&family_.input(), &table_, Reading::OfMemory{window}});
     terms.unsliced_rows += table_.memory_rows;
@@ -148,13 +179,48 @@ Result<> TreeSum::add_whole(const Part& part, Terms& terms) {
   return {};
 }
 
+Result<> TreeSum::add_part(const Part& part, Terms& terms) {
+  const Shared old = find(part);
+  const rows::Run all{0, static_cast<std::uint32_t>(part.rows)};
+  if (subtracts_ && !serves(old, part) && can_patch(old, part) &&
+      changed_rows(old, part) * kBytesOfADeadRow < static_cast<double>(old->slice.tallies.size())) {
+    terms.append(changes_since(old, part, all));
+  } else {
+    terms.slices.push_back(TH_TRY(slice_of(key_of(part), old, part, all)));
+  }
+  return {};
+}
+
+// The rows inside the window, or its slice less those outside if they are fewer.
+Result<> TreeSum::add_cut_atom(const Part& atom, Range window, Using slices, Terms& terms) {
+  Terms inside;
+  Terms outside;
+  for (const Part* block : outline_->blocks_of(atom)) {
+    const rows::Run run = TH_TRY(rows_within(*block, window));
+    add_rows(*block, run, inside);
+    add_rows(*block, {0, run.begin}, outside);
+    add_rows(*block, {run.end, static_cast<std::uint32_t>(block->rows)}, outside);
+  }
+  if (!subtracts_ || slices == Using::whole_ones || inside.unsliced_rows <= outside.unsliced_rows || !is_at_hand(atom))
+    return terms.append(std::move(inside)), Result<>();
+  TH_PROBE("slices.atom_subtracted");
+  std::swap(outside.added, outside.removed);
+  terms.append(std::move(outside));
+  return add_part(atom, terms);
+}
+
+Result<rows::Run> TreeSum::rows_within(const Part& block, Range window) const {
+  if (!window.overlaps(block.orders)) return rows::Run();
+  const rows::Caching caching = outline_->leaf_rows(block) == 0 ? rows::Caching::on : work_.caching();
+  return rows::BlockReader(*table_.layout->segments[block.segment].block, caching).rows_within(window);
+}
+
 // A missing leaf costs more than reading its rows, so it is made once its block has been cut twice.
 Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms& terms) {
   const rows::Segment& segment = table_.layout->segments[block.segment];
   const std::uint32_t leaf_rows = outline_->leaf_rows(block);
   const bool is_small = leaf_rows == 0;
-  const rows::Run run =
-      TH_TRY(rows::BlockReader(*segment.block, is_small ? rows::Caching::on : work_.caching()).rows_within(window));
+  const rows::Run run = TH_TRY(rows_within(block, window));
   if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
 
   absl::InlinedVector<SliceStore::Key, 8> keys;
@@ -214,55 +280,69 @@ void TreeSum::add_rows(const Part& block, rows::Run run, Terms& terms) const {
 }
 
 Result<Shared> TreeSum::slice_of(const Part& part) {
-  const SliceStore::Key key = key_of(part);
-  Shared old = find(part);
-  if (part.is_block()) return slice_of(key, old, part, {0, static_cast<std::uint32_t>(part.rows)});
+  return slice_of(key_of(part), find(part), part, {0, static_cast<std::uint32_t>(part.rows)});
+}
+
+Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run) {
   if (serves(old, part)) return old;
-  Total total(family_.form(), work_.budget());
-  for (const std::uint32_t child : part.children | std::views::reverse) {
-    const Shared kept = TH_TRY(slice_of(outline_->parts()[child]));
-    TH_TRY(total.add(kept->slice));
-  }
-  return keep(key, part, part.rows, total);
-}
-
-Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run) {
-  if (serves(old, block)) return old;
-  if (can_patch(old, block)) {
-    const Terms terms = changes_since(old, block, run);
-    if (terms.added.empty() && terms.removed.empty() && key.kind == SliceStore::Kind::leaf) return old;
+  const bool is_leaf = key.kind == SliceStore::Kind::leaf;
+  const std::uint64_t rows = is_leaf ? run.size() : part.rows;
+  if (can_patch(old, part)) {
+    const Terms terms = changes_since(old, part, run);
+    if (terms.added.empty() && terms.removed.empty() && is_leaf) return old;
     TH_PROBE("slices.patched");
+    if (!part.is_block()) TH_PROBE("slices.group_patched");
     Total patched(family_.form(), work_.budget());
-    if (TH_TRY(work_.add_up(terms, patched))) return keep(key, block, run.size(), patched);
+    if (TH_TRY(work_.add_up(terms, patched))) return keep(key, part, rows, patched);
   }
-  if (key.kind == SliceStore::Kind::part) return make_block(block, std::array{this})[0].made;
+  if (part.is_block() && !is_leaf) return make_part(part, std::array{this})[0].made;
   Total total(family_.form(), work_.budget());
-  TH_TRY(work_.read(std::array{reading_of(block, run)}, total));
-  return keep(key, block, run.size(), total);
+  if (is_leaf) {
+    TH_TRY(work_.read(std::array{reading_of(part, run)}, total));
+  } else if (part.is_atom(grain_rows_) && !has_any_within(part)) {
+    TH_PROBE("slices.atom_read");
+    Terms terms;
+    for (const Part* block : outline_->blocks_of(part))
+      add_rows(*block, {0, static_cast<std::uint32_t>(block->rows)}, terms);
+    std::ignore = TH_TRY(work_.add_up(terms, total));
+  } else {
+    for (const std::uint32_t child : part.children | std::views::reverse) {
+      const Shared kept = TH_TRY(slice_of(parts()[child]));
+      TH_TRY(total.add(kept->slice));
+      if (part.is_atom(grain_rows_)) shelf_.store.drop(key_of(parts()[child]));
+    }
+  }
+  return keep(key, part, rows, total);
 }
 
-std::vector<Commission> TreeSum::make_block(const Part& block, std::span<TreeSum* const> trees) {
+std::vector<Commission> TreeSum::make_part(const Part& part, std::span<TreeSum* const> trees) {
   std::vector<Commission> commissions;
-  for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_, tree->use_of(block)});
-  slices::make_block(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, block, commissions);
+  for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_, tree->use_of(part)});
+  slices::make_part(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, part, commissions);
   return commissions;
 }
 
 // The slice may be of a later version than this one, and then lacks rows.
-Terms TreeSum::changes_since(const Shared& old, const Part& block, rows::Run run) const {
-  rows::Segment all_alive = table_.layout->segments[block.segment];
-  all_alive.dead = nullptr;
+Terms TreeSum::changes_since(const Shared& old, const Part& part, rows::Run run) const {
   const auto only_in = [&](const DeadList& these, const DeadList& others) {
     std::vector<std::uint32_t> rows;
     std::ranges::set_difference(*these, *others, std::back_inserter(rows));
     std::vector<Reading> readings;
-    for (const std::uint32_t row : rows) {
-      if (run.begin <= row && row < run.end)
-        readings.push_back({&family_.input(), &table_, Reading::OfBlock{all_alive, {row, row + 1}}});
+    for (std::uint32_t row : rows) {
+      if (row < run.begin || row >= run.end) continue;
+      const Part* holder = &part;
+      while (!holder->is_block()) {
+        const std::uint32_t* child = holder->children.data();
+        for (; row >= parts()[*child].rows; ++child) row -= parts()[*child].rows;
+        holder = &parts()[*child];
+      }
+      rows::Segment all_alive = table_.layout->segments[holder->segment];
+      all_alive.dead = nullptr;
+      readings.push_back({&family_.input(), &table_, Reading::OfBlock{std::move(all_alive), {row, row + 1}}});
     }
     return readings;
   };
-  return {{old}, only_in(old->dead, block.dead), only_in(block.dead, old->dead)};
+  return {{old}, only_in(old->dead, part.dead), only_in(part.dead, old->dead)};
 }
 
 Shared TreeSum::keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total) {
@@ -270,6 +350,7 @@ Shared TreeSum::keep(const SliceStore::Key& key, const Part& part, std::uint64_t
   const Shared old = shelf_.store.find(key, use_of(part));
   Kept kept{work_.cut(total, family_, partition_, rows, wanted_, old.get()), part.stamp, part.dead};
   kept.has_leaves = old && old->has_leaves;
+  kept.is_coarse = !part.is_block() && (grain_rows_ > 0 || (old && old->is_coarse && !is_ahead_));
   return shelf_.store.put(key, std::move(kept), static_cast<double>(rows), use_of(part));
 }
 

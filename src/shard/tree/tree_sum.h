@@ -27,13 +27,15 @@ class TreeSum {
   // have theirs. Null if there is none.
   const Part* next_missing(Range window);
   bool needs_all_rows(const Part& part) const;
+  // The largest that lies inside the window, and around the part.
+  const Part& atom_around(const Part& part, Range window) const;
   Result<Shared> slice_of(const Part& part);
 
   // Whether a block was made before its family wanted leaves, or is neither in memory nor in its family's file.
   bool is_incomplete(const Part& part) const;
   std::span<const Part> parts() const { return outline_->parts(); }
   // For some trees of one version, in their order.
-  static std::vector<Commission> make_block(const Part& block, std::span<TreeSum* const> trees);
+  static std::vector<Commission> make_part(const Part& part, std::span<TreeSum* const> trees);
 
  private:
   SliceStore::Key key_of(const Part& part, rows::Run leaf = {}) const;
@@ -42,15 +44,21 @@ class TreeSum {
   SliceStore::Use use_of(const Part& part) const;
   Reading reading_of(const Part& block, rows::Run run) const;
   bool serves(const Shared& kept, const Part& part) const;
-  bool can_patch(const Shared& kept, const Part& block) const;
+  bool can_patch(const Shared& kept, const Part& part) const;
+  bool is_at_hand(const Part& part) const;
+  bool is_in_a_made_atom(const Part& part) const;
+  bool has_any_within(const Part& group) const;
   double missing_rows(const Part& part) const;
   const Part* next_missing(const Part& part) const;
   bool load();
   Result<> add_whole(const Part& part, Terms& terms);
+  Result<> add_part(const Part& part, Terms& terms);
+  Result<> add_cut_atom(const Part& atom, Range window, Using slices, Terms& terms);
+  Result<rows::Run> rows_within(const Part& block, Range window) const;
   Result<> add_edge(const Part& block, Range window, Using slices, Terms& terms);
   void add_rows(const Part& block, rows::Run run, Terms& terms) const;
-  Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& block, rows::Run run);
-  Terms changes_since(const Shared& old, const Part& block, rows::Run run) const;
+  Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run);
+  Terms changes_since(const Shared& old, const Part& part, rows::Run run) const;
   Shared keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total);
 
   Work& work_;
@@ -61,6 +69,7 @@ class TreeSum {
   const Wanted& wanted_;
   const SliceStore::Use use_ = use_by(family_);
   const std::shared_ptr<const Outline> outline_;
+  const double grain_rows_ = family_.grain().rows();
   bool subtracts_ = false;
   bool is_ahead_ = false;
 };

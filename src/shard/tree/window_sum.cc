@@ -22,6 +22,8 @@ constexpr double kStepsWorthMoving = 2;
 constexpr double kPassedOverOneIn = 4;
 // Amending a whole sum takes its rows through one more tally. That pays once it has about two keys for each.
 constexpr double kBytesWorthAmending = 32;
+// The edges of a coarse family may be this many times what an order reads otherwise. Its window may be a year.
+constexpr double kMostLongerEdges = 4;
 
 auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
 
@@ -144,9 +146,12 @@ Result<Shared> WindowSum::whole() {
 Result<std::unique_ptr<Total>> WindowSum::whole_total() {
   wanted_.clear();
   Plan parts = TH_TRY(plan(setup_.family, Using::whole_ones));
-  if (parts.unsliced_rows <= shelf_.sizes.turn) return add_up(std::move(parts), setup_.family, Using::whole_ones);
+  // Whole slices are large, and so have a coarse grain.
+  const double edge_rows = shelf_.sizes.turn / 2 * static_cast<double>(moment_.members().size());
+  if (parts.unsliced_rows <= std::min(shelf_.sizes.turn + edge_rows, shelf_.sizes.most_read))
+    return add_up(std::move(parts), setup_.family, Using::whole_ones);
   const std::shared_ptr<Family> twin = setup_.family->whole();
-  twin->count_orders();
+  if (twin->count_orders() == 0) twin->grain().set(shelf_.sizes.turn);
   if (twin->rests(shelf_.env.loop.now())) return not_by_slices();
   return add_up(TH_TRY(plan(twin, Using::no_leaves)), twin, Using::no_leaves);
 }
@@ -256,6 +261,7 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
   if (rest.empty()) return parts;
 
   visited_ = true;
+  if (slices != Using::whole_ones) family->grain().note_use(moment_.guess_rows({window_.min, INT64_MAX}));
   std::vector<TreeSum> trees;
   trees.reserve(members.size());
   Lack lack{family};
@@ -285,7 +291,9 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
 }
 
 Result<std::unique_ptr<Total>> WindowSum::add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices) {
-  if (plan.unsliced_rows > shelf_.sizes.most_read) return not_by_slices();
+  const double edge_rows = family->grain().rows() * static_cast<double>(plan.of_members.size());
+  if (plan.unsliced_rows > shelf_.sizes.most_read + std::min(edge_rows, kMostLongerEdges * shelf_.sizes.most_read))
+    return not_by_slices();
   auto total = std::make_unique<Total>(form_, work_.budget());
   if (slices != Using::whole_ones && family == setup_.family && !plan.of_members.empty() && wanted_.empty())
     total->settle_for_leaders();

@@ -62,7 +62,7 @@ class WindowSum {
   Result<Shared> settle_whole(Total& total);
   Result<std::unique_ptr<Total>> whole_total();
   // Each call goes through all the keys of its sum, so that lists as few as a leaf, unless sheets learn from it.
-  Cut cut() const { return {.is_leaf = !takes_sheets_}; }
+  Cut cut() const { return {.is_brief = !takes_sheets_}; }
   bool is_clear(const Slice& slice) const;
   Shared keep(Slice slice);
 

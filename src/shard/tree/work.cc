@@ -106,9 +106,9 @@ Result<> Work::run(ColumnSource& source, EmitSink& sink) const {
   return program_.run_shaped(job_.stage, job_.args, source, sink, {job_.budget, deadline_ - shelf_.env.loop.now()});
 }
 
-Cut Work::cut_for(std::uint64_t rows) const {
+Cut Work::cut_for(Family& family, std::uint64_t rows) const {
   return {std::min(rows / kRowsForAWholeKey, kLongerIfWhole * shelf_.sizes.listed_keys),
-          rows != 0 && rows <= shelf_.sizes.leaf};
+          rows != 0 && (rows <= shelf_.sizes.leaf || (family.repeats() && family.grain().rows() > 0))};
 }
 
 Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
@@ -117,7 +117,7 @@ Slice Work::cut(Total& total, Family& family, PartitionId partition, std::uint64
   const std::string_view none;
   const std::array<std::string_view, 3> also{wanted.partial(), leaders ? *leaders : none,
                                              old != nullptr ? old->slice.tallies : none};
-  Slice slice = total.abridged(also, cut_for(rows));
+  Slice slice = total.abridged(also, cut_for(family, rows));
   family.note_slice(partition, slice);
   return slice;
 }

@@ -59,7 +59,7 @@ class Work final : RowSource {
 
   // For the making of slices, whose rows do not count as read.
   Result<> run(ColumnSource& source, EmitSink& sink) const;
-  Cut cut_for(std::uint64_t rows) const;
+  Cut cut_for(Family& family, std::uint64_t rows) const;
   // The slice that is to be kept of a total over this many stored rows. `old` is null, or what it replaces.
   Slice cut(Total& total, Family& family, PartitionId partition, std::uint64_t rows, const Wanted& wanted,
             const Kept* old) const;

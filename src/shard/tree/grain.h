@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+
+#include "shard/tree/sizes.h"
+
+namespace th::slices {
+
+// How coarsely one family's trees are sliced. A part with up to rows() is an *atom*: its slice is made straight from
+// its rows, and none is kept of the parts inside it. Twice the grain takes half the memory, and has edges twice as
+// long. It may change at any time, and has no effect on an answer. Safe from any thread.
+class Grain {
+ public:
+  double rows() const { return rows_.load(std::memory_order_relaxed); }
+  void set(double rows) { rows_ = rows; }
+  // Whether adding an atom up from the slices of its parts would cost more than reading its rows for it alone.
+  bool is_bulky() const { return rows() > 0 && slice_bytes_ > 64_KiB; }
+
+  // A window was added up from its trees. They have this many rows from that window's start on.
+  void note_use(double covered_rows);
+  double covered_rows() const { return covered_rows_; }
+  void cover(double rows) { covered_rows_ = std::max(covered_rows(), rows); }
+  void note_slice(std::size_t size_bytes);
+  // Earlier uses count this much less.
+  void fade(double factor);
+
+  // If all can have a slice of each block, it gives them the grain 0 and returns the bytes of that. Otherwise the
+  // grains fill the budget and have the shortest edges over all uses, so each goes by the root of its bytes for a use.
+  static std::optional<double> apportion(std::span<Grain* const> grains, double budget_bytes, const Sizes& sizes);
+
+ private:
+  std::atomic<double> rows_ = 0;
+  std::mutex mutex_;  // Guards changes of the rest.
+  double uses_ = 0;
+  std::atomic<double> covered_rows_ = 0;
+  std::atomic<double> slice_bytes_ = 0;  // Of late.
+};
+
+}  // namespace th::slices
