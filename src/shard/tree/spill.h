@@ -11,7 +11,7 @@
 
 namespace th::slices {
 
-// Finds the leading keys of a top's rows, and a bound for all others, in a quarter of the time of tallying them all.
+// Finds the leading keys of a top's rows, and a bound for all others, without entering them all in a table.
 //
 // A key's hash gives it a *slot*. The first key to come there owns it, and is summed. Under Zipf's law those are most
 // of the leaders, with half of the rows. The rows of other keys are *spilt*: they are set aside, and the slot only adds
