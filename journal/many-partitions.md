@@ -26,7 +26,19 @@ At 600 calls/s, half a minute after a start:
 The last three were not measured apart. With them a host's own sheets take about 320 MiB: 33 in stacks, 135 in blocks and 150 in step sums. A rehearsed role takes 55.
 The lists' columns still lie in memory twice, which is the price of a warm successor.
 
-RESULTS
+### Against 0.6.0
+
+0.6.0 loaded the ledger and ran after a restart. Then this design ran on the same folder, with all of the cures. That is one pair, and not in turn.
+
+| Calls/s | Build | On time | p50 ms | p99 ms | Cores | MiB |
+|---|---|---|---|---|---|---|
+| 600, after 45 s | 0.6.0 | 36.5% | 314 | 785 | 5.9 | 12,105 |
+| | with the cures | 100% | 26 | 68 | 4.4 | **21,405** |
+| 1,200, right after | 0.6.0 | 65.1% | 281 | 749 | 5.6 | 12,716 |
+| | with the cures | 100% | 60 | 168 | 5.2 | **23,232** |
+
+0.6.0 started without a record of its heat, and had probably not got over its cold start, so these times flatter the newer build. **The memory is still 1.8 times that of 0.6.0.** The newer run had moved 21 leaders half a minute before, so hosts had the sheets of two sets,
+and its rehearsals were still learning. Lists with whales then held 500 calls/s with 99.8% on time, at 6.4 ms of scans each, rehearsals included. No checked answer was wrong.
 
 ## The roofline
 
