@@ -172,14 +172,17 @@ def restart(cluster: Pinned, gateways_too: bool = False) -> str:
     return f"{ON_TIME_SHARE:.1%} on time {since}; {outcome(load.report)}"
 
 
-def rolling(cluster: Pinned) -> str:
-    nodes = cluster.hosts + cluster.gateways
+def rolling(cluster: Pinned, by_zone: bool = False) -> str:
+    turns: dict[int, list[int]] = {}
+    for node in cluster.hosts + cluster.gateways:
+        turns.setdefault(cluster.zone(node) if by_zone else node, []).append(node)
     with at_peak(cluster) as load:
         if cluster.args.upgrade_to:
             cluster.tallyhost = cluster.args.upgrade_to / "bin/tallyhost"
-        for node in nodes:
-            cluster.stop([node])
-            cluster.start(node)
+        for nodes in turns.values():
+            cluster.stop(nodes)
+            for node in nodes:
+                cluster.start(node)
             cluster.await_settled()
         took_s = load.elapsed_s() - FAULT_AT_S
     return f"took {took_s:.0f} s; {outcome(load.report)}"
@@ -268,5 +271,6 @@ OF_A_RACK: Scenarios = OF_ONE_HOST | {
     "restart_all": partial(restart, gateways_too=True),
     "gateway_away": gateway_away,
     "rolling": rolling,
+    "rolling_zones": partial(rolling, by_zone=True),
     "resize": resize,
 }
