@@ -11,22 +11,22 @@ namespace {
 
 constexpr Duration kSampleWithin = 1s;
 constexpr Duration kAskTimeout = 1500ms;
-constexpr std::size_t kMostSamples = 256;
-constexpr std::size_t kMostOrderBytes = 256_KiB;
+constexpr std::size_t kMostSamples = 64;  // A reply of 256 held up the writes of a busy relay.
+constexpr std::size_t kMostOrderBytes = 64_KiB;
 constexpr std::size_t kMostRequests = 64;
 constexpr std::size_t kMostSampledKeys = 4096;
 constexpr int kOrdersInTheMean = 64;
 
 // The figures are in journal/rehearsal.md.
-// An inherited role is learnt once it has had the orders of this long a time. A planned change can also wait until the
-// caches' misses would take less than this much of a core.
+// A role is learnt once, over the orders of this long a time, the caches' misses take less than this much of a core.
 constexpr Duration kSpanToLearn = 2s;
-constexpr int kMostExcessPercent = 15;
-constexpr std::size_t kVisitsToSettle = 65536;  // The rare orders take far longer, and the pace stays up for them.
-constexpr std::size_t kMostInheritedRoles = 5;  // A host keeps caches for eight sets, and its own must stay.
-constexpr int kLearningPercent = 25;            // Of a core.
-constexpr int kTimesIfIdle = 4;                 // A node that leads nothing takes this many times as much.
-constexpr int kBusyPercent = 75;                // A node with more to do prepares for no failure.
+constexpr int kMostExcessPercent = 10;
+constexpr Duration kLongestSpanToInherit = 12s;  // Beside real orders, waiting looks like missing.
+constexpr std::size_t kVisitsToSettle = 65536;   // The rare orders take far longer, and the pace stays up for them.
+constexpr std::size_t kMostInheritedRoles = 5;   // A host keeps caches for eight sets, and its own must stay.
+constexpr int kLearningPercent = 25;             // Of a core.
+constexpr int kTimesIfIdle = 4;                  // A node that leads nothing takes this many times as much.
+constexpr int kBusyPercent = 75;                 // A node with more to do prepares for no failure.
 constexpr Duration kWaitedForSlices = 50ms;
 constexpr Duration kHandOffs = 30us;  // What an order costs beyond its work.
 constexpr Duration kTurn = 2ms;       // Of work between two rests.
@@ -134,7 +134,7 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
 }
 
 bool Rehearsal::is_learnt(const Role& role) const {
-  const bool has_had_enough = &role == coming_.get() ? role.has_caught_up : role.span >= kSpanToLearn;
+  const bool has_had_enough = role.has_caught_up || (&role != coming_.get() && role.span >= kLongestSpanToInherit);
   return role.is_quiet || has_had_enough || env_.loop.now() >= role.began + env_.limits.slicing_patience;
 }
 
