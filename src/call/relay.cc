@@ -84,6 +84,19 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     if (--open_legs_ == 0 || legs_[tag].report.ends_call()) conclude();
   }
 
+  // One partition speaks for its host.
+  GroupId first_group(std::uint32_t leg) const {
+    return group_of(order_.targets.partitions[leg_begin(order_.legs, leg)]);
+  }
+
+  // New leaders tell only the coordinators, and those who have asked.
+  void on_silence(std::uint32_t tag) override { relay_.waves_.router().doubt(first_group(tag)); }
+
+  bool has_moved(std::uint32_t tag) const override {
+    const LeaderHint hint = relay_.waves_.router().hint(first_group(tag));
+    return hint.term && hint.leader != order_.legs[tag].host;
+  }
+
   void on_lost(std::uint32_t tag) override {
     TH_PROBE("relay.leg_lost");
     legs_[tag].ask = {};

@@ -247,10 +247,17 @@ void Waves::watch() {
   witnesses_.review();
   const Instant now = env_.loop.now();
   absl::flat_hash_set<NodeId> silent;
+  absl::flat_hash_set<NodeId> halting;
   std::size_t lately_asked = 0;
-  for (const auto& [node, host] : hosts_) {
+  for (auto& [node, host] : hosts_) {
     lately_asked += host.owes_reply() || now - host.heard <= env_.limits.doubt_host_after ? 1 : 0;
-    if (host.owes_reply() && now - host.heard > env_.limits.doubt_host_after) silent.insert(node);
+    if (!host.owes_reply()) continue;
+    if (now - host.heard > env_.limits.doubt_host_after) {
+      silent.insert(node);
+      host.mistrusted_until = now + env_.limits.give_up_host_after;
+    } else if (now < host.mistrusted_until) {
+      halting.insert(node);
+    }
   }
   // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
   // So their connections get the time in which they would break.
@@ -262,26 +269,30 @@ void Waves::watch() {
       return near_home ? silence > env_.limits.peer_silence : is_hopeless(ask, silence);
     });
   }
+  // A host that runs in fits hands its partitions over, and would take long to work off the orders that it has.
+  if (!halting.empty()) lose(halting, [this](const Ask& ask) { return has_moved(ask); });
   if (!outgoing_.empty()) schedule_wave();
   if (!asks_.empty() || !keepers_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+}
+
+bool Waves::has_moved(const Ask& ask) const {
+  const auto is_led_elsewhere = [&](PartitionId partition) { return router_.leader(group_of(partition)) != ask.host; };
+  return std::ranges::any_of(ask.asker->partitions_of(ask.tag), is_led_elsewhere) || ask.asker->has_moved(ask.tag);
 }
 
 bool Waves::is_hopeless(const Ask& ask, Duration silence) {
   const std::span<const PartitionId> partitions = ask.asker->partitions_of(ask.tag);
   if (partitions.empty()) {
-    return silence - hold_ > (ask.asker->has_moved(ask.tag) ? env_.limits.doubt_host_after : env_.limits.suspect_after);
+    if (silence - hold_ <= env_.limits.doubt_host_after) return false;
+    ask.asker->on_silence(ask.tag);
+    return has_moved(ask) || silence - hold_ > env_.limits.suspect_after;
   }
-  bool moved = false;
   for (const PartitionId partition : partitions) {
-    if (router_.leader(group_of(partition)) == ask.host) {
-      router_.doubt(group_of(partition));
-    } else {
-      moved = true;
-    }
+    if (router_.leader(group_of(partition)) == ask.host) router_.doubt(group_of(partition));
   }
   // If it is the host that has failed, its successor is about to be known, and a way around would only lose time.
   const bool is_led = router_.was_vouched_for(ask.host);
-  return moved || silence > env_.limits.give_up_host_after + (is_led ? 0us : env_.limits.doubt_host_after);
+  return has_moved(ask) || silence > env_.limits.give_up_host_after + (is_led ? 0us : env_.limits.doubt_host_after);
 }
 
 void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {

@@ -35,8 +35,10 @@ class Waves {
     // lost. An ask without any, to or from a relay, is lost after the hold and Limits::suspect_after of silence, and
     // tried another way.
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
-    // Whether a partition that a relay was asked for has a new leader. A silent relay is then given up sooner.
+    // Whether a partition of an ask to or by a relay has a new leader. A silent node is then given up sooner.
     virtual bool has_moved(std::uint32_t /*tag*/) const { return false; }
+    // At each look, while the node of such an ask is silent.
+    virtual void on_silence(std::uint32_t /*tag*/) {}
     // No reply will be passed on.
     virtual void on_lost(std::uint32_t tag) = 0;
   };
@@ -44,6 +46,7 @@ class Waves {
   Waves(Env& env, Bus& bus, Cluster& cluster);
 
   Paths& paths() { return paths_; }
+  Router& router() { return router_; }
   // For other coordinators.
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
@@ -74,8 +77,9 @@ class Waves {
     std::int64_t legs = 0;  // The most of any order in the outbox.
     std::size_t open_asks = 0;
     std::size_t unsent_asks = 0;
-    std::size_t awaited = 0;  // Answers to the last wave, before the next may leave.
-    Instant heard;            // Or when it came to owe a reply.
+    std::size_t awaited = 0;                    // Answers to the last wave, before the next may leave.
+    Instant heard;                              // Or when it came to owe a reply.
+    Instant mistrusted_until = Instant::min();  // For having been silent.
     Instant releases_since;
     bool crowded = false;
     ReplyAssembly arriving;
@@ -114,6 +118,7 @@ class Waves {
   void on_witnessed(Report report, bool passed);
   void on_replies(NodeId from, Replies replies);
   void watch();
+  bool has_moved(const Ask& ask) const;
   bool is_hopeless(const Ask& ask, Duration silence);
   void lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost);
 

@@ -73,6 +73,23 @@ TEST_P(Failover, AHostThatStuttersHandsOverWithinASecond) {
   for (const GroupId group : bed.node(host)->replicas().groups()) EXPECT_NE(bed.leader(group), host);
 }
 
+TEST_P(Failover, OrdersLeaveAHostThatHasStoppedAndThenHandedOver) {
+  for (const unsigned relay_from_hosts : {48, 3}) {
+    world.limits().relay_from_hosts = relay_from_hosts;
+    write();
+    const NodeId host = bed.leader(kGroup);
+    bed.host(host).stall(Pool::scan);
+    const Expected call = send(stage.callers.prepare({}), kGateway, 800ms);
+    stop_for(host, 160ms);
+    world.run_for(30ms);
+    bed.node(host)->cluster().set_warm(false);
+    EXPECT_THAT(await(call), HasStatus(200));
+    bed.host(host).stall(Pool::scan, false);
+    bed.node(host)->cluster().set_warm(true);
+    world.run_for(3s);
+  }
+}
+
 TEST_P(Failover, NodesThatAllStutterKeepTheirLeaders) {
   const std::vector<Term> before = terms();
   const auto stutter = [&](NodeId node, Duration at) {

@@ -28,7 +28,8 @@ void Targets::copy_keys(std::size_t position, abi::Values& out) const {
 }
 
 bool Order::legs_fit() const {
-  return std::ranges::is_sorted(legs, {}, &Leg::end) && legs.back().end == targets.partitions.size();
+  return legs.front().end > 0 && std::ranges::adjacent_find(legs, std::greater_equal(), &Leg::end) == legs.end() &&
+         legs.back().end == targets.partitions.size();
 }
 
 std::uint64_t Order::size_bytes() const {
