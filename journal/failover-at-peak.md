@@ -46,3 +46,11 @@ So that was the want of CPU, and the check cannot be judged on a machine that fa
 
 A coordinator tries another way to a silent host after 400 ms, in case only the link is cut. That would now often fall just before the election ends, and the way around has to notice the silence anew. Raising it to 500 ms broke
 a test in which a call crosses one cut link twice. So it waits those 100 ms only if no follower has just vouched for the host. A new leader is also acted on at once, and no longer at the next look, 20 ms later. Neither was measured apart.
+
+## Orders that stay on a slow host
+
+A host that stutters hands over after 420 ms, but it keeps the orders that it has, and works them off at a fifth of its speed. A coordinator took them back only if a look fell into the last 20 ms of a stop. A relay never did:
+it waited for 250 ms of silence, and nobody told it of new leaders. With relays and a [standby](standbys.md), 38 calls were late and the slowest took 988 ms.
+
+A host that has been silent is now mistrusted for 400 ms, in which it loses every order whose partitions move. A relay asks who leads as soon as a host is silent. With a first form of that, no call missed and the slowest took 453 to 614 ms.
+That form also asked about hosts that were only mistrusted, which adds messages where loops are full, and no longer does.

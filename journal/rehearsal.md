@@ -78,3 +78,38 @@ A stand-in could pass its own partitions on to their successors. That was not bu
 
 A stand-in gets the partitions that it inherits in orders of their own, so one call can be three orders on one host. In seed 1840 of the simulator that host had `queued_orders = 2`. It refused one of the three
 in every call, and a healthy cluster never answered. We first suspected an order that never ends, but a trace showed that all had ended. A wave that finds the host idle is now taken whole.
+
+## Which orders teach
+
+A killed host was ready only when `slicing_patience` ran out, 45 s after its start. And a successor that had settled at 5% was cold again: when slow syncs demoted its leader, 3,378 calls missed.
+So stored slices do not make rehearsals needless. We traced every order of a warm host with five partitions at 2,000 calls/s:
+
+| Orders without keys that read | A second | Their time in a second |
+|---|---|---|
+| Under 100 rows | 967 | 59 ms |
+| 100 to 10,000 | 103 | 71 ms |
+| More | 59 | 228 ms |
+
+The last row is windows and filters that never come again. They took two thirds of a rehearsal's time, and the first row is what a cold host pays for: it had 32 orders a second that read over 100,000 rows, where a warm one had 12.
+
+| Change | Gain |
+|---|---|
+| An order's chance to be drawn falls with its cost on the leader, and all roles gather their samples side by side | At the learning pace a leading host runs 700-1,200 orders a second in place of 400, and an idle one 2,000-4,000 in place of 700. These two were not measured apart |
+| The pace falls after 65,536 visits of a partition, whatever the orders cost | Waiting in the queue had looked like missing the caches, so roles of 25 partitions took a quarter of a core for five minutes. The `recent` mix was not measured here |
+| A role is learnt when its orders take little longer than on the leader; a node that leads nothing makes slices at full pace | With the first row, a killed host leads and is ready after 12-16 s in place of 46, and a rolling restart takes 84 s in place of 173 |
+
+**A wrong guess:** that four seconds of a role's orders are enough, whatever they cost. A host that took its partitions back after that cost 850 calls. Two seconds for an inherited role cost a rolling restart 1,432.
+
+**Samples of 256** raised the p99 of writes from 103 to 155-215 ms in the simulator's storm on relays, whose loops pay for each byte. We first blamed rehearsing beside a full loop, and stopping that got one seed under the test's bound. Other seeds showed that most of the rise was left.
+With samples of 64 it is 103-119 ms.
+
+## One call, three orders
+
+A family is standing after three orders over a long window. But one call is up to three orders on a stand-in, and more where it is rehearsed for several roles. So filters that were asked once became standing, for good, since a restart inherits them.
+After some failovers the hosts' lists of families were 2.5 times as long, and their files of slices had grown from 565 to 910 MB. Each new family was built on all twelve replicas, in the middle of the failover.
+An order with the last one's window but other partitions no longer counts. The lists then kept their length through three more faults. Its gain in calls was not measured apart.
+
+## Not done
+
+- Orders that are under way at a hand-over are asked again in parts, and each part starts a timeline of its own: five in one traced return. Their first orders took up to 50 ms.
+- Later rounds of a top are not rehearsed. They took 12% of a new leader's CPU.
