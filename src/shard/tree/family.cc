@@ -1,5 +1,7 @@
 #include "shard/tree/family.h"
 
+#include <cmath>
+
 #include "base/codec.h"
 
 namespace th::slices {
@@ -13,6 +15,12 @@ constexpr Duration kRestAfterAnOverrun = 1min;
 constexpr Duration kBetweenLoads = 10s;
 // Leaders come from slices of at least this share of the largest, so that they follow the data.
 constexpr std::uint64_t kLeadersFromOneIn = 4;
+// Under a rare filter, one window may be flat by chance.
+constexpr int kTimesFlat = 3;
+constexpr Duration kFlatFor = 1min;
+
+// Sizes go up by a factor of eight.
+int size_of(double rows) { return std::ilogb(rows + 1) / 3; }
 
 }  // namespace
 
@@ -61,6 +69,23 @@ bool Family::keeps_whole(rows::Range window) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(kept_whole_,
                              [=](rows::Range each) { return each.min == window.min && each.max == window.max; });
+}
+
+bool Family::is_flat(double rows, Instant now) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = flatness_.find(size_of(rows));
+  return found != flatness_.end() && found->second.times >= kTimesFlat && now < found->second.at + kFlatFor;
+}
+
+void Family::note_flat(double rows, Instant now) {
+  const std::lock_guard lock(mutex_);
+  Flatness& flatness = flatness_[size_of(rows)];
+  flatness = {std::min(flatness.times + 1, kTimesFlat), now};
+}
+
+void Family::note_clear(double rows) {
+  const std::lock_guard lock(mutex_);
+  flatness_.erase(size_of(rows));
 }
 
 std::shared_ptr<const Bytes> Family::leaders(PartitionId partition) const {

@@ -98,6 +98,12 @@ class Family {
   void keep_whole(rows::Range window);
   bool keeps_whole(rows::Range window) const;
 
+  // Whether the abridged slices of windows about this long have lately been far from proving their tops, time after
+  // time.
+  bool is_flat(double rows, Instant now) const;
+  void note_flat(double rows, Instant now);
+  void note_clear(double rows);
+
   // The leaders of one of its largest slices, of a partition or of the sheets. New slices list them too, since under a
   // rare filter a winner is not among the best of every block. May be null.
   static constexpr PartitionId kSheets{UINT32_MAX};
@@ -117,6 +123,11 @@ class Family {
     std::uint64_t most_rows = 0;
   };
 
+  struct Flatness {
+    int times = 0;  // In a row.
+    Instant at;
+  };
+
   const Identity is_;
   std::atomic<std::uint64_t> orders_ = 0;
   std::atomic<std::uint64_t> last_order_ = 0;
@@ -125,7 +136,7 @@ class Family {
   std::atomic<int> overruns_ = 0;
   std::atomic<bool> has_small_leaves_ = true;
   std::atomic<bool> is_on_the_menu_ = false;
-  Grain grain_;
+  Grain grain_{is_.id % 2 == 1};
 
   std::mutex loading_;  // Guards the next.
   std::map<PartitionId, Instant> loaded_;
@@ -135,6 +146,7 @@ class Family {
   int chores_ = 0;
   rows::Range being_built_;
   std::deque<rows::Range> kept_whole_;  // The latest few.
+  std::map<int, Flatness> flatness_;    // By the size of the window.
   std::map<PartitionId, Leaders> leaders_;
   std::shared_ptr<Family> whole_;
 };

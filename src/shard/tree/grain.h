@@ -13,10 +13,12 @@ namespace th::slices {
 // long. It may change at any time, and has no effect on an answer. Safe from any thread.
 class Grain {
  public:
+  explicit Grain(bool is_bulky = false) : is_bulky_(is_bulky) {}
+
   double rows() const { return rows_.load(std::memory_order_relaxed); }
   void set(double rows) { rows_ = rows; }
-  // Whether adding an atom up from the slices of its parts would cost more than reading its rows for it alone.
-  bool is_bulky() const { return rows() > 0 && slice_bytes_ > 64_KiB; }
+  // Of the whole tallies of a top. Adding an atom up from its parts would cost more than reading its rows for it alone.
+  bool is_bulky() const { return is_bulky_; }
 
   // A window was added up from its trees. They have this many rows from that window's start on.
   void note_use(double covered_rows);
@@ -31,6 +33,7 @@ class Grain {
   static std::optional<double> apportion(std::span<Grain* const> grains, double budget_bytes, const Sizes& sizes);
 
  private:
+  const bool is_bulky_;
   std::atomic<double> rows_ = 0;
   std::mutex mutex_;  // Guards changes of the rest.
   double uses_ = 0;

@@ -38,5 +38,20 @@ TEST(Grain, IsFinestWhileAllFitAndThenGoesByTheRootOfBytesForAUse) {
   EXPECT_EQ(rare.rows(), 0);
 }
 
+TEST(Grain, OfWholeTalliesIsCoarseAndLeavesOthersFine) {
+  const Sizes sizes{Limits()};
+  Grain whole(/*is_bulky=*/true);
+  EXPECT_TRUE(Grain::apportion(std::array{&whole}, 1e12, sizes));
+  EXPECT_GT(whole.rows(), 2 * sizes.block);
+
+  Grain usual;
+  for (Grain* grain : {&whole, &usual}) grain->note_use(1e8);
+  whole.note_slice(2_MiB);
+  usual.note_slice(3000);
+  EXPECT_TRUE(Grain::apportion(std::array{&whole, &usual}, 1e8, sizes));
+  EXPECT_GT(whole.rows(), sizes.atom);
+  EXPECT_EQ(usual.rows(), 0);
+}
+
 }  // namespace
 }  // namespace th::slices

@@ -369,8 +369,9 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
 
 TEST(Slices, MoreFiltersThanFitGiveWhatAScanGives) {
   constexpr std::array<std::uint32_t, 6> kTestedRoutes{kTotals, kSums, 2, 4, 7, 10};
-  const std::array probes{"slices.crowded",       "slices.group_shared",    "slices.atom_read",
-                          "slices.group_patched", "slices.atom_subtracted", "slices.kin_made"};
+  const std::array probes{"slices.known_to_be_flat", "slices.crowded",       "slices.group_shared",
+                          "slices.atom_read",        "slices.group_patched", "slices.atom_subtracted",
+                          "slices.kin_made"};
   std::map<std::string, std::uint64_t> before;
   for (const char* probe : probes) before[probe] = probe_counter(probe);
   for (std::uint64_t seed = 1; seed <= seeds_or(6) && !HasFailure(); ++seed) {

@@ -65,7 +65,8 @@ bool TreeSum::needs_all_rows(const Part& part) const {
 // Of this grain or an earlier one. Its own slice can wait for an order, whom it costs about what an edge did.
 bool TreeSum::is_in_a_made_atom(const Part& part) const {
   const Part* above = part.parent && grain_rows_ > 0 ? &parts()[*part.parent] : nullptr;
-  return above != nullptr && above->is_atom(shelf_.sizes.atom) && (is_at_hand(*above) || is_in_a_made_atom(*above));
+  return above != nullptr && above->is_atom(std::max(shelf_.sizes.atom, grain_rows_)) &&
+         (is_at_hand(*above) || is_in_a_made_atom(*above));
 }
 
 const TreeSum::Part& TreeSum::atom_around(const Part& part, Range window) const {
@@ -304,6 +305,7 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
     Terms terms;
     for (const Part* block : outline_->blocks_of(part))
       add_rows(*block, {0, static_cast<std::uint32_t>(block->rows)}, terms);
+    if (!family_.repeats() && wanted_.partial().empty()) total.settle_for_leaders();
     std::ignore = TH_TRY(work_.add_up(terms, total));
   } else {
     for (const std::uint32_t child : part.children | std::views::reverse) {

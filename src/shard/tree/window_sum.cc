@@ -23,7 +23,7 @@ constexpr double kPassedOverOneIn = 4;
 // Amending a whole sum takes its rows through one more tally. That pays once it has about two keys for each.
 constexpr double kBytesWorthAmending = 32;
 // The edges of a coarse family may be this many times what an order reads otherwise. Its window may be a year.
-constexpr double kMostLongerEdges = 4;
+constexpr double kMostLongerEdges = 7;
 
 auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
 
@@ -105,9 +105,14 @@ double WindowSum::rows_between(Range other) const {
 }
 
 Result<Shared> WindowSum::add_afresh() {
+  const double rows = moment_.guess_rows(window_);
   // The abridged leaves of a short window would seldom prove its top.
-  const bool is_short = form_.abridges_any && moment_.guess_rows(window_) < shelf_.sizes.scale / 2.0;
+  const bool is_short = form_.abridges_any && rows < shelf_.sizes.scale / 2.0;
   const Using slices = is_short ? Using::no_leaves : Using::all;
+  if (form_.abridges_any && setup_.family->is_flat(rows, shelf_.env.loop.now())) {
+    TH_PROBE("slices.known_to_be_flat");
+    return settle_whole(*TH_TRY(whole_total()));
+  }
   for (int look_ups = 0; look_ups <= kMostLookUps; ++look_ups) {
     Plan parts = TH_TRY(plan(setup_.family, slices));
     double sliced_rows = 0;
@@ -124,6 +129,10 @@ Result<Shared> WindowSum::add_afresh() {
     if (total->is_whole()) return settle_whole(*total);
     Slice sum = total->abridged({}, cut());
     const Verdict verdict = judge(sum, form_, setup_.ranks, setup_.proof);
+    if (visited_ && !is_short && sum.abridged()) {
+      verdict.kind == Verdict::Kind::flat ? setup_.family->note_flat(rows, shelf_.env.loop.now())
+                                          : setup_.family->note_clear(rows);
+    }
     if (verdict.kind == Verdict::Kind::clear) return keep(std::move(sum));
     if (verdict.kind == Verdict::Kind::flat) break;
     TH_PROBE("slices.contenders_looked_up");
@@ -151,7 +160,8 @@ Result<std::unique_ptr<Total>> WindowSum::whole_total() {
   if (parts.unsliced_rows <= std::min(shelf_.sizes.turn + edge_rows, shelf_.sizes.most_read))
     return add_up(std::move(parts), setup_.family, Using::whole_ones);
   const std::shared_ptr<Family> twin = setup_.family->whole();
-  if (twin->count_orders() == 0) twin->grain().set(shelf_.sizes.turn);
+  if (twin->grain().rows() == 0) twin->grain().set(shelf_.sizes.turn);
+  twin->count_orders();
   if (twin->rests(shelf_.env.loop.now())) return not_by_slices();
   return add_up(TH_TRY(plan(twin, Using::no_leaves)), twin, Using::no_leaves);
 }
