@@ -9,6 +9,8 @@ namespace {
 constexpr int kGentleRestsForATurn = 3;
 // While calls wait for slices, those of followed partitions can wait too.
 constexpr int kRestsWhileCallsWait = 30;
+// A crew that kept an old version would for ever take back the corrections that calls bring into the slices.
+constexpr Duration kOldestVersion = 200ms;
 // Newcomers ride along from where the others are, and later catch up together. Each that caught up at once would cost a
 // third of a pass. They get some turns all the same, as the newest blocks are all that most windows need.
 constexpr std::uint64_t kNewestFirstOneIn = 6;
@@ -28,10 +30,11 @@ bool rides_along(const Errand& errand) { return errand.family->repeats() && erra
 
 }  // namespace
 
-Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made)
+Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made, Latest latest)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
       made_(std::move(made)),
+      latest_(std::move(latest)),
       worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
                                             "Workers' time in making slices apart from any order")) {}
 
@@ -44,6 +47,7 @@ void Builder::build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, T
     if (!crews_.contains(name)) idle.push_back(name);
     Crew& crew = crews_[name];
     crew.member = std::move(member);
+    crew.member_taken = shelf_->env.loop.now();
     const bool fills_gaps = rides_along(errand);
     auto chore = std::ranges::find_if(crew.chores, [&](const Chore& each) {
       return each.errand->family == errand.family && (fills_gaps || each.errand->window.overlaps(errand.window)) &&
@@ -76,6 +80,11 @@ void Builder::note_pressing(Crew& crew, bool is_pressing) {
 
 void Builder::start_turn(const Name& name) {
   Crew& crew = crews_.at(name);
+  if (const Instant now = shelf_->env.loop.now(); latest_ && now > crew.member_taken + kOldestVersion) {
+    Moment::Member latest = latest_(std::get<PartitionId>(name), std::get<TableId>(name));
+    if (latest.table != nullptr) crew.member = std::move(latest);
+    crew.member_taken = now;
+  }
   for (Chore& chore : crew.chores) {
     if (!chore.errand->completes && rides_along(*chore.errand)) widen(chore, crew.common, std::get<Pace>(name));
   }

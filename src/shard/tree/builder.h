@@ -24,7 +24,9 @@ class Builder {
 
   // Hears the names of the blocks whose slices a turn has made, if some of its families repeat.
   using Made = Fn<void(PartitionId, std::span<const std::uint64_t>)>;
-  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made);
+  // Without a table if the node has none.
+  using Latest = Fn<Moment::Member(PartitionId, TableId)>;
+  Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made, Latest latest = nullptr);
 
   // Calls `done` later, once the slices are made or cannot be. After `wanted_until` it may drop it instead, and then
   // goes on only for a family that repeats.
@@ -45,7 +47,8 @@ class Builder {
   };
 
   struct Crew {
-    Moment::Member member;  // The latest that was wished for.
+    Moment::Member member;
+    Instant member_taken;
     std::vector<Chore> chores;
     std::uint64_t turns = 0;
     bool is_pressing = false;  // It counts among Shelf::urgent_crews.
@@ -63,6 +66,7 @@ class Builder {
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;
   Made made_;
+  Latest latest_;
   std::map<Name, Crew> crews_;  // Each has a turn under way, or rests after one.
   prometheus::Counter& worked_s_;
 };

@@ -40,7 +40,9 @@ Slicer::Slicer(Env& env, Scheduler& scheduler, Versions versions, std::function<
       versions_(std::move(versions)),
       run_plainly_(std::move(run_plainly)),
       shelf_(std::make_shared<Shelf>(env)),
-      builder_(shelf_, scheduler, std::bind_front(&Slicer::save_records_soon, this)),
+      builder_(
+          shelf_, scheduler, std::bind_front(&Slicer::save_records_soon, this),
+          [this](PartitionId partition, TableId table) { return member_of(partition, versions_(partition), table); }),
       tender_(env.loop),
       orders_(env.metrics.counter("slice_orders_total", "Orders that were answered from slices")),
       waits_(env.metrics.counter("slice_waits_total", "Orders that had to wait for slices to be made")),

@@ -587,6 +587,34 @@ TEST(Slices, CorrectionsDuringTheirMakingDoNotSendAFamilyToScans) {
   EXPECT_FALSE(family->rests(Instant() + 1us));
 }
 
+TEST(Slices, ThoseThatAreMadeAheadFollowTheLatestVersion) {
+  Host host(1, /*cores=*/1);
+  slice_by(host, 4);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < 8 * kSpan; ++i) host.insert(0);
+  const auto shelf = std::make_shared<Shelf>(host.env());
+  const auto latest = [&](PartitionId partition, TableId table) {
+    const auto version = host.versions()[0];
+    return Moment::Member{partition, version, version->find(table)};
+  };
+  const Moment::Member first = latest(PartitionId(0), kTable);
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  const auto [family, window] =
+      shelf->families.question_of(*program(), job, *first.table->layout->shape, {}, 1min).value();
+  Builder builder(shelf, host.scheduler(), [](auto&&...) {}, latest);
+  ++shelf->urgent_crews;  // So that it takes its time.
+  bool done = false;
+  builder.build({{{family, program(), job, window}, first}}, Builder::Pace::gentle, Instant::max(),
+                [&] { done = true; });
+  for (int id = 0; id < 20; ++id) host.erase(id);
+  ASSERT_TRUE(host.world().run_until([&] { return done; }));
+  const Outline outline(latest(PartitionId(0), kTable).table->layout, shelf->sizes, nullptr);
+  const Outline::Part& oldest = outline.parts()[0];
+  const auto key = SliceStore::Key::in_tree(family->id(), PartitionId(0), oldest.name);
+  const Shared kept = shelf->store.find(key, SliceStore::Use::in_passing);
+  EXPECT_TRUE(kept && oldest.stamp != 0 && kept->stamp == oldest.stamp);
+}
+
 TEST(Slices, StayWithinTheirBudget) {
   constexpr std::uint64_t kBudgetBytes = 512_KiB;
   Host host(1);
