@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostKeptWhole = 64;
 // Times the overruns in a row. Each costs one call its deadline.
 constexpr Duration kRestAfterAnOverrun = 1min;
-// A file is read again only for slices that were evicted, and reading it takes a millisecond or two.
+// A file is read again only for slices that were evicted.
 constexpr Duration kBetweenLoads = 10s;
 // Leaders come from slices of at least this share of the largest, so that they follow the data.
 constexpr std::uint64_t kLeadersFromOneIn = 4;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/metrics.h"
 #include "replica/groups.h"
@@ -101,6 +103,14 @@ std::pair<Crown, SliceFiles::Written> SliceFiles::read_crown(const Name& name, c
 void SliceFiles::load(const Family& family, PartitionId partition, const Outline& outline) {
   const Name name(partition, family.digest());
   const std::uint64_t era = era_;
+  // A large partition's crown takes 20 ms to read, and what an order lacks is mostly of newer blocks.
+  const auto known = find(name);
+  const auto needs_it = [&](const Outline::Part& part) {
+    return !known->records.contains(part.name) &&
+           std::ranges::binary_search(known->parts | std::views::keys, part.name) &&
+           !store_.find(SliceStore::Key::in_tree(family.id(), partition, part.name), SliceStore::Use::in_passing);
+  };
+  if (known && std::ranges::none_of(outline.parts(), needs_it)) return;
   auto [crown, written] = read_crown(name, family.form());
   if (crown.slices.empty() && crown.records.empty()) return;
   TH_PROBE("slices.file_read");

@@ -520,6 +520,21 @@ TEST(Slices, ThoseThatMemoryCannotHoldAreReadFromTheDisk) {
   EXPECT_GT(probe_counter("slices.record_read"), read_before + 100);
 }
 
+TEST(Slices, ACrownIsNotReadAgainForBlocksThatCameLater) {
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  const Job job = Host::job_for(kTotals, R"("k":40)");
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.keep_slices();
+  const double reads = host.count("slice_files_read_total");
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  host.make_cold();
+  host.world().run_for(11s);
+  host.keep_slices();
+  EXPECT_EQ(host.count("slice_files_read_total"), reads);
+}
+
 TEST(Slices, ADamagedFileGoesEvenIfNoSliceTakesItsPlace) {
   Host host(1);
   slice_by(host, 64);
@@ -588,7 +603,7 @@ TEST(Slices, CorrectionsDuringTheirMakingDoNotSendAFamilyToScans) {
 }
 
 TEST(Slices, ThoseThatAreMadeAheadFollowTheLatestVersion) {
-  Host host(1, /*cores=*/1);
+  Host host(1);
   slice_by(host, 4);
   host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
   for (int i = 0; i < 8 * kSpan; ++i) host.insert(0);
@@ -602,7 +617,8 @@ TEST(Slices, ThoseThatAreMadeAheadFollowTheLatestVersion) {
   const auto [family, window] =
       shelf->families.question_of(*program(), job, *first.table->layout->shape, {}, 1min).value();
   Builder builder(shelf, host.scheduler(), [](auto&&...) {}, latest);
-  ++shelf->urgent_crews;  // So that it takes its time.
+  fake::Pace& pace = host.world().host(NodeId(1)).pace;
+  pace.least_task = pace.most_task = 10ms;
   bool done = false;
   builder.build({{{family, program(), job, window}, first}}, Builder::Pace::gentle, Instant::max(),
                 [&] { done = true; });
