@@ -89,6 +89,8 @@ struct Emitted {
   std::span<const std::uint32_t> repeated;
   // Empty, or for each tally. Where it has any, they are the entries' keys, and `keys` only says how many there are.
   std::span<const KeyPairs> pairs;
+  // It is of a whole chunk, and each column that is not empty has one item for each row, in their order.
+  bool is_by_row = false;
 };
 
 class EmitSink {

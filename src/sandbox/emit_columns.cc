@@ -127,7 +127,9 @@ Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Di
     codes += spelled_bounds_.size() - 1;
   }
   const EmittedTexts texts(dictionaries_, codes);
-  if (any) TH_TRY(sink.add({keys_, values_, texts, repeated_, pairs_}));
+  const std::uint32_t in_step = std::exchange(turns_.rows_in_step, 0);
+  if (any)
+    TH_TRY(sink.add({keys_, values_, texts, repeated_, pairs_, in_step != 0 && in_step == turns_.inputs[0].rows}));
   repeated_.assign(slots != 0 ? keys_.size() : 0, 0);
   return keep_slots(texts, slots, key_bytes);
 }

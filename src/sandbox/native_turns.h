@@ -101,6 +101,8 @@ struct ThTurns {
   // twice as many.
   uint32_t keys_to_a_part;
   uint32_t has_pairs;
+
+  uint32_t rows_in_step;  // Of the last chunk. See tools/compile/runtime/lockstep.h.
 };
 
 // Exported as the array `tallyhost_loops`, which ends with one whose `run` is null. Code from before 0.7.0 lacks it.

@@ -83,9 +83,14 @@ class Maker {
   void make(const std::map<std::size_t, std::vector<Link>>& strands) {
     const Commission& any = *strands.begin()->second[0].commission;
     std::optional<Recording> recording;
-    if (Recording::suits(any.family.form())) recording.emplace(any.family.form(), any.work.budget());
+    const auto start = [&]() -> Recording& { return recording.emplace(any.family.form(), any.work.budget()); };
+    const bool suits = Recording::suits(any.family.form());
+    const bool wants_all_rows = std::ranges::any_of(
+        strands, [](const auto& strand) { return strand.second.back().commission->family.input().filters.empty(); });
+    const bool by_row = suits && strands.size() > 1 && wants_all_rows && record_by_row(any, start());
+    if (suits && !by_row) start();
     for (const auto& [chain, links] : strands) {
-      if (recording && replay({chain, links}, *recording)) continue;
+      if (recording && replay({chain, links}, *recording, by_row)) continue;
       recording.reset();
       const Result<> added = add_up({chain, links});
       // One that fails for its rows or its caps must not take the others along.
@@ -96,22 +101,37 @@ class Maker {
     }
   }
 
-  // Runs the function over a *portion* for each link in each piece, or in the block if it has none. Those are the rows
-  // that the link before lacks.
+  // Dead rows too, which no portion lists.
+  bool record_by_row(const Commission& any, Recording& recording) {
+    recording.record_by_row();
+    const auto ended = [](std::uint32_t /*rows*/) { return Result<>(); };
+    for (BlockRows& block : blocks_) {
+      Portions source(block.rows(), ended);
+      if (!source.open(block, any.family.input().columns) || !any.work.run(source, recording)) return false;
+    }
+    return recording.has_rows(whole_.rows());
+  }
+
+  // A *portion* for each link in each leaf, or in the block if it has none: the rows that the link before lacks.
+  Result<std::vector<Portions::Portion>> portions_of(const Strand& strand, std::size_t block) {
+    std::vector<Chain::Sorted>& sorted = sorted_[strand.chain];
+    const rows::Run all{0, blocks_[block].rows()};
+    const auto runs = leaves_.empty() ? std::span(&all, 1) : std::span<const rows::Run>(leaves_);
+    if (sorted.size() == block) sorted.push_back(TH_TRY(chains_[strand.chain].sort(blocks_[block], runs)));
+    std::vector<Portions::Portion> portions;
+    for (std::size_t run = 0; run < runs.size(); ++run) {
+      for (std::uint32_t from = 0; const Link& link : strand.links)
+        portions.push_back(sorted[block].of(run, {std::exchange(from, link.band + 1), link.band + 1}));
+    }
+    return portions;
+  }
+
   Result<> run(const Strand& strand, EmitSink& sink, absl::FunctionRef<Result<>(std::size_t, std::uint32_t)> ended) {
     const Commission& first = *strand.links[0].commission;
-    std::vector<Chain::Sorted>& sorted = sorted_[strand.chain];
     std::size_t ended_portions = 0;
     const auto count = [&](std::uint32_t rows) { return ended(ended_portions++, rows); };
     for (std::size_t at = 0; at < blocks_.size(); ++at) {
-      const rows::Run all{0, blocks_[at].rows()};
-      const auto runs = leaves_.empty() ? std::span(&all, 1) : std::span<const rows::Run>(leaves_);
-      if (sorted.size() == at) sorted.push_back(TH_TRY(chains_[strand.chain].sort(blocks_[at], runs)));
-      std::vector<Portions::Portion> portions;
-      for (std::size_t run = 0; run < runs.size(); ++run) {
-        for (std::uint32_t from = 0; const Link& link : strand.links)
-          portions.push_back(sorted[at].of(run, {std::exchange(from, link.band + 1), link.band + 1}));
-      }
+      const std::vector<Portions::Portion> portions = TH_TRY(portions_of(strand, at));
       Portions source(portions, count);
       TH_TRY(source.open(blocks_[at], first.family.input().columns));
       TH_TRY(first.work.run(source, sink));
@@ -119,12 +139,23 @@ class Maker {
     return {};
   }
 
-  Result<> replay(const Strand& strand, Recording& recording) {
+  Result<> record(const Strand& strand, Recording& recording, bool by_row) {
+    recording.forget_portions();
+    const auto ended = [&](std::size_t /*portion*/, std::uint32_t rows) {
+      return recording.end_portion(rows), Result<>();
+    };
+    if (!by_row) return run(strand, recording, ended);
+    TH_PROBE("slices.recorded_by_row");
+    for (std::size_t at = 0, first = 0; at < blocks_.size(); first += blocks_[at++].rows()) {
+      for (const Portions::Portion portion : TH_TRY(portions_of(strand, at))) recording.list_portion(portion, first);
+    }
+    return {};
+  }
+
+  Result<> replay(const Strand& strand, Recording& recording, bool by_row) {
     const std::span links = strand.links;
     const std::size_t portions = links.size() * std::max<std::size_t>(pieces_.size(), 1);
-    recording.forget_portions();
-    TH_TRY(run(strand, recording,
-               [&](std::size_t /*portion*/, std::uint32_t rows) { return recording.end_portion(rows), Result<>(); }));
+    TH_TRY(record(strand, recording, by_row));
     TH_PROBE("slices.recorded");
 
     const auto cut = [&](const Link& link, Recording::Roster roster, const Piece& piece) {

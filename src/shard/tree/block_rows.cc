@@ -33,7 +33,8 @@ std::uint32_t BlockRows::shared_codes(ColumnId id) {
   return shared_codes_.try_emplace(id, shape_.dictionaries[shape_.position_of(id).value_or(0)]->codes()).first->second;
 }
 
-Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilter>& filters) {
+Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilter>& filters,
+                                                     std::vector<std::uint64_t>& taken) {
   std::vector<std::uint64_t> mask(rows::mask_words(segment_.rows));
   rows::fill_mask(segment_.rows, mask.data());
   if (segment_.dead) segment_.dead->clear_from({0, segment_.rows}, mask.data());
@@ -43,6 +44,8 @@ Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilt
     for (std::uint32_t begin = 0; begin < segment_.rows; begin += kMaskRows)
       predicate.keep(view, rows::Run{begin, segment_.rows}.first(kMaskRows), &mask[begin / 64]);
   }
+  taken.resize(mask.size());
+  for (std::size_t at = 0; at < mask.size(); ++at) mask[at] &= ~std::exchange(taken[at], mask[at]);
   const std::uint32_t count = rows::count_mask(segment_.rows, mask.data());
   std::vector<std::uint32_t> listed(count + rows::kVectorSlackBytes);
   rows::list_set({0, segment_.rows}, mask.data(), listed.data());
@@ -79,17 +82,21 @@ Result<> Portions::open(BlockRows& block, std::span<const ColumnId> columns) {
 Result<std::uint32_t> Portions::next_columns(std::uint32_t /*input*/, std::span<CellColumn> columns) {
   for (; portion_ < portions_.size() && given_ == portions_[portion_].size(); ++portion_)
     TH_TRY(ended_(std::exchange(given_, 0)));
-  if (portion_ == portions_.size()) return 0;
-  const Portion rest = portions_[portion_].subspan(given_);
-  const auto rows = static_cast<std::uint32_t>(std::min<std::size_t>(rest.size(), abi::kChunkRows));
+  const Portion listed = portion_ < portions_.size() ? portions_[portion_].subspan(given_) : Portion();
+  const auto rows = static_cast<std::uint32_t>(std::min<std::size_t>(listed.size() + rest_.size(), abi::kChunkRows));
+  if (rows == 0) return 0;
+  const auto copy = [&](const rows::Packed& values, std::uint8_t width, const rows::Buffer& to) {
+    listed.empty() ? rows::copy_values(values, rest_.first(rows), nullptr, width, to.data())
+                   : rows::copy_listed(values, listed.first(rows), width, to.data());
+  };
   for (std::size_t at = 0; at < outputs_.size(); ++at) {
     Output& output = outputs_[at];
-    rows::copy_listed(output.view->values, rest.first(rows), output.width, output.values.data());
-    if (output.view->has_nulls()) rows::copy_listed(output.view->nulls, rest.first(rows), 1, output.nulls.data());
+    copy(output.view->values, output.width, output.values);
+    if (output.view->has_nulls()) copy(output.view->nulls, 1, output.nulls);
     finish(output, rows);
     columns[at] = output.cells;
   }
-  given_ += rows;
+  (listed.empty() ? rest_.begin : given_) += rows;
   return rows;
 }
 

@@ -20,8 +20,8 @@ class BlockRows {
   std::uint64_t edition() const { return edition_; }
   // It lasts as long as this.
   Result<const rows::ColumnView*> column(ColumnId id);
-  // The live rows that pass, ascending.
-  Result<std::vector<std::uint32_t>> select(const std::vector<BoundFilter>& filters);
+  // The live rows that pass and are not `taken`, ascending. That is empty or a mask, and becomes that of all who pass.
+  Result<std::vector<std::uint32_t>> select(const std::vector<BoundFilter>& filters, std::vector<std::uint64_t>& taken);
   // Enough for a column of strings that was decoded. It stays the same while the SharedDictionary grows.
   std::uint32_t shared_codes(ColumnId id);
 
@@ -42,6 +42,8 @@ class Portions final : public ColumnSource {
   // `ended` is called for each portion in turn, once all that it emitted has been added.
   Portions(std::span<const Portion> portions, absl::FunctionRef<Result<>(std::uint32_t rows)> ended)
       : portions_(portions), ended_(ended) {}
+  // All of a block's rows, as one.
+  Portions(std::uint32_t rows, absl::FunctionRef<Result<>(std::uint32_t rows)> ended) : ended_(ended), rest_{0, rows} {}
   Result<> open(BlockRows& block, std::span<const ColumnId> columns);
 
   Result<bool> next_partition() override { return !std::exchange(opened_, true); }
@@ -64,6 +66,7 @@ class Portions final : public ColumnSource {
 
   std::span<const Portion> portions_;
   absl::FunctionRef<Result<>(std::uint32_t)> ended_;
+  rows::Run rest_;  // Of all rows.
   std::vector<Output> outputs_;
   bool opened_ = false;
   std::size_t portion_ = 0;

@@ -15,6 +15,8 @@ constexpr std::size_t kMostLinks = 1 << 14;  // Their steps are numbered in 16 b
 // Thresholds crowd where the values do. With this many, few buckets have more than two steps even so.
 constexpr std::size_t kBucketsForAStep = 128;
 constexpr std::size_t kMostBuckets = 1 << 15;
+// Vectors test a row against this many links in the time that it takes to look up its band and sort it by that.
+constexpr std::size_t kMostTestedLinks = 16;
 
 // A list of filters, taken apart.
 struct Box {
@@ -72,7 +74,7 @@ std::vector<Chain> Chain::of(std::span<const Filters* const> lists, const rows::
   for (std::vector<const Box*>& nest : nests) {
     std::ranges::reverse(nest);
     Chain& chain = chains.emplace_back();
-    chain.widest_ = lists[nest.back()->list];
+    for (const Box* box : nest) chain.filters_.push_back(lists[box->list]);
     for (const Box* box : nest) chain.links_.push_back(box->list);
     for (const auto& [column, narrowest] : nest[0]->ranges) {
       if (const auto widest = nest.back()->range_of(column); widest && narrowest.contains(*widest)) continue;
@@ -131,16 +133,26 @@ void Chain::Scale::raise(const rows::ColumnView& view, std::span<const std::uint
 }
 
 Result<Chain::Sorted> Chain::sort(BlockRows& block, std::span<const rows::Run> runs) const {
-  std::vector<std::uint32_t> passing = TH_TRY(block.select(*widest_));
   Sorted sorted{links_.size(), {}, {0}};
+  std::vector<std::uint64_t> taken;
+  if (links_.size() <= kMostTestedLinks) {
+    std::vector<std::vector<std::uint32_t>> by_band;
+    std::size_t count = 0;
+    for (const Filters* filters : filters_) count += by_band.emplace_back(TH_TRY(block.select(*filters, taken))).size();
+    sorted.rows.reserve(count);
+    for (const rows::Run run : runs) {
+      for (const std::vector<std::uint32_t>& band : by_band) {
+        sorted.rows.insert(sorted.rows.end(), std::ranges::lower_bound(band, run.begin),
+                           std::ranges::lower_bound(band, run.end));
+        sorted.starts.push_back(static_cast<std::uint32_t>(sorted.rows.size()));
+      }
+    }
+    return sorted;
+  }
+  const std::vector<std::uint32_t> passing = TH_TRY(block.select(*filters_.back(), taken));
   const auto place_of = [&](std::uint32_t row) {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(passing, row) - passing.begin());
   };
-  if (links_.size() == 1) {
-    for (const rows::Run run : runs) sorted.starts.push_back(place_of(run.end));
-    sorted.rows = std::move(passing);
-    return sorted;
-  }
   std::vector<std::uint16_t> bands(passing.size());
   for (const Scale& scale : scales_) scale.raise(*TH_TRY(block.column(scale.column())), passing, bands.data());
   sorted.rows.resize(passing.size());

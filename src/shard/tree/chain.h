@@ -52,9 +52,9 @@ class Chain {
     int bucket_bits_ = 0;
   };
 
-  const Filters* widest_ = nullptr;
   std::vector<std::uint32_t> links_;
-  std::vector<Scale> scales_;  // Of the columns in which the links differ.
+  std::vector<const Filters*> filters_;  // By link.
+  std::vector<Scale> scales_;            // Of the columns in which the links differ.
 };
 
 }  // namespace th::slices

@@ -54,7 +54,8 @@ TEST(Chain, TheBandsUpToALinkHaveTheRowsThatItPasses) {
           const auto start = got.insert(got.end(), some.begin(), some.end());
           std::sort(start, got.end());
         }
-        ASSERT_EQ(got, block.select(lists[link]).value()) << round;
+        std::vector<std::uint64_t> none;
+        ASSERT_EQ(got, block.select(lists[link], none).value()) << round;
       }
     }
     ASSERT_EQ(linked.size(), lists.size());

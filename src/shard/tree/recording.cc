@@ -4,6 +4,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "partial/column_loops.h"
+#include "rows/column/kernels.h"
 #include "shard/tree/leading.h"
 
 namespace th::slices {
@@ -18,31 +19,64 @@ constexpr std::int64_t nothing_in(abi::Merge merge) {
   return merge == abi::Merge::sum ? 0 : merge == abi::Merge::min ? INT64_MAX : INT64_MIN;
 }
 
-void merge_into(abi::Merge merge, std::span<const std::uint32_t> keys, const std::int64_t* values,
-                std::int64_t* cells) {
-  const auto each = [&](auto merged) {
-    for (std::size_t at = 0; at < keys.size(); ++at) cells[keys[at]] = merged(cells[keys[at]], values[at]);
-  };
-  merge == abi::Merge::sum   ? each(std::plus())
-  : merge == abi::Merge::min ? each(std::ranges::min)
-                             : each(std::ranges::max);
+// Places on a tape.
+struct InTurn {
+  std::size_t size() const { return count; }
+  std::size_t operator[](std::size_t at) const { return first + at; }
+
+  std::size_t first;
+  std::size_t count;
+};
+struct Listed {
+  std::size_t size() const { return rows.size(); }
+  std::size_t operator[](std::size_t at) const { return first + rows[at]; }
+
+  std::size_t first;
+  std::span<const std::uint32_t> rows;
+};
+
+void with_merge(abi::Merge merge, auto use) {
+  merge == abi::Merge::sum   ? use(std::plus())
+  : merge == abi::Merge::min ? use(std::ranges::min)
+                             : use(std::ranges::max);
 }
 
-std::int64_t merged(abi::Merge merge, std::int64_t cell, std::span<const std::int64_t> values) {
-  if (values.empty() || merge == abi::Merge::sum) return cell + sum_of(values);
-  const Extremes extremes = extremes_of(values);
-  return merge == abi::Merge::min ? std::min(cell, extremes.lowest) : std::max(cell, extremes.highest);
-}
-
-// Whether a key is new is a coin toss, so nothing branches on it. Returns the new end of `present`.
-template <class AddValue>
-std::uint32_t* count_entries(std::span<const std::uint32_t> keys, std::uint32_t* __restrict counts,
-                             std::uint32_t* __restrict present, AddValue add_value) {
-  for (std::size_t at = 0; at < keys.size(); ++at) {
-    const std::uint32_t key = keys[at];
-    *present = key;
-    present += counts[key]++ == 0 ? 1 : 0;
-    add_value(key, at);
+// Calls `add` with the key and the value of each place, and returns the new end of `present`.
+//
+// A batch is fetched first, so that its misses of the CPU's cache overlap. Whether a key is new is a coin toss, so
+// nothing branches on it.
+std::uint32_t* count_entries(auto places, const std::uint32_t* all_keys, auto value_at,
+                             std::uint32_t* __restrict counts, std::uint32_t* present, auto add) {
+  constexpr std::uint32_t kBatch = 512;
+  constexpr std::uint32_t kAtATime = 8;
+  std::array<std::uint32_t, kBatch + rows::kVectorSlackBytes> keys;  // NOLINT(*-member-init): filled before use
+  std::array<std::int64_t, kBatch> values;                           // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < places.size(); first += kBatch) {
+    const auto size = static_cast<std::uint32_t>(std::min<std::size_t>(places.size() - first, kBatch));
+    for (std::uint32_t at = 0; at < size; ++at) {
+      const std::size_t place = places[first + at];
+      keys[at] = all_keys[place];
+      values[at] = value_at(place);
+    }
+    std::array<std::uint64_t, rows::mask_words(kBatch)> are_new{};
+    const auto enter = [&](std::uint32_t key, std::uint32_t at) -> std::uint64_t {
+      add(key, values[at]);
+      return counts[key]++ == 0 ? 1 : 0;
+    };
+    std::uint32_t at = 0;
+    for (; at + kAtATime <= size; at += kAtATime) {
+      std::array<std::uint32_t, kAtATime> some{};
+      std::uint64_t bits = 0;
+#pragma unroll
+      for (std::uint32_t i = 0; i < kAtATime; ++i) some[i] = keys[at + i];
+#pragma unroll
+      for (std::uint32_t i = 0; i < kAtATime; ++i) bits |= enter(some[i], at + i) << i;
+      are_new[at / 64] |= bits << (at % 64);
+    }
+    for (; at < size; ++at) are_new[at / 64] |= enter(keys[at], at) << (at % 64);
+    rows::copy_values({reinterpret_cast<const std::byte*>(keys.data()), 0, sizeof keys[0]}, {0, size}, are_new.data(),
+                      sizeof keys[0], reinterpret_cast<std::byte*>(present));
+    present += rows::count_mask(size, are_new.data());
   }
   return present;
 }
@@ -81,6 +115,7 @@ Recording::Recording(const Form& form, const abi::Budget& budget) : form_(form),
 
 Result<> Recording::add(const Emitted& emitted) {
   TH_ENSURE(emitted.keys.size() == tallies_.size(), "a function emits to the tallies of its own stage");
+  if (is_by_row_ && !emitted.is_by_row) return fail(Code::failed, "not_by_row", "the rows do not all emit alike");
   const EmittedValues* values = emitted.measures.data();
   std::uint64_t key_bytes = 0;
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
@@ -136,9 +171,23 @@ void Recording::end_portion(std::uint32_t rows) {
   }
 }
 
+bool Recording::has_rows(std::size_t rows) const {
+  return std::ranges::all_of(tallies_, [rows](const Tally& tally) {
+    const auto has_them = [rows](const Measure& measure) { return measure.is_in_step && measure.values.size == rows; };
+    return (tally.scalar || tally.entries.size == rows) && std::ranges::all_of(tally.measures, has_them);
+  });
+}
+
+void Recording::list_portion(std::span<const std::uint32_t> rows, std::size_t first) {
+  TH_CHECK(is_by_row_);
+  portion_rows_.push_back(static_cast<std::uint32_t>(rows.size()));
+  listed_portions_.emplace_back(rows, first);
+}
+
 void Recording::forget_portions() {
   const auto rewind = [](auto& tape) { std::tie(tape.size, tape.ends) = std::tuple(0, std::vector<std::size_t>{0}); };
   portion_rows_.clear();
+  if (is_by_row_) return listed_portions_.clear();
   recorded_bytes_ = 0;
   for (Tally& tally : tallies_) {
     rewind(tally.entries);
@@ -153,48 +202,64 @@ void Recording::forget_portions() {
 
 void Recording::make_cells(Tally& tally) {
   const std::size_t keys = tally.scalar ? 1 : tally.keys.size();
-  if (tally.present.size() > keys) return;
+  if (tally.present.size() >= keys + rows::kVectorSlackBytes) return;
   tally.counts.resize(keys);
   tally.listed.resize(keys);
-  tally.present.resize(keys + 1);
+  tally.present.resize(keys + rows::kVectorSlackBytes);
   for (Measure& measure : tally.measures) measure.cells.resize(keys, nothing_in(measure.merge));
 }
 
 void Recording::add_portion(std::size_t portion) {
   rows_ += portion_rows_[portion];
+  if (is_by_row_) {
+    add_places(
+        [listed = listed_portions_[portion]](const auto& /*tape*/) { return Listed{listed.second, listed.first}; });
+  } else {
+    add_places(
+        [&](const auto& tape) { return InTurn{tape.ends[portion], tape.ends[portion + 1] - tape.ends[portion]}; });
+  }
+}
+
+template <class Places>
+void Recording::add_places(Places places_in) {
   for (Tally& tally : tallies_) {
     make_cells(tally);
-    const std::span<const std::uint32_t> entries = tally.entries.of(portion);
     std::span<Measure> rest = tally.measures;
-    const auto count = [&](auto add_value) {
+    const auto count = [&](auto value_at, auto add_value) {
+      if (tally.scalar) return;
       std::uint32_t* const present = tally.present.data();
-      tally.present_count =
-          count_entries(entries, tally.counts.data(), present + tally.present_count, add_value) - present;
+      tally.present_count = count_entries(places_in(tally.entries), tally.entries.items.get(), value_at,
+                                          tally.counts.data(), present + tally.present_count, add_value) -
+                            present;
     };
     if (!tally.scalar && !rest.empty() && rest[0].is_in_step && rest[0].merge == abi::Merge::sum) {
-      count([&tally, bar = std::min(tally.bar, kHighestFloor), cells = rest[0].cells.data(),
-             values = rest[0].values.of(portion).data()](std::uint32_t key, std::size_t at) {
-        const std::int64_t room = bar - cells[key];
-        const std::int64_t value = values[at];
-        cells[key] += value;
-        // One test, since whether a key is above the bar is a coin toss.
-        if ((~room & (room - value)) < 0) [[unlikely]]
-          tally.risen.push_back(std::uint32_t{key});
-      });
+      count([values = rest[0].values.items.get()](std::size_t place) { return values[place]; },
+            [&tally, bar = std::min(tally.bar, kHighestFloor), cells = rest[0].cells.data()](std::uint32_t key,
+                                                                                             std::int64_t value) {
+              const std::int64_t room = bar - cells[key];
+              cells[key] += value;
+              // One test, since whether a key is above the bar is a coin toss.
+              if ((~room & (room - value)) < 0) [[unlikely]]
+                tally.risen.push_back(std::uint32_t{key});
+            });
       rest = rest.subspan(1);
     } else {
       tally.bar = INT64_MAX;
-      count([](std::uint32_t /*key*/, std::size_t /*at*/) {});
+      count([](std::size_t /*place*/) { return 0; }, [](std::uint32_t /*key*/, std::int64_t /*value*/) {});
     }
     for (Measure& measure : rest) {
-      const std::span<const std::int64_t> values = measure.values.of(portion);
-      if (tally.scalar) {
-        measure.cells[0] = merged(measure.merge, measure.cells[0], values);
-        continue;
-      }
+      const auto places = places_in(measure.values);
+      const std::int64_t* values = measure.values.items.get();
       const std::uint32_t* keys = (measure.is_in_step ? tally.entries : measure.keys).items.get();
-      merge_into(measure.merge, {keys + measure.values.ends[portion], values.size()}, values.data(),
-                 measure.cells.data());
+      with_merge(measure.merge, [&, cells = measure.cells.data()](auto merged) {
+        if (tally.scalar) {
+          std::int64_t cell = cells[0];
+          for (std::size_t at = 0; at < places.size(); ++at) cell = merged(cell, values[places[at]]);
+          return void(cells[0] = cell);
+        }
+        for (std::size_t at = 0; at < places.size(); ++at)
+          cells[keys[places[at]]] = merged(cells[keys[places[at]]], values[places[at]]);
+      });
     }
   }
 }

@@ -26,6 +26,13 @@ class Recording final : public EmitSink {
   // The keys keep their numbers.
   void forget_portions();
 
+  // Most functions emit once for each row, and then one run over all rows serves any number of portions. After the
+  // first of these, add() fails for other functions. The second says whether it has got that many rows.
+  void record_by_row() { is_by_row_ = true; }
+  bool has_rows(std::size_t rows) const;
+  // The rows count from `first`, and outlive the portion.
+  void list_portion(std::span<const std::uint32_t> rows, std::size_t first);
+
   void add_portion(std::size_t portion);
   void clear_sum();
 
@@ -40,9 +47,6 @@ class Recording final : public EmitSink {
   template <class T>
   struct Tape {
     std::span<T> extend(std::size_t count);
-    std::span<const T> of(std::size_t portion) const {
-      return {items.get() + ends[portion], items.get() + ends[portion + 1]};
-    }
 
     std::unique_ptr<T[]> items;
     std::size_t size = 0;
@@ -68,7 +72,7 @@ class Recording final : public EmitSink {
 
     // Of the sum.
     std::vector<std::uint32_t> counts;  // By key.
-    TallyRows present;                  // The keys with entries, and room for one more.
+    TallyRows present;                  // The keys with entries, and room for a vector.
     std::size_t present_count = 0;
     // Since the last cut, only these keys have had a first measure above the bar. Some may be there twice.
     std::int64_t bar = INT64_MAX;
@@ -78,6 +82,8 @@ class Recording final : public EmitSink {
 
   Result<> record(Tally& tally, Measure& measure, const EmittedValues& emitted, std::span<const std::uint32_t> keys,
                   std::uint32_t repeated);
+  template <class Places>
+  void add_places(Places places_in);
   static void make_cells(Tally& tally);
   static std::int64_t append_leaders(Tally& tally, std::uint32_t count, TallyRows& keys);
   std::int64_t choose_keys(std::size_t at, const Roster& roster, Cut how, TallyRows& keys);
@@ -86,6 +92,8 @@ class Recording final : public EmitSink {
   const abi::Budget& budget_;
   std::vector<Tally> tallies_;
   std::vector<std::uint32_t> portion_rows_;
+  bool is_by_row_ = false;
+  std::vector<std::pair<std::span<const std::uint32_t>, std::size_t>> listed_portions_;
   std::uint64_t rows_ = 0;  // Of the sum.
   std::uint64_t recorded_bytes_ = 0;
   MemoryAccount::Lease lease_;

@@ -283,8 +283,8 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const New
   if (tree.family->grain().rows() > 0) return {};
   Bytes bytes;
   for (const Outline::Part& block : tree.outline->parts()) {
-    const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
     if (only && !only->contains(block.name)) continue;
+    const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
     const auto old = written.records.find(block.name);
     if (leaf_rows == 0 || (old != written.records.end() && old->second.leaves != 0)) continue;
     if (old != written.records.end()) {

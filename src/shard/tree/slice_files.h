@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 
 #include "env/env.h"
@@ -40,7 +42,7 @@ class SliceFiles {
 
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }
-  using NewBlocks = std::optional<std::set<std::uint64_t>>;
+  using NewBlocks = std::optional<absl::flat_hash_set<std::uint64_t>>;
   // Writes the files of these trees that have fallen behind, until they take as much room as their table, and removes
   // the partition's others. Or it `only` appends the records of the blocks with those names. It does nothing if the era
   // in which the trees were taken has passed.

@@ -209,7 +209,7 @@ void Slicer::save_records_soon(PartitionId partition, std::span<const std::uint6
   if (!is_new) return;
   env_.loop.start_timer(kSaveRecordsAfter, [this, partition] {
     auto saved = [this, partition] {
-      const std::set<std::uint64_t> later = unsaved_.extract(partition).mapped();
+      const auto later = unsaved_.extract(partition).mapped();
       if (!later.empty()) save_records_soon(partition, std::vector(later.begin(), later.end()));
     };
     save(partition, std::move(saved), std::exchange(unsaved_.at(partition), {}));

@@ -65,7 +65,8 @@ class Slicer {
   std::function<void(Setup, Done)> run_plainly_;
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
-  std::map<PartitionId, std::set<std::uint64_t>> unsaved_;  // By name. Each partition has a save coming or under way.
+  // By name. Each partition has a save coming or under way.
+  std::map<PartitionId, absl::flat_hash_set<std::uint64_t>> unsaved_;
   Timer tender_;
   bool tending_ = false;
   std::uint64_t purges_ = 0;  // Calls of end_standing().

@@ -1,6 +1,7 @@
 #include "shard/tree/slicer.h"
 
 #include "partial/protocol.h"
+#include "replica/groups.h"
 #include "shard/host/test_host.h"
 
 namespace th::slices {
@@ -161,7 +162,8 @@ TEST(Slices, OneRepeatOfAnOrderIsEnough) {
 
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
   for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
-  for (const char* probe : {"slices.block_shared"}) EXPECT_GT(probe_counter(probe), 0) << probe;
+  for (const char* probe : {"slices.recorded_by_row", "slices.block_shared"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
 // The rows that the function got.
@@ -533,6 +535,67 @@ TEST(Slices, ACrownIsNotReadAgainForBlocksThatCameLater) {
   host.world().run_for(11s);
   host.keep_slices();
   EXPECT_EQ(host.count("slice_files_read_total"), reads);
+}
+
+TEST(Slices, TheirFilesTakeAboutAsMuchRoomAsTheirTableAndTheFirstFamiliesGetIt) {
+  constexpr std::uint64_t kTableBytes = 4_MiB;
+  constexpr std::uint64_t kRoomBytes = kTableBytes + 16_MiB;
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  Shelf shelf(host.env());
+  const auto layout = host.versions()[0]->find(kTable)->layout;
+  const auto outline = shelf.outlines.of(PartitionId(0), layout, shelf.sizes);
+  const Outline::Part& block = outline->parts()[0];
+  std::vector<SliceFiles::Tree> trees;
+  for (int most = 0; most < 30; ++most) {
+    const Job job = Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", most));
+    const auto family = shelf.families.question_of(*program(), job, *layout->shape, {}, 1min).value().family;
+    shelf.store.put(SliceStore::Key::in_tree(family->id(), PartitionId(0), block.name),
+                    {{Bytes(1_MiB, 'x')}, block.stamp, block.dead}, 1, SliceStore::Use::lasting);
+    trees.push_back({family, outline, kTableBytes});
+  }
+  const std::string folder = replica::folder_of(group_of(PartitionId(0)));
+  ASSERT_TRUE(host.env().disk.make_folder(folder));
+  const auto has_files = [&](const SliceFiles::Tree& tree) {
+    return slice_files(host).contains(fmt::format("{}/{}.records.derived", folder, to_hex(tree.family->digest())));
+  };
+  for (int round = 0; round < 2; ++round, std::ranges::reverse(trees)) {
+    shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+    std::uint64_t size_bytes = 0;
+    for (const auto& [path, bytes] : slice_files(host)) size_bytes += bytes.size();
+    EXPECT_EQ(shelf.files.size_bytes(), size_bytes);
+    EXPECT_NEAR(size_bytes, kRoomBytes, 2_MiB);
+    EXPECT_TRUE(has_files(trees.front()) && !has_files(trees.back()));
+  }
+  host.world().limits().disk_reserve_bytes = host.env().disk.free_bytes().value();
+  shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+  EXPECT_TRUE(slice_files(host).empty());
+}
+
+// Each question is asked twice and then given up.
+TEST(Slices, AStormOfNewQuestionsLeavesNoBacklog) {
+  Host host(1, /*cores=*/1);
+  slice_by(host, 16);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < 4 * kSpan; ++i) host.insert(0);
+  const auto question = [](int number) {
+    return Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", 5000 + number));
+  };
+  int open = 0;
+  for (int order = 0; order < 200; ++order) {
+    ++open;
+    host.order(question(order / 2), 10ms, /*plain=*/false, [&](const auto& /*outcome*/) { --open; });
+    host.world().run_for(200us);
+  }
+  ASSERT_TRUE(host.world().run_until([&] { return open == 0; }));
+  ASSERT_GT(host.count("slice_waits_total"), 100);
+  const double in_the_storm = host.count("slice_passes_total");
+  host.world().run_for(1min);
+  const double after_it = host.count("slice_passes_total") - in_the_storm;
+  EXPECT_TRUE(host.expect_same_with_runner(question(100), host.versions()).reused);
+  const double for_one_question = host.count("slice_passes_total") - in_the_storm - after_it;
+  EXPECT_LT(after_it, for_one_question / 10);
 }
 
 TEST(Slices, ADamagedFileGoesEvenIfNoSliceTakesItsPlace) {

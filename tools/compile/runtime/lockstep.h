@@ -44,6 +44,7 @@ TH_ALWAYS_INLINE void th_step_add(ThTurn* turn, u32 measure, u32 slot, u64 value
 
 // Checks the pattern, and makes the columns what the ordinary loop would have left after `steps` such rows.
 __attribute__((noinline)) static void th_end_lockstep(struct ThTurns* all, u64 pattern, u32 steps) {
+  all->rows_in_step = steps;
   for (u32 tally = 0; tally < TH_STEP_TALLIES; ++tally) {
     const u32 form = pattern >> TH_TALLY_BIT(tally) & 3;
     if (form == TH_NO_KEYS) continue;
