@@ -28,6 +28,15 @@ bool repeats(const std::shared_ptr<const Errand>& errand) { return errand->famil
 // A family that joins a block's pass costs a tenth of what its own pass would cost later.
 bool rides_along(const Errand& errand) { return errand.family->repeats() && errand.wanted.partial().empty(); }
 
+// Not for a family that has only been asked about far shorter windows, nor for whole tops, which take a hundred times
+// the memory.
+bool is_worth_widening(const Errand& errand, Range common) {
+  constexpr std::uint64_t kMostWidening = 64;
+  const bool is_twin = errand.family->id() % 2 != 0;
+  return !errand.completes && rides_along(errand) && !is_twin &&
+         errand.window.spread() >= common.spread() / kMostWidening;
+}
+
 }  // namespace
 
 Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made, Latest latest)
@@ -86,7 +95,8 @@ void Builder::start_turn(const Name& name) {
     crew.member_taken = now;
   }
   for (Chore& chore : crew.chores) {
-    if (!chore.errand->completes && rides_along(*chore.errand)) widen(chore, crew.common, std::get<Pace>(name));
+    if (is_worth_widening(*chore.errand, crew.common & crew.member.table->orders()))
+      widen(chore, crew.common, std::get<Pace>(name));
   }
   std::vector<std::shared_ptr<const Errand>> errands(crew.chores.size());
   std::vector<Progress> progress(crew.chores.size());
