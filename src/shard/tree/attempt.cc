@@ -37,6 +37,14 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
   };
 }
 
+// Of its filters, with any function. Orders cannot be counted instead, as a busy cluster sends those of one call again.
+bool has_had_another_window(Shelf& shelf, const Families::Question& question) {
+  const std::uint64_t filters = question.family->filters();
+  const auto [from, to] = question.window;
+  return !shelf.sightings.seen_before({rows::mix_key(rows::mix_key(filters, from), to)}) &&
+         shelf.sightings.seen_before({filters});
+}
+
 // Counts the order, and returns whether it is the first of its kind and small enough to cost less on the plain way,
 // which has all the workers. Short windows share slices whatever they ask of their axis.
 bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows) {
@@ -48,8 +56,7 @@ bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows) {
       static_cast<std::uint32_t>(rows::mix_key(rows::mix_key(1, from), to)), member_of(order.setup, 0).partition);
   if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions)) {
     shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
-    if (shelf.families.has_menus() && (family.repeats() || shelf.sightings.seen_before({family.filters()})) &&
-        family.is_new_on_the_menu())
+    if (has_had_another_window(shelf, order.question) && shelf.families.has_menus() && family.is_new_on_the_menu())
       order.kin = shelf.families.kin_of(family, order.setup.job);
   }
   std::uint64_t earlier = is_counted ? family.count_orders(0) - 1 : family.count_orders();

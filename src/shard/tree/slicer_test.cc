@@ -369,6 +369,22 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
   EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);
 }
 
+TEST(Slices, ARepeatedOrderPutsNoFilterOnAMenu) {
+  Host host(1);
+  slice_by(host, 64);
+  const auto ask_thrice = [&host](int grade, int from) {
+    const Job job = Host::job_for(kTotals, fmt::format(R"("k":2,"lowest_grade":{},"from":{})", grade, from));
+    for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions());
+  };
+  for (int grade = 0; grade < 30; ++grade) ask_thrice(grade, 0);
+  host.world().run_for(2s);
+  const std::uint64_t before = probe_counter("slices.kin_made");
+  ask_thrice(50, 0);
+  EXPECT_EQ(probe_counter("slices.kin_made"), before);
+  ask_thrice(50, 1);
+  EXPECT_EQ(probe_counter("slices.kin_made"), before + 1);
+}
+
 TEST(Slices, MoreFiltersThanFitGiveWhatAScanGives) {
   constexpr std::array<std::uint32_t, 6> kTestedRoutes{kTotals, kSums, 2, 4, 7, 10};
   const std::array probes{"slices.known_to_be_flat", "slices.crowded",       "slices.group_shared",
