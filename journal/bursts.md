@@ -68,3 +68,15 @@ The final form, at 142bf06, then ran all of `bench/bursts` three times on the qu
 | both | 17, 16, 7 |
 
 No answer was wrong, and no acknowledged row was lost. Writes and calls each met the target. Both at once missed it twice, where 098f4d9 had taken 7 to 9 s and 0.4.0 over 30 s. The cause was not traced; late hand-backs are the likeliest.
+
+## A collapse that was a neighbour
+
+A check of three one-core nodes with 1,200 partitions once failed for 80 s after a burst of writes: 75-90% of the writes were stored, and 15 of 40 calls answered. It had run on a busy machine, on cores that were not its own.
+We ran it twice, side by side, at 238 writes a second.
+
+| The three cores | Writes stored, 15-35 s and 60-80 s after the burst | Calls answered |
+|---|---|---|
+| Had only work of idle priority beside the check | 9,520 of 9,520 | 40 of 40 |
+| Also ran three busy loops, from about the time of the burst | 9,515 of 9,521 | 0 of 40 |
+
+Scans run at a niceness of 10, so beside an ordinary program they get a tenth of its share. That reproduces the lost calls, and it is why a node needs cores of its own. The lost writes were hardly reproduced; that run had offered 373 a second. Nothing was changed.
