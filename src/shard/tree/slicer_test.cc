@@ -480,6 +480,26 @@ TEST(Slices, TheOrdersOfOneCallOnAStandInMakeNoFamilyStanding) {
   }
 }
 
+TEST(Slices, ThePassingSetsOfAHandOverLeaveTheTimelinesInUse) {
+  Host host(1);
+  host.insert(0);
+  const auto version = host.versions()[0];
+  const TableId table = Host::job_for(kTotals, R"("k":40)").inputs[0].table;
+  slices::Timelines timelines;
+  Instant now;
+  const auto reach = [&](std::uint32_t partition) {
+    const slices::Moment::Member member{PartitionId(partition), version, version->find(table)};
+    const auto found = timelines.find({table, {member.partition}}, now += 1ms);
+    return found ? found : timelines.reach(table, {&member, 1}, {}, now).timeline;
+  };
+  const auto rehearsed = reach(0);
+  for (int order = 0; order < 100; ++order) reach(0);
+  const auto passing = reach(1);
+  for (std::uint32_t set = 2; set < 20; ++set) EXPECT_EQ(reach(set), reach(set));
+  EXPECT_EQ(reach(0), rehearsed);
+  EXPECT_NE(reach(1), passing);
+}
+
 TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   constexpr std::uint32_t kNames = 10;
   Host host(1);

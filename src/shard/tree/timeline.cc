@@ -14,6 +14,9 @@ constexpr std::uint64_t kLeastLoggedRows = 1024;
 // A host leads one set of partitions at a time. The others are from failovers and from orders that were repeated in
 // part.
 constexpr std::size_t kMostSetsOfATable = 8;
+// A hand-over has half a dozen such parts, of up to twenty orders each. They must not push out the sets in use.
+constexpr std::uint64_t kOrdersOfASetInUse = 64;
+constexpr Duration kInUseFor = 1min;
 
 }  // namespace
 
@@ -100,6 +103,7 @@ std::shared_ptr<Timeline> Timelines::find(const Name& name, Instant now) {
   const auto found = known_.find(name);
   if (found == known_.end()) return nullptr;
   found->second.reached = now;
+  ++found->second.orders;
   return found->second.timeline;
 }
 
@@ -112,7 +116,7 @@ std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members membe
   known.reached = now;
   if (known.timeline && known.timeline.get() != outdated) return known.timeline;
   auto timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
-  make_room();
+  make_room(now);
   return timeline;
 }
 
@@ -123,14 +127,18 @@ Scope Timelines::reach(TableId table, Timeline::Members members, std::span<const
   }
 }
 
-void Timelines::make_room() {
+void Timelines::make_room(Instant now) {
   std::map<TableId, std::vector<decltype(known_)::iterator>> sets;
   for (auto each = known_.begin(); each != known_.end(); ++each) {
     sets[each->first.table].push_back(each);
   }
   for (const auto& [table, of_table] : sets) {
-    const auto reached = [](auto each) { return each->second.reached; };
-    if (of_table.size() > kMostSetsOfATable) known_.erase(std::ranges::min(of_table, {}, reached));
+    const auto worth = [&](auto each) {
+      const auto& [timeline, reached, orders] = each->second;
+      const bool is_in_use = orders >= kOrdersOfASetInUse && reached + kInUseFor > now;
+      return std::tuple(timeline->id() == last_id_, is_in_use, reached);
+    };
+    if (of_table.size() > kMostSetsOfATable) known_.erase(std::ranges::min(of_table, {}, worth));
   }
 }
 

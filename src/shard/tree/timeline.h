@@ -71,11 +71,12 @@ class Timelines {
   struct Known {
     std::shared_ptr<Timeline> timeline;
     Instant reached;
+    std::uint64_t orders = 0;
   };
 
   std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
                                  const Timeline* outdated = nullptr);
-  void make_room();
+  void make_room(Instant now);
 
   mutable std::mutex mutex_;
   std::map<Name, Known> known_;
