@@ -1,6 +1,7 @@
 #include "shard/tree/slicer.h"
 
 #include "partial/protocol.h"
+#include "replica/groups.h"
 #include "shard/host/test_host.h"
 
 namespace th::slices {
@@ -161,7 +162,8 @@ TEST(Slices, OneRepeatOfAnOrderIsEnough) {
 
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
   for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
-  for (const char* probe : {"slices.block_shared"}) EXPECT_GT(probe_counter(probe), 0) << probe;
+  for (const char* probe : {"slices.recorded_by_row", "slices.block_shared"})
+    EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
 // The rows that the function got.
@@ -367,10 +369,27 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
   EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);
 }
 
+TEST(Slices, ARepeatedOrderPutsNoFilterOnAMenu) {
+  Host host(1);
+  slice_by(host, 64);
+  const auto ask_thrice = [&host](int grade, int from) {
+    const Job job = Host::job_for(kTotals, fmt::format(R"("k":2,"lowest_grade":{},"from":{})", grade, from));
+    for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions());
+  };
+  for (int grade = 0; grade < 30; ++grade) ask_thrice(grade, 0);
+  host.world().run_for(2s);
+  const std::uint64_t before = probe_counter("slices.kin_made");
+  ask_thrice(50, 0);
+  EXPECT_EQ(probe_counter("slices.kin_made"), before);
+  ask_thrice(50, 1);
+  EXPECT_EQ(probe_counter("slices.kin_made"), before + 1);
+}
+
 TEST(Slices, MoreFiltersThanFitGiveWhatAScanGives) {
   constexpr std::array<std::uint32_t, 6> kTestedRoutes{kTotals, kSums, 2, 4, 7, 10};
-  const std::array probes{"slices.crowded",       "slices.group_shared",    "slices.atom_read",
-                          "slices.group_patched", "slices.atom_subtracted", "slices.kin_made"};
+  const std::array probes{"slices.known_to_be_flat", "slices.crowded",       "slices.group_shared",
+                          "slices.atom_read",        "slices.group_patched", "slices.atom_subtracted",
+                          "slices.kin_made"};
   std::map<std::string, std::uint64_t> before;
   for (const char* probe : probes) before[probe] = probe_counter(probe);
   for (std::uint64_t seed = 1; seed <= seeds_or(6) && !HasFailure(); ++seed) {
@@ -461,6 +480,26 @@ TEST(Slices, TheOrdersOfOneCallOnAStandInMakeNoFamilyStanding) {
   }
 }
 
+TEST(Slices, ThePassingSetsOfAHandOverLeaveTheTimelinesInUse) {
+  Host host(1);
+  host.insert(0);
+  const auto version = host.versions()[0];
+  const TableId table = Host::job_for(kTotals, R"("k":40)").inputs[0].table;
+  slices::Timelines timelines;
+  Instant now;
+  const auto reach = [&](std::uint32_t partition) {
+    const slices::Moment::Member member{PartitionId(partition), version, version->find(table)};
+    const auto found = timelines.find({table, {member.partition}}, now += 1ms);
+    return found ? found : timelines.reach(table, {&member, 1}, {}, now).timeline;
+  };
+  const auto rehearsed = reach(0);
+  for (int order = 0; order < 100; ++order) reach(0);
+  const auto passing = reach(1);
+  for (std::uint32_t set = 2; set < 20; ++set) EXPECT_EQ(reach(set), reach(set));
+  EXPECT_EQ(reach(0), rehearsed);
+  EXPECT_NE(reach(1), passing);
+}
+
 TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   constexpr std::uint32_t kNames = 10;
   Host host(1);
@@ -517,6 +556,82 @@ TEST(Slices, ThoseThatMemoryCannotHoldAreReadFromTheDisk) {
   EXPECT_EQ(host.count("slice_passes_total"), passes);
   EXPECT_EQ(probe_counter("slices.block_made"), made_before);
   EXPECT_GT(probe_counter("slices.record_read"), read_before + 100);
+}
+
+TEST(Slices, ACrownIsNotReadAgainForBlocksThatCameLater) {
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  const Job job = Host::job_for(kTotals, R"("k":40)");
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.keep_slices();
+  const double reads = host.count("slice_files_read_total");
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  host.make_cold();
+  host.world().run_for(11s);
+  host.keep_slices();
+  EXPECT_EQ(host.count("slice_files_read_total"), reads);
+}
+
+TEST(Slices, TheirFilesTakeAboutAsMuchRoomAsTheirTableAndTheFirstFamiliesGetIt) {
+  constexpr std::uint64_t kTableBytes = 4_MiB;
+  constexpr std::uint64_t kRoomBytes = kTableBytes + 16_MiB;
+  Host host(1);
+  slice_by(host, 64);
+  host.make_cold();
+  Shelf shelf(host.env());
+  const auto layout = host.versions()[0]->find(kTable)->layout;
+  const auto outline = shelf.outlines.of(PartitionId(0), layout, shelf.sizes);
+  const Outline::Part& block = outline->parts()[0];
+  std::vector<SliceFiles::Tree> trees;
+  for (int most = 0; most < 30; ++most) {
+    const Job job = Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", most));
+    const auto family = shelf.families.question_of(*program(), job, *layout->shape, {}, 1min).value().family;
+    shelf.store.put(SliceStore::Key::in_tree(family->id(), PartitionId(0), block.name),
+                    {{Bytes(1_MiB, 'x')}, block.stamp, block.dead}, 1, SliceStore::Use::lasting);
+    trees.push_back({family, outline, kTableBytes});
+  }
+  const std::string folder = replica::folder_of(group_of(PartitionId(0)));
+  ASSERT_TRUE(host.env().disk.make_folder(folder));
+  const auto has_files = [&](const SliceFiles::Tree& tree) {
+    return slice_files(host).contains(fmt::format("{}/{}.records.derived", folder, to_hex(tree.family->digest())));
+  };
+  for (int round = 0; round < 2; ++round, std::ranges::reverse(trees)) {
+    shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+    std::uint64_t size_bytes = 0;
+    for (const auto& [path, bytes] : slice_files(host)) size_bytes += bytes.size();
+    EXPECT_EQ(shelf.files.size_bytes(), size_bytes);
+    EXPECT_NEAR(size_bytes, kRoomBytes, 2_MiB);
+    EXPECT_TRUE(has_files(trees.front()) && !has_files(trees.back()));
+  }
+  host.world().limits().disk_reserve_bytes = host.env().disk.free_bytes().value();
+  shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+  EXPECT_TRUE(slice_files(host).empty());
+}
+
+// Each question is asked twice and then given up.
+TEST(Slices, AStormOfNewQuestionsLeavesNoBacklog) {
+  Host host(1, /*cores=*/1);
+  slice_by(host, 16);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < 4 * kSpan; ++i) host.insert(0);
+  const auto question = [](int number) {
+    return Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", 5000 + number));
+  };
+  int open = 0;
+  for (int order = 0; order < 200; ++order) {
+    ++open;
+    host.order(question(order / 2), 10ms, /*plain=*/false, [&](const auto& /*outcome*/) { --open; });
+    host.world().run_for(200us);
+  }
+  ASSERT_TRUE(host.world().run_until([&] { return open == 0; }));
+  ASSERT_GT(host.count("slice_waits_total"), 100);
+  const double in_the_storm = host.count("slice_passes_total");
+  host.world().run_for(1min);
+  const double after_it = host.count("slice_passes_total") - in_the_storm;
+  EXPECT_TRUE(host.expect_same_with_runner(question(100), host.versions()).reused);
+  const double for_one_question = host.count("slice_passes_total") - in_the_storm - after_it;
+  EXPECT_LT(after_it, for_one_question / 10);
 }
 
 TEST(Slices, ADamagedFileGoesEvenIfNoSliceTakesItsPlace) {
@@ -584,6 +699,35 @@ TEST(Slices, CorrectionsDuringTheirMakingDoNotSendAFamilyToScans) {
   host.world().run_for(1min);
   EXPECT_GT(turns, 20);
   EXPECT_FALSE(family->rests(Instant() + 1us));
+}
+
+TEST(Slices, ThoseThatAreMadeAheadFollowTheLatestVersion) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < 8 * kSpan; ++i) host.insert(0);
+  const auto shelf = std::make_shared<Shelf>(host.env());
+  const auto latest = [&](PartitionId partition, TableId table) {
+    const auto version = host.versions()[0];
+    return Moment::Member{partition, version, version->find(table)};
+  };
+  const Moment::Member first = latest(PartitionId(0), kTable);
+  const Job job = Host::job_for(kSums, R"("k":2)");
+  const auto [family, window] =
+      shelf->families.question_of(*program(), job, *first.table->layout->shape, {}, 1min).value();
+  Builder builder(shelf, host.scheduler(), [](auto&&...) {}, latest);
+  fake::Pace& pace = host.world().host(NodeId(1)).pace;
+  pace.least_task = pace.most_task = 10ms;
+  bool done = false;
+  builder.build({{{family, program(), job, window}, first}}, Builder::Pace::gentle, Instant::max(),
+                [&] { done = true; });
+  for (int id = 0; id < 20; ++id) host.erase(id);
+  ASSERT_TRUE(host.world().run_until([&] { return done; }));
+  const Outline outline(latest(PartitionId(0), kTable).table->layout, shelf->sizes, nullptr);
+  const Outline::Part& oldest = outline.parts()[0];
+  const auto key = SliceStore::Key::in_tree(family->id(), PartitionId(0), oldest.name);
+  const Shared kept = shelf->store.find(key, SliceStore::Use::in_passing);
+  EXPECT_TRUE(kept && oldest.stamp != 0 && kept->stamp == oldest.stamp);
 }
 
 TEST(Slices, StayWithinTheirBudget) {
