@@ -55,3 +55,6 @@ suspected, but in the simulator no node leads more than its share of twelve at a
 which only a quiet machine can confirm.
 
 Leaders are now [balanced by load](balance.md), which also has the cause of the misses while shrinking.
+
+**A giant stays.** During a load on 50 machines, the trades that even out bytes moved all three replicas of the busiest partition. Each copy of 7 GB only made another host heavy.
+A partition of over a third of a mean host's bytes is no longer traded, and its neighbours are. That is tested on made-up sizes only. The log also outran each of those copies three times, which is not mended.

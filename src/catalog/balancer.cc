@@ -159,6 +159,8 @@ bool Balancer::swap_for_size() {
   std::ranges::sort(lightest_first, {}, [](const Holder* one) { return std::pair(one->size_bytes, one->id); });
   Holder& heavy = *lightest_first.back();
   if (heavy.size_bytes <= total_bytes / holders_.size() * 6 / 5 + kSizeSlackBytes) return false;
+  // A larger group would only make the next node heavy, and is the dearest to copy. Its neighbours move instead.
+  const std::uint64_t giant_bytes = total_bytes / holders_.size() / 3;
 
   for (Holder* light : lightest_first) {
     if (light->full || heavy.full) continue;
@@ -166,7 +168,7 @@ bool Balancer::swap_for_size() {
     std::uint64_t best_miss = gap / 2 - gap / 100;  // A trade must be worth its two moves.
     std::optional<std::pair<std::size_t, std::size_t>> best;
     for (const std::size_t large : heavy.groups) {
-      if (!fits(large, *light, heavy.id)) continue;
+      if (size_of(large) > giant_bytes || !fits(large, *light, heavy.id)) continue;
       for (const std::size_t small : light->groups) {
         const std::uint64_t miss = distance(size_of(large), size_of(small) + gap / 2);
         if (miss >= best_miss || !fits(small, heavy, light->id)) continue;

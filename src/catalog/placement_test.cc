@@ -199,6 +199,16 @@ TEST(Placement, HeavyPartitionsAreSpreadOut) {
   EXPECT_EQ(replan(catalog, options), 0);
 }
 
+TEST(Placement, LeavesAPartitionThatWouldMakeAnyHostHeavy) {
+  Catalog catalog = planned(50, 200);
+  PlanOptions options;
+  for (std::uint64_t rank = 1; rank <= 200; ++rank) options.size_bytes.push_back(500_MiB + 7_GiB / rank);
+  const std::vector<NodeId> holders = catalog.placement[kFirstPartitionGroup];
+  replan(catalog, options);
+  EXPECT_TRUE(std::ranges::is_permutation(catalog.placement[kFirstPartitionGroup], holders));
+  EXPECT_EQ(replan(catalog, options), 0);
+}
+
 TEST(Moves, AreThrottledAndReachTheTarget) {
   Catalog catalog = planned(6, 120);
   add_nodes(catalog, 3);
