@@ -158,3 +158,27 @@ Strictly, the service was at fault. But a rule with an exception that the compil
 | 24000-24007, with all those fixes | 27,217 | 0.21 | Two seeds ended, both clean. The other six were stopped after 15 minutes, and are not counted |
 
 None gave a wrong `200`. Five clean hours of CPU on one version are still to be run.
+
+## Windows with filters of their own
+
+A drawn window only cut the order column. It may now have filters too, most often `==` or `in` on an indexed column. The first three seeds found a wrong answer that had been on the main branch since the running tallies.
+To read only a partition's rows in memory, a scan was opened as usual and its blocks were struck off. With such a filter it went on through the index, so the rows of blocks counted twice.
+No checked answer of seed 61000 differed. The hosts' comparison with plain runs caught it, and `CompositeRun.AWindowOnAnIndexedColumnCountsEachRowOnce` fails without the fix.
+
+## Whether rankings meet the hard values
+
+We ran the generator and the model alone for 100 seeds, with tables of 300 rows, and counted the rankings that had each case among their winners and the first loser.
+
+| Form | Rankings | Ties | Nulls | Negative scores | Zero denominators |
+|---|---|---|---|---|---|
+| One measure | 625 | 312 | 247 | 100 | |
+| A difference | 421 | 235 | 197 | 93 | |
+| A ratio | 617 | 376 | 241 | 65 | 174 |
+| Lowest first | 636 | 370 | 237 | 89 | 80 |
+| A condition | 677 | 362 | 262 | 83 | 88 |
+| Groups | 386 | 214 | 206 | 61 | 94 |
+| Pages | 233 | 175 | 89 | 37 | 43 |
+| Several windows | 667 | 373 | 276 | 102 | 109 |
+
+The simulator restarts, kills and pauses a leader that is probed, one that merges a slice and one whose slice is fetched. Its service has two windows, a difference, a ratio with a condition and the lowest sums.
+It has no groups, labels or latest rows. Those meet lost nodes only in this test, at no chosen moment.

@@ -57,6 +57,8 @@ round trips for middling tallies behind relays, but would waste up to 32 MiB on 
 
 - Each slice sends its own winners, so 64 slices of 40 groups with k = 1,000 would come to about 56 MB. A group is therefore spread over only as many slices as the call can afford.
 - With a cap of a few hundred bytes, the test of exactly the cap failed: the shuffle's headers cost more than it saved. Tallies of up to 256 bytes are always told.
+- First replies and slices once counted against the cap together. Their sum depends on who leads what, so a shuffle that was over it got a `503` while a node was away. Counting the slices alone would not do, as a host that tells its
+  tally today may hold it back tomorrow. A shuffle now fits if the partial that it leaves does. One whose spread was too generous is repeated with none.
 - **A fault that the new simulated case found, and that 0.6.0 has too:** a host that died while another fetched a slice from it cost the call its whole deadline. The fetch waited for half of it, and then tried a detour for the other half.
   A fetcher cannot tell a large slice from a dead host. The coordinator now keeps asking every source an empty question during a shuffle, and so notices silence as in any round.
 

@@ -83,11 +83,13 @@ Nor did we run `history` alone there, so its own misses cannot be told from thos
 ## What went wrong
 
 - **A wrong answer, for twenty minutes on the main branch.** A key has gone when its count of entries is zero. A window that filters an indexed column ran as an order by index, which replays kept sums, each as one entry.
-  The counts were too low, and one delete made a merchant with 39 rows vanish. A model that read the change found it. The differential test had not, because its windows never filter an indexed column, and they still do not.
+  The counts were too low, and one delete made a merchant with 39 rows vanish. A model that read the change found it. The differential test had not, because its windows never filtered an indexed column. When they did, it found [another](differential.md#windows-with-filters-of-their-own).
 - **A hang.** The old sums of windows never asked the change log about an empty window, and the new ones did. With crossed bounds its search ran past the end of a map, holding the timeline's lock. Two seeds of the differential test stopped at it.
 - We expected the slices to be the cheap way to a base. For up to some ten million rows a partition they cost more than they save.
 
 ## What is missed
+
+[first-scans.md](first-scans.md) has later work on the first and the last of these.
 
 - **A first call by country takes 180 ns a row or more,** nine times the roofline, and so seconds for a month. The function builds each tuple as bytes (a third of the time), and the host hashes and compares those (two fifths).
   An import that takes the parts of a key, a dictionary's code and an integer, would let the host number pairs of integers. Until then each new filter on a long window makes a few such calls late.
