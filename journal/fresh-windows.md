@@ -6,6 +6,21 @@ The aim was 300 µs for each. **It was not reached: a summary takes about 600 µ
 The figures are from a virtual Intel Xeon at 2.4 GHz, which other work kept at a load of 25-120 on 32 cores. One build varied by 10% from minute to minute, and the machine grew quieter after the first profile.
 So a gain is the change in that part's own samples of a `perf` profile, from one run each, in µs for each call of the mix.
 
+## The old build against the new
+
+**Class I became 27% cheaper, and the mix only about 5%.** Profiles that were taken one after the other had suggested a quarter for the mix, but most of that was the machine, and a higher rate.
+What cancels the noise is to run both hosts at once on the same core, each on its own copy of the ledger. We found that too late to tune by it. They then empty each other's caches, so all costs are high.
+
+| The host's µs a call | bf2fd4cd | New |
+|---|---|---|
+| At once, class I at 330 calls/s each | 1,658, 1,630, 1,600 | 1,185, 1,191, 1,208 |
+| At once, the mix at 2,000 each | 216, 211, 237, 234, 217 | 206, 204, 200, 222, 208 |
+| The same, before families had grains and groups were even | 224, 207, 195, 211 | 213, 198, 190, 205 |
+| In turn, likewise, at 3,500 and checked | 172, 184, 191 | 179, 182, 162 |
+
+In the third row's profiles, fresh windows fell from 79 to 71: their slices from 16.5 to 14, their planning from 20 to 17, and their reading from 29.5 to 26.5. Tallying their rows rose from 20.5 to 22.5.
+Where the single gains below differ from these, trust these. In class I alone the old build probably also made more sheets than it does in the mix.
+
 ## The roofline
 
 | Measured alone on that machine | |
@@ -35,9 +50,10 @@ Class I's 1,364 µs had also been measured at three times the rate that the host
 | Change | By itself |
 |---|---|
 | A `Shortlist` adds the gains of all slices' keys in buckets, and only the keys of the 85 fullest are added up. Filtered families gain most, as their slices are whole, with up to 2,048 keys | Adding slices fell from 13.5 to 7.3-9.6, and cutting the sum from about 2 to 1 |
-| A `Spill` sums the first key of each slot itself, and looks at the other rows again only for the fullest slots. It needs no slices, so it also serves short windows and new thresholds | Tallying rows stayed at 13. A short top fell from 1,550-1,660 µs to 860-1,250, but a short summary, which nothing had changed, fell by 29% too. So little of it is shown |
-| Long windows of a large table ask for no sheets. That replaced the higher threshold of wishes there | The process had 1,280-1,450 MiB in place of 1,830-1,910, though it had also run for less time. Before, the page cache lost the edges' columns |
+| A `Spill` sums the first key of each slot itself, and looks at the other rows again only for the fullest slots. It needs no slices, so it also serves short windows and new thresholds | Tallying rows stayed at 13. A short top fell from 1,550-1,660 µs to 860-1,250, but a short summary, which nothing had changed, fell by 29% too. Side by side it is no gain for the mix |
+| Long windows of a large table ask for no sheets. That replaced the higher threshold of wishes there | Side by side, the process had 90-120 MiB less after two minutes. At 1,900 MiB the old one had waited for the disk at its edges |
 | A minimum or maximum that several slices hold survives the subtraction of a tie | Summaries that were added up twice fell from one in eleven to too few to list: 1 |
+| A cell's sum and count are added as one vector | 1.6-2.3 ns a row to 1.1-1.6, in a loop by itself |
 | The heads of frames are read from one word | 1.2-1.8 to 0.9-1.0 |
 | Under a rare filter, only the rows that pass are decoded and looked up in the dictionary | Decoding fell from 5.4 to 4.4 |
 | A kept sum lists 128 keys, not 256 | Moving a top fell from 64-71 µs to 53-68 |

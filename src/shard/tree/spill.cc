@@ -134,8 +134,9 @@ bool Spill::add(Rows rows, int count) {
                                                   owners_.data(), shift_, places.data(), addends.data(),
                                                   {&page.keys[page.size], &page.values[page.size]});
     for (std::size_t row = 0; row < some; ++row) {
+      using Pair [[gnu::vector_size(sizeof(Cell))]] = std::int64_t;
       Cell& cell = cells[places[row]];
-      cell = {cell.sum + addends[row], cell.count + count};
+      cell = std::bit_cast<Cell>(std::bit_cast<Pair>(cell) + Pair{addends[row], count});
     }
   }
   return true;
