@@ -37,8 +37,18 @@ The lists' columns still lie in memory twice, which is the price of a warm succe
 | 1,200, right after | 0.6.0 | 65.1% | 281 | 749 | 5.6 | 12,716 |
 | | with the cures | 100% | 60 | 168 | 5.2 | **23,232** |
 
-0.6.0 started without a record of its heat, and had probably not got over its cold start, so these times flatter the newer build. **The memory is still 1.8 times that of 0.6.0.** The newer run had moved 21 leaders half a minute before, so hosts had the sheets of two sets,
-and its rehearsals were still learning. Lists with whales then held 500 calls/s with 99.8% on time, at 6.4 ms of scans each, rehearsals included. No checked answer was wrong.
+0.6.0 started without a record of its heat, and had probably not got over its cold start, so these times flatter the newer build. **The memory is still 1.8 times that of 0.6.0.**
+Lists with whales then held 500 calls/s with 99.8% on time, at 6.4 ms of scans each, rehearsals included. No checked answer was wrong.
+
+### Against bf2fd4cd
+
+| At 1,500 calls/s | Seconds of calls before | On time | p50 ms | p99 ms | µs a call | MiB |
+|---|---|---|---|---|---|---|
+| bf2fd4cd | 45 | 100% | 202 | 511 | 3,699 | 24,599, and rising |
+| With the cures | 170 | 100% | 137 | 434 | 3,710 | 22,109, and nearly level |
+
+**So the cures take off a tenth of the memory, and no CPU once the cores are full,** when little is rehearsed anyway. At 600 calls/s, scans fell from 4,100 to 3,100 µs a call between the first minute and the third, against 2,400 without rehearsals.
+A node keeps 760 MiB of rows and 630 of sheets, where 0.6.0 has 580 and 190. Both runs with the cures also moved leaders in their first minute, 21 and 53 of them.
 
 ## The roofline
 
@@ -86,11 +96,13 @@ Sorting each list's rows by each filtered column would end that, at over a megab
 - **That the allocator's larger caches for threads had doubled the memory.** The two caches' own gauges explained nearly all of it.
 - **That fewer sizes of blocks would halve the sheets.** The cluster's total did not move, because a rebalancing had just given every host a second set.
 - **That counting partitions would by itself end the rehearsals' learning.** Orders that had only waited in the queue counted as dear, and kept the pace up.
+- **That settled rehearsals would need little memory.** At a twentieth of a core they still keep every block and step sum of their roles.
 - **That later rounds take a fifth of all CPU.** They do on three hosts. On twelve they take a fortieth.
 - **That a list's sheet would halve its order.** The estimate left out the probes of the small blocks.
 
 ## What is left
 
 - Sheets belong to an exact set of partitions. On cores that are too full, leaders change, each new set makes its sheets again, and that fills the cores further. With half of its six cores taken away, the cluster answered 55 to 72% of 600 calls/s.
+- Rehearsed roles hold about half of the sheets. If they made stacks alone, a node would need some 200 MiB less. Steps twice as long for tops would save 75 more. What either costs after a failover was not measured.
 - Adding up a summary passes over a chunk about ten times. One pass would save a seventh of a list's order.
 - The four coordinators use half as much CPU again as the other eight nodes, and lead as many partitions.
