@@ -56,6 +56,8 @@ bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows) {
       static_cast<std::uint32_t>(rows::mix_key(rows::mix_key(1, from), to)), member_of(order.setup, 0).partition);
   if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions)) {
     shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
+    // So few rows are sliced finely at once, or a later order would wait for that.
+    if (rows <= Limits().slice_rows && !family.repeats()) family.grain().set(0);
     if (has_had_another_window(shelf, order.question) && shelf.families.has_menus() && family.is_new_on_the_menu())
       order.kin = shelf.families.kin_of(family, order.setup.job);
   }
