@@ -31,6 +31,7 @@ outline that was written before the code.
 | [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost |
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole |
 | [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building |
+| [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |

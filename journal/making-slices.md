@@ -82,7 +82,7 @@ so the summary's target needs a pass that adds up packed frames without a guest 
 ## What is left
 
 - **`hot-share` is not warm after 60 s, nor after 140.** Its pass has 2.75 times the rows, its blocks do not fit the page cache, so that each late family reads them from the disk again, and it writes 2.4 GB. We did not profile it.
-  Leaves could wait until the groups of all families are made.
+  [The causes](hot-partition.md) turned out to be others.
 - Flat keys need whole tallies, for which nothing here helps. String keys take the new pass, but were not timed.
 - **500 filters do not fit.** 57% of 2,000 calls/s were on time in the first 70 s. Cells of all bands would be as large as one slice for each threshold, since the bands are the menu's 400 thresholds. Fewer bands need the rows of one band for the whole window, so a copy sorted by each filtered column. Groups alone for 1,000 tops take 1.5 GB.
 - A block that the scrub rewrites has its slices made again. That is a third of a pass in an hour, or 0.2% of a core, so it stays.
