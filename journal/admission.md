@@ -100,6 +100,28 @@ That explains these spells. It does not show what happened on 300 machines.
 On 50 machines, while one host made its slices, the gateways refused 95% of all calls. Lists of keys would have been served, but they share a route with calls over all rows, whose timeouts closed its window.
 Only the handler knows which kind a call is, and running it is what a refusal is meant to save. So the door goes by the size of the arguments: over 384 bytes have their own window. This has not run on those machines again.
 
+## Stragglers
+
+Windows of an hour were shut out with the long ones, and no size tells those apart. The guess had been that timeouts close the window. The unit tests' model of one queue showed that they do not, but that calls which *finish* late do:
+they raise the mean time, and leave only parts of places. These are 20 seeds, at a fifth of the capacity for 4 s.
+
+| Of the calls, these wait outside the queue | Refused: before; after | On time: before; after |
+|---|---|---|
+| Half, for 500 ms | 31%; none | 50%; 94% |
+| Three quarters, for 500 ms | 68%; none | 12%; 91% |
+| Three quarters, until they time out | none; none | 25%; 26% |
+
+A call is now set aside once a later one has come back quickly from every host. That proves that it waits in no queue that the door is there to keep short. These were weighed on paper only:
+
+| Option | Why not |
+|---|---|
+| Take any quick call as the proof | A list that avoids the busiest host is quick in a storm too, and would open the door to all |
+| A second window at the coordinator for each kind of plan | `history` has about 300 kinds. One waiting call of each already fills the first window |
+| Hosts refuse their dear orders at once | Fifty hosts choose apart, so hardly a call would pass them all |
+
+It has not run on many machines. It cannot help while the cold host's own queue is long, since then no call is quick.
+The first version forgot a flow that had only stragglers, and ended the node when one of them left. The simulator's seeds found that; its trials of overload had not.
+
 ## Storms on a rack
 
 `bench/scenarios --size rack --only 3x 3x_retries 10x 10x_retries` with `history`, one run of each. No rule of admission was changed for these, and **no election was held in any**.
@@ -115,6 +137,22 @@ Only the handler knows which kind a call is, and running it is what a refusal is
 
 Only the first two rows measure the cluster against its goodput, and the first misses the 70%. In the last two the driver made over a million attempts a second. A call that is retried keeps a connection until its deadline, which at
 24,000 calls/s is about all of the driver's 20,000 descriptors, so most attempts probably failed on its own machine. Such storms need several drivers.
+
+### With several drivers
+
+`bench/storms.py` now starts as many drivers as the storm needs descriptors. That was not enough: a driver dropped all its idle connections whenever a new one was refused, and sent its waiting requests in order, so that all were late.
+These are single runs of 48 hours of ledger on five cores of a busy machine, without checks.
+
+| Cores of all hosts; the goodput | Storm | Of the goodput: held; in the worst second | Normal after | The drivers' lag |
+|---|---|---|---|---|
+| Two; 2,075 | 3x | 149%; 93% | 0.2 s | 41 ms |
+| One; 700, assumed | 10x | 113%; 68% | 1.5 s | under 1 ms |
+| | 10x with retries | 139%; 73% | 1.4 s | 4 ms |
+| Two; 2,000 | 10x with retries | void: 6%; 0% | 7.3 s | 3 s |
+
+None held an election. The last had one core for 60,000 attempts a second. A call in a storm with retries makes 3.7 attempts and keeps up to three connections, as the client also repeats it after each 400 ms that it is held.
+
+Beside a greedy neighbour, none of 20,141 calls at 800 a second missed on those two cores, and their p99 was 159 ms. The neighbour had 959 of 960 calls answered. Its windows were of two days, not 30.
 
 ## Constants
 

@@ -101,6 +101,14 @@ The earlier build did not run on that machine, so no gain is shown there. That 3
 What is left of the loop is flat: copying short strings as requests and outcomes move from closure to closure takes a sixth, and reading the clock a fourteenth. At 10,000 calls/s the 60 µs above the cost of
 full batches are wake-ups. A beat of 6 ms would halve them by arithmetic, but was not tried, since 3 ms already costs waiting clients a fifth of their rate.
 
+### A backlog slowed the loop
+
+In a profile of a gateway that was 400 ms behind, the look for silent coordinators took a seventeenth of the loop. Every 10 ms it walked a tree of all open calls, and doubted the leader once for each that was over 100 ms old.
+So a loop near its limit that once fell behind could stay there, which fits the medians of 300 ms at 25,000 calls/s beside 28 ms at 30,000. Calls are now listed by where they were sent, and only the oldest of each list is looked at.
+
+With that came SHA-256 without OpenSSL's allocations, a hash map of open calls, fewer moves of outcomes, and forecasts' topics found on the worker. The profile gave the first about 1 µs and the last 0.5; they were not timed apart.
+At 10,000 calls/s on busy cores the loop took 42.8 µs before and 36.1 after, in one run each.
+
 ### For each partition
 
 A gateway before 24 hosts with 1,200 partitions, through relays, at 1,000 calls/s of `recent`. These are the loop's µs for a mean call, before the lists were encoded through a buffer. They were not measured again.
@@ -111,3 +119,16 @@ A gateway before 24 hosts with 1,200 partitions, through relays, at 1,000 calls/
 
 That is as much as all the rest of the call. A call over all rows could reuse the last split, and name its partitions by a number that the host has seen. Neither was built: with four gateways at 2,000 calls/s
 all this takes a twentieth of a loop, and the busiest host is the limit.
+
+### With 300 hosts
+
+300 real nodes with 1,200 partitions and 90 minutes of ledger fit on five cores if time is stretched: `wave_gap` was eight times as long, and the other timers 12 to 24 times. Then 60 calls/s of `history`, without writes, make the waves of a gateway
+that takes 500. One run of 20 s had no wrong answer.
+
+| KiB a call, on both hops | `summary` | `top-accounts` | `top-merchants` | The mix, with every byte that nodes sent |
+|---|---|---|---|---|
+| Measured | 65 | 109 | 355 | 152 |
+| The target | 256 | 256 | 2,048 | |
+
+A call cost the gateway 1.1 ms in waves of 12, and 1.5 ms in waves of 5, which makes 0.8 ms a call and 3.3 ms a wave. All relays together took 1.5 ms to receive and merge its replies. These are upper bounds, as 300 processes
+shared the cores' caches. Even so, each of four gateways needs 0.55 cores at 2,000 calls/s. Longer windows were not tried, and may make larger tops.

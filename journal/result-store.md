@@ -46,5 +46,24 @@ of a busy machine. The full one missed no call. The empty one missed 2.6%, all i
 
 The first attempt gave 2.6 times (2,232 and 2,327 µs against 834 and 888). It had also cut the log to a 48th, which makes checkpoints flush that much more often. So a small `log_keep_bytes` is probably dear for a full store.
 
+## Compactions
+
+Runs of a minute or two flatter a full store: at 2,000 calls/s, level 0 is compacted about every two minutes. One pair of 60 s with `--one-in 60` gave 582 µs against 576. So `fill_results FOLDER 1440000 43200000 2500000` does the
+store's part of 21 minutes of calls, on a 120th of the full size. These are µs of one replica's CPU for a call, from single runs on a busy Intel Xeon virtual machine, with the files in memory.
+
+| | Looking up and writing | Flushes and compactions |
+|---|---|---|
+| Before | 30 | 53 |
+| A first level of 64 MiB, not 256 | 26 | 46 |
+| Files that end where a group's results begin and end | 28 | 36 |
+| **Both** | 31 | 21 |
+| Both, for the first million calls of an empty store | 20 | 9 |
+
+Results are nine tenths of a call's bytes and arrive in order, but they shared files with the random keys, and so were rewritten with those in every level. Alone in a file they overlap nothing, and RocksDB only moves it down.
+That gives what column families would, with one memtable and one scan. The price is 460 files in place of 99.
+
+Three replicas thus add about 160 µs to the 576 before, which is 1.28 times as measured above, and about 70 µs now, or **1.12 times. That is calculated,** and leaves out the reads of a disk and the two further levels of the full size.
+With `--one-in 60` and before this change, a gateway that was away for its part of an hour led again after 22 s and 85 MB, and none of 210,499 calls missed.
+
 Not measured: the sweep of forgotten keys, which begins only after 30 days; the compactions of the deepest levels, which are too rare for a short run; and an absence at the full size, whose 3.5 GB take at least 55 s
 at `snapshot_bytes_per_second`. A gateway that is new, or was away for longer than `result_retention`, still takes a whole copy.
