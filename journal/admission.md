@@ -152,7 +152,25 @@ These are single runs of 48 hours of ledger on five cores of a busy machine, wit
 
 None held an election. The last had one core for 60,000 attempts a second. A call in a storm with retries makes 3.7 attempts and keeps up to three connections, as the client also repeats it after each 400 ms that it is held.
 
-Beside a greedy neighbour, none of 20,141 calls at 800 a second missed on those two cores, and their p99 was 159 ms. The neighbour had 959 of 960 calls answered. Its windows were of two days, not 30.
+### The whole rack
+
+Each is one unchecked run at 132aa20c on 20 cores of an idle AMD EPYC virtual machine, eight of them for the drivers. The goodput was 4,285. No election was held.
+
+| Storm | Held; the worst second | Normal after | Attempts a second | The drivers' lag |
+|---|---|---|---|---|
+| 3x, twice | 139%; 97%, and 157%; 73% | 0.8 s, 0.2 s | 14,400 | under 1 ms |
+| 10x | 111%; 72% | 0.2 s | 44,800 | 1 ms |
+| **3x with retries** | 16%; 1% | 1.6 s | 65,900 | 3 ms |
+| **10x with retries** | 9%; 1% | 2.9 s | 179,000, of which most found no connection | 21 ms |
+
+So the first valid storms with retries collapsed. A gateway of two cores had no thread for sockets, and refusals took its loop while the other core idled. Each hop of an admitted call then waits for a long turn, and the windows close.
+One gateway on two busy cores showed the same at 3,000 calls/s: 20% of an assumed goodput held, and 1% in the worst second. Told that it had four cores, which gives it a thread for sockets, it held 106% and 39%.
+So gateways now have that thread from two cores on. **That has not run on the whole rack,** nor was its cost in wake-ups measured, and it cannot be enough for 10x: those gateways take 10,000 connections each, and the storm wants 100,000.
+
+Two steps are left. A turn should read only so many clients' sockets, which first needs another way to date a request that lay unread. And idle connections should give way to new ones: in one trial, writes waited 12 s for a connection.
+
+Beside a greedy neighbour on the whole rack, none of 49,861 calls missed at the peak, and p99 was 89 ms. The neighbour had 16 of 256 calls answered.
+With 48 hours of ledger, none of 20,141 calls at 800 a second missed on two cores, and their p99 was 159 ms. The neighbour had 959 of 960 calls answered.
 
 ## Constants
 

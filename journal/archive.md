@@ -113,7 +113,9 @@ The guess was that a second base is small because blocks are shared. It overlook
 Dumps are now cut where the hash of a result's key says, about once a mebibyte, and the archive names their files by content. The same run then stored 92 MiB. That is still far above 17, as each of the 24 groups had only 5 MiB,
 and its first and last files always change. The records of idempotency keys are in the order of their hashes, so every base stored all of them again: 150 GB after 30 days at 2,000 calls/s.
 
-One scan now deals them into a series of files for each day of publication, and a base stores only those of the days since the last one, and of the day that is being forgotten. Sorting by call would need a sort of 200 M keys
+A group's progress now has a file of its own, and results are cut about every 256 KiB. By arithmetic a base then repeats 6 MiB of results in place of 48; only a unit test has checked that.
+
+One scan now deals the keys into a series of files for each day of publication, and a base stores only those of the days since the last one, and of the day that is being forgotten. Sorting by call would need a sort of 200 M keys
 a group. Finer series would spare part of one day, and cost a buffer each. All series advance through the hashes together, so a peer that loads the dump still gets its keys nearly in order.
 
 ## What is left

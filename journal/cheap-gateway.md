@@ -1,7 +1,7 @@
 # A cheap gateway
 
 **The problem.** A call cost a gateway 687 µs at 2,000 calls/s, of which waking threads took 202 and RocksDB 126. The targets were 150 µs at 10,000 calls/s, and 25,000 calls/s on eight cores.
-The first is missed, at 168-183 µs. The second held in two short runs of three.
+The first is missed, at 169-182 µs. The second held in three runs of 12 s.
 
 ## Method
 
@@ -108,6 +108,14 @@ So a loop near its limit that once fell behind could stay there, which fits the 
 
 With that came SHA-256 without OpenSSL's allocations, a hash map of open calls, fewer moves of outcomes, and forecasts' topics found on the worker. The profile gave the first about 1 µs and the last 0.5; they were not timed apart.
 At 10,000 calls/s on busy cores the loop took 42.8 µs before and 36.1 after, in one run each.
+
+**On idle cores no gain shows beyond the noise.** bf2fd4cd and 132aa20c ran in turn for 12 s with checked answers, on 12 cores of an AMD EPYC virtual machine whose others ran storms. Every call was on time, with both builds, so the earlier misses at
+25,000 were probably that day's busy host.
+
+| Offered | µs a call: before | After | p99, ms: before | After |
+|---|---|---|---|---|
+| 10,000 | 167, 187, 185 | 169, 180, 182 | 73, 13, 11 | 10, 10, 10 |
+| 25,000 | 131, 141, 138 | 132, 138, 126 | 34, 81, 57 | 34, 41, 22 |
 
 ### For each partition
 

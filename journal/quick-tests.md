@@ -110,6 +110,7 @@ marked `noinline`. These are single runs on five cores of a busy Intel Xeon virt
 
 The traces of all 14 `row` functions of `risk` and `payments/desk` are the same as before, and the modules' sizes differ by under 0.4%. The first build with a new SDK takes about 10 s longer.
 
+In turn on eight idle cores of an AMD EPYC virtual machine, an edit took 9.5, 12.5 and 10.0 s before, and 4.8, 5.8 and 5.9 s after.
 **So the wait is halved, and 4 s is still missed.** What is left of the C++ is the templates of the service's own types, 1,400 functions that one thread instantiates and optimises. Reading arguments through a table of
 fields, in place of a template for each struct, would save about a quarter of those.
 

@@ -222,7 +222,9 @@ EventLoop* IoThreads::start_loop(const char* name, int niceness) {
   return loop;
 }
 
-unsigned IoThreads::count_for(unsigned cores) { return std::min(cores / 4, 6U); }
+unsigned IoThreads::count_for(unsigned cores, bool is_gateway) {
+  return std::clamp(cores / 4, is_gateway && cores > 1 ? 1U : 0U, 6U);
+}
 
 void IoThreads::stop() {
   for (const auto& loop : own_) loop->stop();

@@ -99,7 +99,8 @@ class IoThreads {
   IoThreads(EventLoop& main, unsigned count);
   ~IoThreads() { stop(); }
 
-  static unsigned count_for(unsigned cores);
+  // A gateway has one from two cores on, or a storm's refusals would fill its loop. See journal/admission.md.
+  static unsigned count_for(unsigned cores, bool is_gateway);
 
   EventLoop& main() { return main_; }
   // The IO loops, or the main loop alone.

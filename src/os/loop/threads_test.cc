@@ -106,5 +106,12 @@ TEST_F(Pools, TasksPostedAfterTheStopAreDestroyedWithoutRunning) {
   EXPECT_EQ(*captured, 0);
 }
 
+TEST(IoThreads, AGatewayHasOneFromTwoCoresOn) {
+  EXPECT_EQ(IoThreads::count_for(1, /*is_gateway=*/true), 0U);
+  EXPECT_EQ(IoThreads::count_for(2, /*is_gateway=*/true), 1U);
+  EXPECT_EQ(IoThreads::count_for(2, /*is_gateway=*/false), 0U);
+  EXPECT_EQ(IoThreads::count_for(8, /*is_gateway=*/true), 2U);
+}
+
 }  // namespace
 }  // namespace th

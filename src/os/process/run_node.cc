@@ -107,7 +107,7 @@ class Runtime {
         data_dir_(config.data_dir),
         listeners_{resources.peers.get(), resources.clients.get()},
         pools_(loop, config.cores),
-        io_(loop, IoThreads::count_for(config.cores)),
+        io_(loop, IoThreads::count_for(config.cores, config.role == NodeRole::gateway)),
         disk_(config.data_dir),
         boot_memory_(resources.boot_memory),
         key_values_(config.data_dir / "results", config.limits),
