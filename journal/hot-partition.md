@@ -13,9 +13,9 @@ The ledger was loaded with `--apart-rows 2700000`, as by loaders that are 50 M r
 | The load had not ended: its blocks were still being sorted apart, and key files, locators and slices were made of blocks that were about to go | The storage threads had 62% of the core. 223 of 3,283 blocks were sliced in 35 s | The benchmark waits for the sorting, and counts it as loading | With the next two, 832 passes in 25 s |
 | The sorting gave up with blocks seven deep | The ranges in the manifest | One rule in place of two; see below | From 7.2 deep to 1.0, beside one block of corrections |
 | Leaves were most of the slices | By calculation | A partition of over 100 M rows has none | Its files take 0.7 GB, against 2.4 by calculation |
-| Groups that were added up again for corrections counted as signs of eviction | After 45 s the busiest family rested, and 130 calls a second scanned plainly | Only work that gets no further counts | From the 45th to the 75th second, 87-91% on time in place of 44-77% |
+| Groups that were added up again for corrections counted as signs of eviction | After 45 s the busiest family rested, and 130 calls a second scanned plainly | Only work that gets no further counts | From the 45th to the 75th second, 87-91% on time in place of 44-77%, with the changes to the pass too |
 | The round that makes slices ahead kept the version on which it began, and so took back the corrections that calls had brought in | No round ended under load, so no crown was saved, and no followed partition would have had its turn | It takes the latest version every 200 ms | Not timed. We found the cause by reading |
-| Caches of one entry: the outline of the blocks, and the cover of the key files | In a backlog, 551 outlines for 90 layouts, and 6% of the core in covers | They also keep those of earlier layouts | 105 outlines. The covers were not timed again |
+| Caches of one entry: the outline of the blocks, and the cover of the key files | In a backlog, 551 outlines for 90 layouts, and 6% of the core in covers | They also keep those of earlier layouts | 105 outlines, in a shorter backlog. The covers were not timed again |
 
 The host also read its crowns again whenever an order lacked many rows, 574 times in one run. It now does so only for evicted slices. That was not timed.
 
@@ -57,5 +57,8 @@ Warm, 99.8% of calls were on time in 25 s of 2,000 a second and 15 s of 3,000. *
 | Slices of the blocks that the scrub rewrites, which each family makes for itself | 7%, while it runs | One pass for all. We had calculated 0.2% |
 
 The scrub always rewrites the oldest block that has a dead row, about one a second. By calculation, corrections reach blocks of over a month at that rate too, so it never comes to the newer ones. We did not test that.
+
+After a kill, with no page cache, 99.9% of 2,000 calls/s were on time from 19 s after the start, against a target of 10. That was at a load of 150, and is not profiled. Blocks now store the maps of their columns,
+so a first edge reads 3 KB of each and not 300. We did not time that by itself. A deploy that changed a handler's text was live in 12.8 s, of which 10.7 were the compiler's, and one call of 79,549 was late.
 
 We did not build the refusal of calls that cannot be on time. All attempts together took 15-18% of the cold core, and most of that was for calls that were answered.
