@@ -111,5 +111,5 @@ An order with the last one's window but other partitions no longer counts. The l
 
 ## Not done
 
-- Orders that are under way at a hand-over are asked again in parts, and each part starts a timeline of its own: five in one traced return. Their first orders took up to 50 ms.
+- Orders that are under way at a hand-over are asked again in parts, and each part starts a timeline of its own: five in one traced return. Their first orders took up to 50 ms. They no longer push the rehearsed timelines out, but are still made.
 - Later rounds of a top are not rehearsed. They took 12% of a new leader's CPU.

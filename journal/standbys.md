@@ -39,3 +39,23 @@ Dealing in turn also meant that one move among a leader's hundred partitions gav
 
 After the loss of a zone, four hosts do the work of six. Where an ordinary host is 60% busy before, its third more takes it to 85-100%, and then the misses of the first three seconds decide. Only cheaper orders cure that.
 On `rack` the standby has a third of its core left then. Giving it a part of the other lost host would take weights, since at full size it has none left.
+
+## All runs
+
+[The manual](../docs/performance.md#faults) has the last three runs of each fault. Other work changed the hosts' code and the machine's load between the rows here.
+
+| Code | Machine's load | Calls missed |
+|---|---|---|
+| No standby | 40-110 | Kill 2,193. A host's slow syncs 3,378, as it was demoted. Gateway killed, slow, or with slow syncs: 0 |
+| A standby, old rehearsals | 30-50 | Kill 0. Its leader's zone for 6 s: 2,502, and 18,861 while others used the same cores. Another zone: 1,183 |
+| [Cheap orders rehearsed](rehearsal.md#which-orders-teach) | 26 | The zone for 6 s: 660, all after its return |
+| The same, once the balancer had removed the standby | 30 | The zone 3,432, another 2,849. Pause 46 |
+| Learnt by cost | 35-70 | An ordinary host killed 0, empty disk 0, a deploy of text 0, rolling 1,432. With relays: the zone for 6 s 0, stalls 0, slow host 38, cut 18 |
+| Orders leave a halting host | 105-145 | The manual's runs with relays |
+| Inherited roles learnt by cost, samples of 64, and timelines in use are kept | 125-150 | The manual's runs without relays. A zone's return cost 5, 57 and 196, against 927 and 7,618 in the last two runs of the row above |
+
+The rolling restart was not repeated after the last row's changes, which were meant for it.
+
+**Repeating faults quickly has a trap.** After six kills in five minutes, the next start made the cluster take the host for [one that keeps crashing](crash-loops.md), and hold it to be dead for 78 s. That fell into the restart by zones,
+whose second zone then left three hosts for all the work, while replicas were being copied. Leaders were planned anew, and two hosts were still nearly full when the deploy of `row` began. That deploy missed nearly all of its 6,679 calls once it was live, with every host at 100%: nothing rehearses a new `row` function.
+The slow syncs then demoted the leader to a standby that had had seconds with the new function; that run was cut short after 39 s. So those three runs show faults on top of each other, and none of them has a clean run.
