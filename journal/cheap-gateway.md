@@ -106,7 +106,7 @@ full batches are wake-ups. A beat of 6 ms would halve them by arithmetic, but wa
 In a profile of a gateway that was 400 ms behind, the look for silent coordinators took a seventeenth of the loop. Every 10 ms it walked a tree of all open calls, and doubted the leader once for each that was over 100 ms old.
 So a loop near its limit that once fell behind could stay there, which fits the medians of 300 ms at 25,000 calls/s beside 28 ms at 30,000. Calls are now listed by where they were sent, and only the oldest of each list is looked at.
 
-With that came SHA-256 without OpenSSL's allocations, a hash map of open calls, fewer moves of outcomes, and forecasts' topics found on the worker. The profile gave the first about 1 µs and the last 0.5; they were not timed apart.
+With that came SHA-256 without OpenSSL's allocations, fewer moves of outcomes, and forecasts' topics found on the worker. The profile gave the first about 1 µs and the last 0.5; they were not timed apart. A hash map of open calls was taken out again: a stopping node dropped them in its order, so one seed gave different runs.
 At 10,000 calls/s on busy cores the loop took 42.8 µs before and 36.1 after, in one run each.
 
 **On idle cores no gain shows beyond the noise.** bf2fd4cd and 132aa20c ran in turn for 12 s with checked answers, on 12 cores of an AMD EPYC virtual machine whose others ran storms. Every call was on time, with both builds, so the earlier misses at

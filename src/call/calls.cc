@@ -246,7 +246,7 @@ Calls::Pending& Calls::enter(Number number, Pending&& pending) {
   pending.timer = env_.loop.start_timer(pending.deadline - env_.loop.now(), [this, number] { give_up(number); });
   watch_soon();
   pending.latest_try.number = number;
-  return pending_.try_emplace(number, std::move(pending)).first->second;
+  return pending_.emplace_hint(pending_.end(), number, std::move(pending))->second;
 }
 
 // No leader has term zero, so this id names no other call and never gets a result.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <boost/intrusive/list.hpp>
 #include <deque>
 #include <map>
@@ -122,7 +120,7 @@ class Calls {
   Admission admission_;
   BodyRoom bodies_;
   Number last_number_ = 0;
-  absl::node_hash_map<Number, Pending> pending_;
+  std::map<Number, Pending> pending_;  // Ordered, since callers see in which order a stopping node drops them.
   std::map<std::pair<GroupId, Way>, Tries> tries_;
   std::map<GroupId, Reads> reads_;
   EarlyRetries early_retries_;
