@@ -4,7 +4,7 @@ A tester, a model that wrote none of the product, ported its checker to `row` an
 and judges the record by a model. "Held" means only that these checks saw no violation. All ran on four cores of a machine whose load was 60 to 150 on 32, so they say nothing of speed, and few calls overlapped.
 
 **No record lost a confirmed row or had a wrong answer.** Directed checks found two wrong answers and a false report of the archive, which are fixed. A reading of the code then found [two more that all these checks had missed](#what-it-missed).
-[A second check](#the-second-check) covers the later changes, and has the verdicts on the last commit.
+[A second](#the-second-check) and [a third check](#the-third-check) cover the later changes. The third has the latest verdicts.
 
 ## Records
 
@@ -263,8 +263,47 @@ The checker now also follows a PostgreSQL table, keeps its archive in a MinIO th
 | 98631a25 | All clients, relays, S3 and `follow` | 5,584 | 43,121 | |
 | 98631a25 | Larger slices and spoilt derived files | 7,103 | 42,171 | |
 | 98631a25 | A table too large for the row cache, with indexes, windows and distinct rows | 2,766 | 12,983 | |
+| ec31a90b | **50 nodes and 1,200 partitions**, without faults of links | 3,935 | 967,333 | |
+| **829ce17c, the last** | **50 nodes and 1,200 partitions**, without faults of links | 4,013 | 457,665 | |
+| the same | All clients, changes of members, old and empty disks, relays, S3 and `follow`; a backup and the archive restored | 6,851 | 46,839 | |
+| the same | Larger slices and spoilt derived files | 8,206 | 54,185 | |
+| the same | Gateways, storms and four full disks | 10,950 | 76,152 | |
+| the same | Three nodes on one core, beside 150 busy loops | 920 | 8,263 | |
+
+**No record lost a confirmed row or had a wrong answer.** The five at 829ce17c hold 1.3 M checks, and 1,048 answers overlapped too many writes to be judged. The checker caught 918 of the 923 lies that were put into them; the other five were not examined.
+
+The risk service was also asked 61,000 questions about data that nobody had tuned it on, 6,014 of them at 829ce17c, and every answer equalled a model's. That data had ties, negative and cancelling sums, extreme values, keys whose hashes collide,
+and winners that lead in no block. Leaders' rows were deleted between questions, and stores were too small for their families. The metrics show that slices served, but not which shortcut did.
 
 **All three checks missed one wrong answer.** A ranking whose window filters an indexed column counted rows twice. The differential test found it once it drew such windows, and 0d8bc18a fixed it. The checker's windows had only been of time, and now are of indexed columns too.
+
+### Verdicts
+
+These held at 829ce17c: B1, B2, B3, B4, B6, B7, C1, C2, C3, C4, C5, D1, E1, E2, F1, F2, F3, F4, I1, I2, I3, I4, I5, J1, K1, K2, K3, K4, K5, K6, K7, K8, K10, K11, K12, K14, M1, O1, O2, O3, O4, P1, Q1, R1, R2, R4, S2, S3, T1, T2, V1, V5, V8, W1 to W10, W12, X1, X3, Y1 and Y2.
+So did the new J2: a followed key shows only its source's states, in their order. D2, D3 and D5 are judged by D1 under their faults, though no record dropped unsynced bytes. The directed checks of C6, M3, O5, R3, V4, V7, W11 and X4 to X6 held too.
+
+| Directed flag | Outcome |
+|---|---|
+| K9: `status` names no wrongly marked stage | The marks have no effect now, and the answers were right |
+| S4: in 4 of 50 tries, a sum over 60 partitions moved a little over the check's 8,000 bytes, where 6,000 are usual. One call moved 21,838 under a `call_bytes` of 20,000 | **Not explained.** The bytes do not grow with the rows, and count orders too. Probably a starved host's order was sent again. One run of bf2fd4cd beside it had no such flag in 25 tries |
+
+Of the 213 reproductions of earlier faults, 203 were right at 132aa20c. Three are the known issues, two need old programs, one uses two `Rows`, and one is the stale leader's. Three failed on cores that were heavily shared:
+
+| Reproduction | Failed with | Compared afterwards |
+|---|---|---|
+| A burst of large tallies | 18 of 60 answered | In turn: 60 and 60 at bf2fd4cd, and 60 and 36 at 132aa20c |
+| A backlog of slices | A new threshold took 16.6 s, where 15 are allowed | Side by side: 2.4 s at bf2fd4cd, and 5.9 s at c00a00c4. So it may have become slower |
+| A burst of writes | No call answered a minute later | Not compared. It wants three idle cores, and is still not explained |
+
+Most changes of the code were read, and that found no fault. The changes to existing tests that were read are as strict as before. One change came after the last record, b04bc682, and was only read.
+
+**Not checked again:** losses of power, flipped bits, TLS in a record, Kafka, upgrades, another count of partitions, links that fail among 50 nodes, and the row barrier with keys of two parts.
+
+### Late answers
+
+The checker now also takes each answer's time from the kernel's socket, and how long the node's loop waited for a core. Among 50 nodes it saw 14,963 answers up to 0.2 s late, but by the kernel none was over 0.08 s late.
+Beside the busy loops it saw 15 over 0.2 s late, and the kernel two, at most 0.27 s, while a node's loop waited up to 1.4 s during one request.
+So most lateness is the checker's own, and a starved node adds some. No answer was as late as the five of the second check, whose records were not kept, so their cause is likely and not proved.
 
 ### The stale leader
 
