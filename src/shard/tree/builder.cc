@@ -31,10 +31,9 @@ bool rides_along(const Errand& errand) { return errand.family->repeats() && erra
 // Not for a family that has only been asked about far shorter windows, nor for whole tops, which take a hundred times
 // the memory.
 bool is_worth_widening(const Errand& errand, Range common) {
-  constexpr std::uint64_t kMostWidening = 64;
   const bool is_twin = errand.family->id() % 2 != 0;
   return !errand.completes && rides_along(errand) && !is_twin &&
-         errand.window.spread() >= common.spread() / kMostWidening;
+         errand.window.spread() >= common.spread() / Family::kMostWidening;
 }
 
 }  // namespace

@@ -57,6 +57,8 @@ class Family {
   // Its own, and that of its whole() if there is one.
   void list_grains(std::vector<Grain*>& grains);
 
+  // Nothing is made ahead for more than this many times the window that was asked.
+  static constexpr std::uint32_t kMostWidening = 64;
   // A question that is asked once or twice is not worth keeping, or making on every replica.
   static constexpr std::uint32_t kOrdersToRepeat = 3;
   // Returns how many there were before.

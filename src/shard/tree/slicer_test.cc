@@ -369,16 +369,18 @@ TEST(Slices, ThresholdsThatStartTogetherShareOnePass) {
   EXPECT_GT(probe_counter("slices.made_from_a_stricter"), before + 100);
 }
 
-TEST(Slices, ARepeatedOrderPutsNoFilterOnAMenu) {
+TEST(Slices, NeitherARepeatedOrderNorAShortWindowPutsAFilterOnAMenu) {
   Host host(1);
   slice_by(host, 64);
-  const auto ask_thrice = [&host](int grade, int from) {
+  for (int i = 0; i < 20'000; ++i) host.insert(0);
+  const auto ask_thrice = [&host](int grade, std::int64_t from) {
     const Job job = Host::job_for(kTotals, fmt::format(R"("k":2,"lowest_grade":{},"from":{})", grade, from));
     for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions());
   };
   for (int grade = 0; grade < 30; ++grade) ask_thrice(grade, 0);
   host.world().run_for(2s);
   const std::uint64_t before = probe_counter("slices.kin_made");
+  for (const int one_in : {80, 90}) ask_thrice(40, host.clock() - host.clock() / one_in);
   ask_thrice(50, 0);
   EXPECT_EQ(probe_counter("slices.kin_made"), before);
   ask_thrice(50, 1);
