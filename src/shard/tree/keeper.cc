@@ -167,7 +167,8 @@ void Keeper::start_round() {
 void Keeper::continue_round(std::vector<PartitionId> partitions) {
   cold_gauge_.Set(
       static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
-  may_have_files_ = may_have_files_ || !recipes().empty() || shelf_.files.size_bytes() > 0;
+  // A round can take minutes, and a restart removes the files of families that it does not know.
+  may_have_files_ = save_recipes() || may_have_files_ || shelf_.files.size_bytes() > 0;
   if (partitions.empty() || !may_have_files_) return end_round();
   const PartitionId partition = partitions.back();
   partitions.pop_back();
@@ -180,15 +181,20 @@ void Keeper::continue_round(std::vector<PartitionId> partitions) {
        });
 }
 
+bool Keeper::save_recipes() {
+  std::vector<Recipe> all = recipes();
+  for (Recipe& recipe : all) recipe.idle_us = 0;
+  if (Bytes bytes = encode(all); bytes != saved_ && !saving_ && !awaits_artifacts_)
+    write(std::move(bytes), [](const Result<>&) {});
+  return !all.empty();
+}
+
 void Keeper::end_round() {
   const bool awaits = awaits_artifacts_;
   if (!awaits) inherited_.clear();
-  std::vector<Recipe> all = recipes();
-  for (Recipe& recipe : all) recipe.idle_us = 0;
-  if (Bytes bytes = encode(all); bytes != saved_ && !saving_ && !awaits)
-    write(std::move(bytes), [](const Result<>&) {});
-  if (!all.empty()) rounds_.Increment();
-  if (std::exchange(may_have_files_, !all.empty() || shelf_.files.size_bytes() > 0)) {
+  const bool has_recipes = save_recipes();
+  if (has_recipes) rounds_.Increment();
+  if (std::exchange(may_have_files_, has_recipes || shelf_.files.size_bytes() > 0)) {
     std::vector<PartitionId> held = held_partitions();
     std::erase_if(warm_for_, [&](const auto& each) { return !std::ranges::binary_search(held, each.first); });
     offload(

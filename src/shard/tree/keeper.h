@@ -36,6 +36,7 @@ class Keeper {
   void ask_for_recipes(PartitionId partition, Task done);
   void start_round();
   void continue_round(std::vector<PartitionId> partitions);
+  bool save_recipes();  // Returns whether there are any.
   void end_round();
   void write(Bytes recipes, Done<> done);
 
