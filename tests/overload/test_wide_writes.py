@@ -67,6 +67,7 @@ def test_c1_a_wide_write_is_stored_in_bounded_memory(start_cluster, shape, kind,
     assert peak_mib(cluster) < MOST_MIB
 
 
+@pytest.mark.serial  # Each body must be read within the deadline of a write.
 def test_c1_rows_that_outgrow_their_body_are_refused_in_bounded_memory(start_cluster):
     cluster = start_cluster(nodes=1, partitions=120)
     cluster.create_table("wide", wide_schema("int64"))
