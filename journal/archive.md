@@ -120,6 +120,7 @@ a group. Finer series would spare part of one day, and cost a buffer each. All s
 
 ## What is left
 
+- A partition's newest block is stored again whenever it has been merged. With `hour` in 120 partitions, which have less than a block each, a second base stored all 97 MiB again.
 - The archive grows until a purge. It has no retention of its own.
 - A purge removes the old objects between two rounds, so the lag grows for as long as that takes, and the purge has to be repeated if it takes over a minute.
 - A restore reads the segments six times, or eight with `--to`. That is cheap from a folder, and is paid for in S3.

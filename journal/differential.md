@@ -157,7 +157,8 @@ Strictly, the service was at fault. But a rule with an exception that the compil
 | 22000-22015 | 169,988 | 1.39 | 22002 and 22005: a `504` for ever. In 22002 a worker [spun in the change log](whole-tallies.md#what-went-wrong). 22005 had the same symptom, and did not repeat |
 | 24000-24007, with all those fixes | 27,217 | 0.21 | Two seeds ended, both clean. The other six were stopped after 15 minutes, and are not counted |
 
-None gave a wrong `200`. Five clean hours of CPU on one version are still to be run.
+None gave a wrong `200`. At bf2fd4cd, seeds 50000 to 50055 checked 469,564 answers in 4.7 hours of CPU, and none was wrong. One seed's deploy timed out at a machine load of 460.
+That version still had the wrong answer of the next section, which nothing drew. Five clean hours on one version are still to be run.
 
 ## Windows with filters of their own
 

@@ -55,3 +55,54 @@ Our wrong guess was that `share` bounds the cluster. `hot-share` does, from a co
 
 On one machine `hot-share` now has 99% of 2,000 calls/s on time. That host follows nothing, has every row of its merchants, and has a page cache that no neighbour shares. So the same 50 hosts are asked again:
 do they hold the peak with their followers in 4 GiB, what do tops and the tail cost across them, and what do a kill, a pause and a deploy cost when each stand-in holds a year?
+
+## The second run
+
+The same fleet ran for 78 minutes, and got a new build four times. Clients repeated a silent call after 400 ms. Each figure is one run. Other tenants took a tenth to a third of some hosts' time, and the tunnel and the kernel about a fifth of every core.
+**The cluster now becomes warm and serves 500 calls/s. It answers about 1,200 of 2,000, so the target is still missed.**
+
+The load took 1,647 s, which is 4.0 M rows/s or 81,000 for each host, and the busiest hosts then sorted blocks for 166 s more. No function had over 5% of such a host's profile.
+
+| Build and settings | Offered | On time |
+|---|---|---|
+| c00a00c4, from no slices | 2,000/s for 7 minutes | 30%, 37% and 32% in three parts |
+| 95cc2be9, from no slices | 2,000/s for 210 s; then 500/s; then 1,000/s | 29-39%; 99.5%; 71% |
+| c71bd836, restarted, without rehearsals or measured balancing | 2,000/s, twice for 60 s | 57%, 56% |
+| With the last two cures below, from no slices, default settings | 500/s for 300 s | 27% and 57% in the first two half minutes, then 99.5% and over 99.96%, but for 94.9% in the one with a move of 13 leaders |
+| The same run | 1,000/s for 120 s; 2,000/s for 120 s | 79-94%; 49-61% |
+
+At 500 calls/s the p50 was 80 to 100 ms, and a second's p99 about 230.
+
+### What went wrong, in the order that we found it
+
+| Fault | Cure |
+|---|---|
+| During the load, the balancer of disks moved all three replicas of the busiest partition. The log outran each copy of 7 GB, so two of them were made three times. They arrived unsorted, just as the calls began | Such a partition is no longer moved, which only a unit test shows. A log can still outrun a copy |
+| **Standing families grew without end,** from 51 to 124. A busy cluster sends some orders twice, so a threshold of one call counted as repeated, and was [made for all functions](many-filters.md) and the whole year on every replica. That slowed the hosts, and more orders came twice | A filter joins a menu only with a second window. Alone, this left up to 80 families after seven minutes |
+| Two calls over a day, minutes apart, drew the same threshold by chance, with the same result | Only a window with a 64th of the rows counts. After four minutes hosts had 51 to 53 families |
+| A restart took 100 s to become warm. Recipes were saved at the end of a round over all replicas, which took longer than the slower hosts had run. We inferred that those removed their slices as leftovers | They are saved before each replica. No restart was tried afterwards |
+
+One host alone shows none of the last three: nobody sends it an order twice, and its round is short.
+
+### What bounds it now
+
+- **A wide order costs a usual host about 500 µs, and the slowest fifth over 1 ms,** background work included. At 750 such orders a second, the scan threads of the median host were busy 54% of the time, and those of eleven hosts all the time.
+- **A host reads 10 to 35 MB/s from its disk.** Its process has 2.1 to 2.5 GB, which leaves at most 1.8 GB of page cache for 10 GB of files. The store of slices is full on nearly every host. `share` has a third of those files.
+- **Slices of followed partitions take a quarter of the core for over nine minutes,** also on a host that has no time to spare. Each new standing family starts another round, and makes every replica count as cold.
+- Twice we saw a host write the files of all its families anew, at 130 passes a second in one case. We did not find why. A change of grain is the suspect.
+- The balancer gave the busiest partition's host two more partitions, on measurements that included this background work.
+
+We guessed that rehearsals were the cost. Without them the cluster answered no more.
+
+### Faults at 500 calls/s
+
+In 150 s, 862 of 75,028 calls missed.
+
+| Fault, on a usual host | Calls missed |
+|---|---|
+| Killed, and started 15 s later | 629, nearly all within 4 s |
+| Paused for 3 s | 0 |
+| A deploy that changes a handler, live in 16 s | 219, at the switch |
+| None | 14 |
+
+So `rack`, where a kill and such a deploy cost nothing, is too kind: its rows fit in memory. The next steps fit one machine again. `three-shares` has the followers and the short memory, and has never run.
