@@ -264,7 +264,7 @@ The checker now also follows a PostgreSQL table, keeps its archive in a MinIO th
 | 98631a25 | Larger slices and spoilt derived files | 7,103 | 42,171 | |
 | 98631a25 | A table too large for the row cache, with indexes, windows and distinct rows | 2,766 | 12,983 | |
 | ec31a90b | **50 nodes and 1,200 partitions**, without faults of links | 3,935 | 967,333 | |
-| **829ce17c, the last** | **50 nodes and 1,200 partitions**, without faults of links | 4,013 | 457,665 | |
+| 829ce17c | **50 nodes and 1,200 partitions**, without faults of links | 4,013 | 457,665 | |
 | the same | All clients, changes of members, old and empty disks, relays, S3 and `follow`; a backup and the archive restored | 6,851 | 46,839 | |
 | the same | Larger slices and spoilt derived files | 8,206 | 54,185 | |
 | the same | Gateways, storms and four full disks | 10,950 | 76,152 | |
@@ -295,7 +295,7 @@ Of the 213 reproductions of earlier faults, 203 were right at 132aa20c. Three ar
 | A backlog of slices | A new threshold took 16.6 s, where 15 are allowed | Side by side: 2.4 s at bf2fd4cd, and 5.9 s at c00a00c4. So it may have become slower |
 | A burst of writes | No call answered a minute later | Not compared. It wants three idle cores, and is still not explained |
 
-Most changes of the code were read, and that found no fault. The changes to existing tests that were read are as strict as before. One change came after the last record, b04bc682, and was only read.
+Most changes of the code were read, and that found no fault. The changes to existing tests that were read are as strict as before. Three small changes came after 829ce17c. They were read, and two short records of five nodes with purges, at ca964329 and bf69e82f, had no flag in 6,312 answers.
 
 **Not checked again:** losses of power, flipped bits, TLS in a record, Kafka, upgrades, another count of partitions, links that fail among 50 nodes, and the row barrier with keys of two parts.
 
