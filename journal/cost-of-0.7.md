@@ -1,7 +1,7 @@
 # What the design of 0.7.0 cost, against 0.6.0
 
 `row`, `key` and the stored tree replaced the audits and the table copies. They were meant to leave neither mix slower than 0.6.0, and had only been timed on busy machines.
-Here 0.6.0 (b837c4a) and 365c0680 ran in turn, three times each, on an idle machine with 32 cores. 365c0680 is before all tuning of the tree. [The last section](#after-the-tuning) compares the tuned one.
+Here 0.6.0 (b837c4a) and 365c0680 ran in turn, three times each, on an idle machine with 32 cores. 365c0680 is before all tuning of the tree. Later sections compare [the tuned one](#after-the-tuning) and [one that takes less memory](#after-the-work-on-many-partitions).
 
 **365c0680 missed the aim.** On a freshly loaded host `history` is faster. On a host that starts from its files it is two to three times slower, and `recent` costs about 7% more CPU.
 
@@ -129,3 +129,72 @@ But in pair 3 the waits were alike, and d69ee7a8 was still worse. Its memory is 
 For `history`, all of it and more. An earlier measurement gave b4b186c a goodput of 2,472 to 2,710 calls/s on `share`. [The present 6,772](../docs/performance.md#one-host), from one run, is 2.5 to 2.7 times that.
 **These two were not timed in turn**, and their searches had different options, so the ratio is rough. The miss at 6,000 calls/s above also shows that 6,772 is not reached in every run.
 b4b186c's goodput of `recent` was not compared.
+
+## After the work on many partitions
+
+0.6.0 and c71bd836, which has [those cures](many-partitions.md), ran in turn, three times each, on a 32-core virtual machine (AMD EPYC) that ran nothing else.
+Each cluster that gave figures had 11,000 to 17,000 answers checked, and none was wrong.
+
+**The aim is met for `history` and still missed for `recent`.** `history` held 2,000 and 6,000 calls/s in every run. With 500 filters it is ahead of 0.6.0, but does not hold 2,000.
+`recent` missed no call and cost about the same CPU. But it took 1.8 to 1.9 times the memory, and in the quieter run of each commit its p50 was 1.7 times as high and its p99 2.2 times.
+
+Four clusters ran side by side, all with the driver of c71bd836, which was built beforehand. The three shares were loaded anew for each run. `d3` was kept from run 1.
+
+```sh
+rm -rf d1 d2 d4
+R="timeout 290 bench/run product --build BUILD --warmup 60 --seconds 20 --check 2000 --exact 100"
+H="--size share --mix history --gateway-cores 2"
+$R $H --rate 2000 --cpus 0-3 --base-port 20000 --dir d1 &
+$R $H --rate 6000 --cpus 4-8 --base-port 21000 --dir d2 &
+$R $H --variant 500-filters --rate 2000 --cpus 9-12 --base-port 23000 --dir d4 &
+$R --size day --mix recent --nodes 12 --rate 4000 --cpus 13-31 --base-port 22000 --dir d3
+```
+
+The virtual CPUs waited this long for real ones:
+
+| Run | 0.6.0: wait, s | Length, s | c71bd836: wait, s | Length, s |
+|---|---|---|---|---|
+| 1 | 8 | 291 | 19 | 291 |
+| 2 | 4 | 221 | 39 | 235 |
+| 3 | 51 | 235 | 11 | 228 |
+
+### `history` on one host's share
+
+| Calls/s | Run | Commit | On time | p50 ms | p99 ms | Host µs | Host MiB | Gateway µs |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 | 1 | 0.6.0 | 87.4% | 13.5 | 201 | 575 | 2,458 | 454 |
+| | 1 | c71bd836 | 100% | 2.5 | 9.7 | 220 | 1,712 | 389 |
+| | 2 | 0.6.0 | 91.8% | 8.7 | 180 | 546 | 2,526 | 452 |
+| | 2 | c71bd836 | 100% | 2.6 | 10.1 | 219 | 1,653 | 406 |
+| | 3 | 0.6.0 | 92.9% | 9.3 | 104 | 534 | 2,404 | 432 |
+| | 3 | c71bd836 | 100% | 2.3 | 7.8 | 207 | 1,427 | 420 |
+| 6,000 | 1 | 0.6.0 | 50.0% | 160 | 435 | 334 | 2,255 | 374 |
+| | 1 | c71bd836 | 100% | 6.0 | 25 | 115 | 1,577 | 184 |
+| | 2 | 0.6.0 | 36.7% | 163 | 508 | 454 | 2,328 | 415 |
+| | 2 | c71bd836 | 100% | 5.9 | 26 | 111 | 1,584 | 190 |
+| | 3 | 0.6.0 | 49.0% | 145 | 755 | 341 | 2,195 | 377 |
+| | 3 | c71bd836 | 100% | 6.5 | 60 | 117 | 1,637 | 192 |
+| 2,000 of `500-filters` | 1 | 0.6.0 | 51.0% | 197 | 769 | 976 | 1,942 | 526 |
+| | 1 | c71bd836 | **81.5%** | 30 | 711 | 606 | 1,547 | 279 |
+| | 2 | 0.6.0 | 42.7% | 141 | 709 | 1,172 | 1,949 | 571 |
+| | 2 | c71bd836 | **82.8%** | 85 | 734 | 603 | 1,574 | 267 |
+| | 3 | 0.6.0 | 46.0% | 172 | 695 | 1,088 | 1,944 | 542 |
+| | 3 | c71bd836 | **84.5%** | 25 | 721 | 586 | 1,427 | 286 |
+
+The host's core was full in every run that missed calls. c71bd836 used 0.41 to 0.44 of it at 2,000 calls/s, and 0.67 to 0.71 at 6,000. No goodput was searched for.
+A single earlier run at 2,000 calls/s, beside more benchmarks, had a p99 of 20.2 ms after its first minute.
+
+### `recent` on a day and 12 nodes, at 4,000 calls/s
+
+| Run | Commit | On time | p50 ms | p99 ms | p99.9 ms | µs a call | MiB |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.6.0 | lost | | | | | |
+| 1 | c71bd836 | lost | | | | | |
+| 2 | 0.6.0 | 100% | 40 | 69 | 83 | 3,607 | 13,674 |
+| 2 | c71bd836 | 100% | 91 | 282 | 354 | 3,716 | **25,654** |
+| 3 | 0.6.0 | 99.993% | 112 | 466 | 549 | 3,739 | 14,915 |
+| 3 | c71bd836 | 100% | 68 | 154 | 190 | 3,711 | **26,307** |
+
+Run 1 also had to load the day, and on both commits the limit of 290 s ended it before it printed figures. That leaves two pairs.
+Each commit had the lower latencies in one of them, and each time the loser was the run with the long wait. So these runs do not fix the size of the gap.
+The two quieter runs, 2 of 0.6.0 and 3 of c71bd836, point the same way as the earlier comparisons: `recent` answers later than on 0.6.0.
