@@ -65,7 +65,9 @@ void TotalsWatch::see(const Schema& schema, std::span<const Value> row, std::uin
     }
     keep(std::move(suspect));
   }
-  for (std::size_t at = 0; at < row.size(); ++at) sums_[at] += amount_of(schema.columns[at], row[at]);
+  for (std::size_t at = 0; at < row.size(); ++at) {
+    if (!std::holds_alternative<std::monostate>(row[at])) sums_[at] += amount_of(schema.columns[at], row[at]);
+  }
   ++rows_;
 }
 
