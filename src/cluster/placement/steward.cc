@@ -153,7 +153,7 @@ void Steward::follow_rebuild() {
     const auto votes = [&](const GroupStatus& status) { return contains(status.members.voters, self); };
     disk_ = all_placed_here(context_, votes) ? Disk::whole : Disk::rebuilding;
   }
-  if (disk_ == Disk::rebuilding && holds_its_groups()) disk_ = Disk::whole;
+  if (disk_ == Disk::rebuilding && holds_its_groups() && !cold_) disk_ = Disk::whole;
 }
 
 void Steward::tick() {
