@@ -68,6 +68,9 @@ includes. `-O1` under ASan saved 0 to 17% of the compile, and would check other 
   So `--nice` is for warming caches, more than for a verdict. In that run the tests of `quick` (966 system tests among them) took 340 s and
   1,116 s of CPU without their nodes', which would be 140 s of eight cores.
 
+A test of oversized wide rows timed out in two runs that had other work beside them. We first gave it cores of its own, which did not help. Its body needed most of a write's deadline, as the search for a line of totals
+added every null to a `long double`. Without that, the test takes 16 s where it took 28.
+
 ## Whole runs
 
 The first, with cold sanitizer builds and beside other work, had passed all but clang-tidy after 40 minutes. Its simulations under ASan took 24 of them: two tests each needed one core for 15 minutes in the idle class, and the

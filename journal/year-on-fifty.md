@@ -96,7 +96,7 @@ We guessed that rehearsals were the cost. Without them the cluster answered no m
 
 ### Faults at 500 calls/s
 
-In 150 s, 862 of 75,028 calls missed.
+In 150 s, 862 of 75,028 calls missed. No answer of the second run was checked: the oracle had not finished with this part's after 50 CPU-minutes.
 
 | Fault, on a usual host | Calls missed |
 |---|---|
