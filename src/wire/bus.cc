@@ -9,6 +9,15 @@ namespace th {
 
 Bus::Bus(Env& env) : env_(env), epochs_(env.loop), last_ticket_(env.loop.random() >> 1) { env.network.listen(*this); }
 
+// Callers see in which order a stopping node drops their requests, and a seed of the simulator must fix that order.
+Bus::~Bus() {
+  std::vector<Ticket> tickets;
+  tickets.reserve(waiting_.size());
+  for (const auto& [ticket, waiting] : waiting_) tickets.push_back(ticket);
+  std::ranges::sort(tickets);
+  for (const Ticket ticket : tickets) waiting_.erase(ticket);
+}
+
 void Bus::add_handler(MessageKind kind, Handler handler) {
   TH_CHECK(handlers_.emplace(kind.number, std::move(handler)).second);
 }

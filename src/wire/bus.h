@@ -37,6 +37,7 @@ template <class Message, std::uint16_t kNumber, class Reply>
 class Bus final : Network::Receiver {
  public:
   explicit Bus(Env& env);
+  ~Bus() override;
 
   EpochClock& epochs() { return epochs_; }
 

@@ -63,5 +63,17 @@ TEST_F(BusTest, AnswersOnceDespiteDuplicatesAndNeverAfterAbandon) {
   EXPECT_EQ(answers, 1);
 }
 
+// A dropped request may break a client's connection, so a seed of the simulator repeats only if their order does.
+TEST_F(BusTest, AStoppingNodeDropsItsRequestsInTheOrderOfTheirAsking) {
+  std::vector<int> dropped;
+  for (int number = 0; number < 100; ++number) {
+    std::shared_ptr<void> watch(nullptr, [&dropped, number](void*) { dropped.push_back(number); });
+    client_.ask(NodeId(2), Double{1}, 1s, [watch = std::move(watch)](const auto&) {});
+  }
+  world_.host(NodeId(1)).crash();
+  EXPECT_EQ(dropped.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(dropped));
+}
+
 }  // namespace
 }  // namespace th
