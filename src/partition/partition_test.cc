@@ -217,6 +217,23 @@ TEST_F(PartitionTest, TheCacheStaysWithinItsBound) {
   EXPECT_LE(cached_bytes, 64_KiB);
 }
 
+TEST_F(PartitionTest, AShortWindowOfALargeNewBlockCachesOnlyItsPages) {
+  world.limits().memory_table_rows = 100'000;
+  boot();
+  fill(0, 100'000);
+  ASSERT_TRUE(replica->checkpoint());
+  boot();
+  ASSERT_EQ(blocks(), 1);
+  const auto cached_bytes_after_reading = [&](std::int64_t from) {
+    all_columns.filters = {{kTime, abi::Compare::ge, std::vector{from}}};
+    EXPECT_EQ(read()->size(), 100'000 - from);
+    return env->metrics.gauge("row_cache_bytes", "").Value();
+  };
+  const double of_a_short_window = cached_bytes_after_reading(96'000);
+  EXPECT_GT(of_a_short_window, 0);
+  EXPECT_GT(cached_bytes_after_reading(10'000), 5 * of_a_short_window);
+}
+
 TEST_F(PartitionTest, WhatOnlyWritesLoadedSoonLeavesTheCache) {
   fill(0, 10'000);
   ASSERT_EQ(write({event(5, 5)})->duplicates, 1);

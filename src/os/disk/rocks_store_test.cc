@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "os/loop/test_support.h"
+#include "results/records.h"
 
 namespace th {
 namespace {
@@ -84,6 +85,30 @@ TEST_F(Rocks, WhatWasFlushedSurvivesAndRangesAreHalfOpen) {
   EXPECT_THAT(keys(), ElementsAre("b", "e"));
   EXPECT_EQ(store->get("b").value(), "");
   EXPECT_EQ(store->get("d").value(), std::nullopt);
+}
+
+// Such files sink through the levels without being written again.
+TEST_F(Rocks, ACompactionGivesTheResultsOfEachGroupFilesOfTheirOwn) {
+  constexpr std::uint64_t kFlushesToCompact = 8;
+  const std::array groups{results::Keys(GroupId(1)), results::Keys(GroupId(2))};
+  for (std::uint64_t serial = 1; serial <= kFlushesToCompact * 1000; ++serial) {
+    const Digest key = sha256(std::to_string(serial));
+    for (const results::Keys& group : groups)
+      ASSERT_TRUE(store->write({{group.key_record(key), to_hex(key)}, {group.result({Term(1), serial}), "answer"}}));
+    if (serial % 1000 == 0) ASSERT_TRUE(store->flush());
+  }
+  const auto files_if_compacted = [this] {
+    rocksdb::DB* opened = nullptr;
+    std::vector<rocksdb::LiveFileMetaData> files;
+    if (rocksdb::DB::OpenForReadOnly({}, folder / "results", &opened).ok())
+      std::unique_ptr<rocksdb::DB>(opened)->GetLiveFilesMetaData(&files);
+    if (std::ranges::any_of(files, [](const auto& file) { return file.level == 0; })) files.clear();
+    return files;
+  };
+  std::vector<rocksdb::LiveFileMetaData> files;
+  while ((files = files_if_compacted()).empty()) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(files.size(), 4);
+  for (const auto& file : files) EXPECT_EQ(file.smallestkey.substr(0, 2), file.largestkey.substr(0, 2));
 }
 
 TEST_F(Rocks, R4_AFlippedBitInATableSetsTheStoreAside) {
