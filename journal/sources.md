@@ -20,7 +20,19 @@ Now each source has a record that outlives its rows, and where a file could be t
 
 **The record alone is not enough.** It moves after the rows and lies in another partition. A loader that dies between the two leaves rows beyond the position, and a node can pause between reading the record and
 sending the shares. In both cases a row that is erased meanwhile would return. Ids for pieces do not help, as a grown file is cut at other places. So each partition notes the ranges of a source that it has taken, and the generation.
-The note lies among the keyed writes and ends with them, after a day. A permanent one would cost a row for each source in each partition, and a broadcast to forget it.
+The note lies among the keyed writes.
+
+**When may a note go?** At first it ended with those writes, after a day. So a load that was cut on Friday and finished on Monday brought back the rows that had been erased in between, and so did a follower's last batch. We listed that among the cases that cannot be decided, which was wrong.
+
+| Way | Cost |
+|---|---|
+| Keep every note | 50 bytes for each file in each partition. A file a minute into 1,200 partitions makes 31 GB a year, also in a table that keeps a week |
+| Refuse a late load | It needs a wall clock, and leaves the user no way to finish |
+| The keeper of the records renews the notes of unfinished loads | It fails unsafely: they end while the keeper has no majority |
+| The loader ends its notes | 1,200 more entries for each small file, and an error if a partition that it never needed is down |
+| **Chosen:** notes stay until a node says that the record has reached them. It gathers 20 s of finished loads, and waits for nobody | One more entry for each partition in such 20 s. It fails safely: a lost entry leaves notes behind |
+
+A follower's notes stay for ever, as a table has at most 256 followers. Each entry says itself whether its note lasts, so replicas that replay older entries agree with those that had applied them.
 
 **The record is read before the file is opened.** Otherwise a slow load of a growing file can meet the record of a later load, find its own file shorter, and take it for rotated.
 
@@ -76,7 +88,6 @@ So the half is stored, and what can be decided is decided later. When the line i
 | Case | Why |
 |---|---|
 | A file with a new name and a new first row is new, even if it repeats stored rows or is a copy that is read under other options | Another till's export can have the same bytes |
-| A load that was cut short and is finished over a day later stores again those rows beyond its position that were erased meanwhile | The partitions' notes have ended |
 | A body without a key that a release before 0.4.0 stored, or whose first row has gone, is stored again if it is sent after the upgrade | It has no claim |
 | If the partition with the records goes on from an older disk, the files that it forgot are new | Their records were acknowledged writes, and went with the others |
 | A CSV file whose writer has closed it in the middle of its last value is taken whole in a table with a key, and in any table after ten minutes | A finished file has the same bytes, and waiting does not tell them apart. See [below](#half-a-last-line) |

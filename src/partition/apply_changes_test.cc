@@ -60,6 +60,12 @@ class Followed {
     return decode<Result<ChangesOutcome>>(replica_.partition().apply({&entry, 1}).value().at(0)).value();
   }
 
+  void pass_retention() {
+    for (int minute = 0; minute < 10; ++minute) ASSERT_TRUE(replica_.apply(AgeWrites{60'000'000, 1, 1}));
+  }
+  void erase_key(std::int64_t key) {
+    ASSERT_TRUE(replica_.apply(DeleteRows{.table = kTable, .partition_keys = std::vector{key}}));
+  }
   void restart() { ASSERT_TRUE(replica_.checkpoint() && replica_.restore(replica_.stored())); }
 
   Model rows() {
@@ -108,6 +114,16 @@ TEST(ApplyChanges, FencesEarlierGenerationsAndEras) {
   ASSERT_TRUE(table.send(put_at(1, 12), 2, /*era=*/2));
   EXPECT_EQ(table.send(put_at(7, 13), 2).error().reason, kSourceFenced);
   EXPECT_EQ(table.rows(), (Model{{1, {1, 12, 0}}}));
+}
+
+TEST(ApplyChanges, ABatchThatIsSentAgainAfterAnyTimeBringsNoErasedRowBack) {
+  Followed table(/*has_versions=*/false);
+  const std::array batch{Logged{{put, 0, {1, 1}}, {4, 0, 0}}};
+  ASSERT_TRUE(table.send(batch, 1));
+  table.erase_key(4);
+  table.pass_retention();
+  ASSERT_TRUE(table.send(batch, 2));
+  EXPECT_TRUE(table.rows().empty());
 }
 
 }  // namespace

@@ -14,6 +14,8 @@
 
 namespace th {
 
+inline constexpr std::int64_t kForEver = std::int64_t{1} << 58;  // In microseconds, 9,000 years.
+
 // Makes a write apply once: a repeat gets the first outcome. An id of all zeros is not remembered.
 struct WriteId {
   std::array<std::uint8_t, 16> id{};
@@ -77,7 +79,7 @@ struct ApplyChanges {
   bool leaves_only = false;
   std::uint64_t catalog_version = 0;  // As in WriteRows.
   std::int64_t keep_us = 0;           // As in DeleteRows.
-  std::int64_t resend_us = 0;         // As in WriteId.
+  std::int64_t resend_us = kForEver;  // As in WriteId. The next follower sends it again, however late that starts.
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:
@@ -107,6 +109,18 @@ struct UseSources {
   TableId table;
   SourceRequest request;
   WriteId write;  // Only for ChangeSources and TakeFeed, whose late copy could make a forgotten record again.
+};
+
+// Says how far the records of some sources have come. See TakenRows.
+struct SettleSources {
+  struct Source {
+    TableId table;
+    SourceTicket ticket;
+    std::uint64_t position = 0;
+  };
+
+  std::vector<Source> sources;
+  std::int64_t resend_us = 0;  // As in WriteId.
 };
 
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
@@ -160,6 +174,6 @@ struct HoldState {
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand =
     std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey,
-                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition, ApplyChanges>;
+                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition, ApplyChanges, SettleSources>;
 
 }  // namespace th

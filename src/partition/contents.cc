@@ -221,6 +221,11 @@ Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex in
   return encoded;
 }
 
+Result<Bytes> settle_sources(Contents& contents, const SettleSources& settled, LogIndex index) {
+  TH_TRY(TakenRows::settle(contents.writes, settled, contents.restored.place_of(index)));
+  return encode(Outcome());
+}
+
 Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
   const auto table = contents.tables.find(changes.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
@@ -309,6 +314,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
                         [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
                         [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
+                        [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },

@@ -165,6 +165,7 @@ struct SourceSpan {
   std::uint64_t after = 0;
   std::uint64_t through = 0;
   std::vector<std::uint32_t> steps;  // To each row's position, from that of the row before it or from `after`.
+  bool lasts = false;                // Whether the partition remembers it until it hears of a position beyond it.
 };
 
 }  // namespace th

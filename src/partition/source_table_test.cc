@@ -29,12 +29,20 @@ class Sources : public testing::Test {
                             std::uint64_t position = 0) {
     Rows rows;
     for (std::uint64_t row = after + 1; row <= through; ++row) rows.push_back({static_cast<std::int64_t>(row), 0L});
-    const SourceSpan span{{7, generation}, position, after, through, std::vector<std::uint32_t>(rows.size(), 1)};
+    const SourceSpan span{{7, generation}, position, after, through, std::vector<std::uint32_t>(rows.size(), 1), true};
     return replica_.apply(WriteRows{.table = kTable, .rows = batch_of(schema_, rows), .span = span});
   }
   void erase(std::int64_t key, std::optional<SourceSpan> span = {}) {
     ASSERT_TRUE(
         replica_.apply(DeleteRows{.table = kTable, .partition_keys = std::vector{key}, .span = std::move(span)}));
+  }
+  void settle(std::uint64_t position, std::uint64_t generation = 1) {
+    ASSERT_TRUE(replica_.apply(SettleSources{{{kTable, {7, generation}, position}, {kTable, {8, 1}, 1}}}));
+  }
+  // Whether the partition remembers any write once its retention has passed.
+  bool outlasts_retention() {
+    for (int minute = 0; minute < 10; ++minute) EXPECT_TRUE(replica_.apply(AgeWrites{60'000'000, 1, 1}));
+    return replica_.partition().version()->remembers_writes();
   }
   void restart() { ASSERT_TRUE(replica_.checkpoint() && replica_.restore(replica_.stored())); }
 
@@ -94,6 +102,19 @@ TEST_F(Sources, APartitionTakesEachPositionOnceHoweverThePiecesAreCut) {
   EXPECT_EQ(send(5, 35).value(), (WriteOutcome{.inserted = 15, .duplicates = 15}));
   EXPECT_EQ(send(30, 60, 1, /*position=*/50).value(), (WriteOutcome{.inserted = 10, .duplicates = 20}));
   EXPECT_EQ(send(0, 35, /*generation=*/2).value(), (WriteOutcome{.inserted = 2, .duplicates = 33}));
+}
+
+TEST_F(Sources, TakenRowsAreRememberedUntilTheRecordHasReachedThem) {
+  ASSERT_TRUE(send(0, 10, /*generation=*/2));
+  erase(7);
+  settle(5, /*generation=*/2);
+  settle(10, /*generation=*/1);
+  ASSERT_TRUE(send(0, 3, /*generation=*/2, /*position=*/5));
+  EXPECT_TRUE(outlasts_retention());
+  restart();
+  EXPECT_EQ(send(0, 12, /*generation=*/2).value(), (WriteOutcome{.inserted = 2, .duplicates = 10}));
+  settle(12, /*generation=*/2);
+  EXPECT_FALSE(outlasts_retention());
 }
 
 TEST_F(Sources, ADeletionFencesTheLoadsBeforeIt) {

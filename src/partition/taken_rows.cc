@@ -42,10 +42,19 @@ Result<TakenRows> TakenRows::recall(WriteMemory& writes, TableId table, const So
   return taken;
 }
 
+Result<> TakenRows::settle(WriteMemory& writes, const SettleSources& settled, std::int64_t place) {
+  for (const auto& [table, ticket, position] : settled.sources) {
+    if (!TH_TRY(writes.recall(id_of(table, ticket.id)))) continue;
+    const SourceSpan span{.ticket = ticket, .position = position, .lasts = true};
+    const TakenRows taken = TH_TRY(recall(writes, table, span));
+    if (taken.admit()) TH_TRY(taken.remember(writes, settled.resend_us, place));
+  }
+  return {};
+}
+
 Result<bool> TakenRows::is_ahead_of(WriteMemory& writes, TableId table, const SourceRecord& record) {
   const SourceSpan span{record.ticket.in_partitions(), record.position};
-  const std::vector<Stretch> taken = TH_TRY(recall(writes, table, span)).before_.stretches;
-  return !taken.empty() && taken.back().through > record.position;
+  return TH_TRY(recall(writes, table, span)).is_ahead();
 }
 
 Result<> TakenRows::admit() const {
@@ -68,7 +77,8 @@ std::optional<std::vector<std::uint32_t>> TakenRows::new_rows() const {
 }
 
 Result<> TakenRows::remember(WriteMemory& writes, std::int64_t resend_us, std::int64_t place) const {
-  return writes.put(id_, encode(after_), writes.end_of_resends({.resend_us = resend_us}), place);
+  const WriteId resent{.resend_us = span_->lasts && is_ahead() ? kForEver : resend_us};
+  return writes.put(id_, encode(after_), writes.end_of_resends(resent), place);
 }
 
 }  // namespace th

@@ -10,10 +10,14 @@ namespace th {
 // a loader dies when rows 1 to 900 are stored and the position is 0, and that row 7 is then deleted. The next load
 // sends rows 1 to 950, of which the partitions take 901 to 950. A copy that lay on a paused node fares the same.
 //
-// They are kept like the outcome of a keyed write, and so end by themselves. Errors are local faults.
+// They stay until the partition hears that the record's position has reached them, however long that takes. From then
+// on they age like the outcome of a keyed write. Errors are local faults.
 class TakenRows {
  public:
   static Result<TakenRows> recall(WriteMemory& writes, TableId table, const SourceSpan& span);
+
+  // Lets those age that no longer reach beyond their record's position.
+  static Result<> settle(WriteMemory& writes, const SettleSources& settled, std::int64_t place);
 
   // Whether the partition has taken rows beyond the record's position.
   static Result<bool> is_ahead_of(WriteMemory& writes, TableId table, const SourceRecord& record);
@@ -38,6 +42,7 @@ class TakenRows {
   };
 
   TakenRows(const SourceSpan& span, WriteId id) : span_(&span), id_(id) {}
+  bool is_ahead() const { return !after_.stretches.empty() && after_.stretches.back().through > span_->position; }
 
   const SourceSpan* span_;
   WriteId id_;

@@ -17,7 +17,7 @@ std::array<Value, kPositions> row_of(const WriteId& write, std::int64_t clock_us
 
 bool is_blank(const WriteId& write) { return write.id == WriteId().id; }
 
-std::int64_t resend_us(const WriteId& write) { return std::clamp<std::int64_t>(write.resend_us, 0, 1LL << 58); }
+std::int64_t resend_us(const WriteId& write) { return std::clamp<std::int64_t>(write.resend_us, 0, kForEver); }
 
 // Twice the time, since the sender's clock may be slower than the leader's.
 std::int64_t date_of(const WriteId& write, std::int64_t clock_us) { return clock_us + 2 * resend_us(write); }
@@ -112,7 +112,7 @@ std::int64_t WriteMemory::end_of_resends(const WriteId& write) const {
 }
 
 std::int64_t WriteMemory::surely_after(std::int64_t span_us) const {
-  return clock_us_ + kLongestStep.count() + std::clamp<std::int64_t>(span_us, 0, 1LL << 58);
+  return clock_us_ + kLongestStep.count() + std::clamp<std::int64_t>(span_us, 0, kForEver);
 }
 
 Result<> WriteMemory::age(const AgeWrites& step) {

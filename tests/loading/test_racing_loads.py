@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Response, tallyhost
+from conftest import StartCluster
+from harness import Cluster, Response, eventually, tallyhost
 from relay import relay
 from small_tables import create, refusal, stored
 from tills import (
@@ -212,3 +213,24 @@ def test_a_file_grows_beside_other_writes(cluster: Cluster, tmp_path: Path) -> N
             done.set()
         for seller in sellers:
             seller.result()
+
+
+def test_a_load_that_is_finished_after_any_time_brings_no_erased_row_back(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    def until_the_rows(path: str) -> bool:
+        paths.append(path)
+        return not any("/rows" in earlier for earlier in paths[:-1])
+
+    limits = {"result_retention": "1s", "write_deadline": "5s", "write_id_tick": "200ms"}
+    cluster = start_cluster(nodes=1, partitions=1, limits=limits)
+    table, clock, file = create(cluster, schema()), create(cluster, schema()), write(tmp_path / "a", TILL_A)
+    paths: list[str] = []
+    assert "cut short" in load_through(cluster, until_the_rows, table, file)
+    assert len(items(cluster, table)) == 3 and sources(cluster, table) == {"a": (0, 3)}
+    erase(cluster, table, 1)
+    post(cluster, clock, TILL_A, key="later").ok()
+    time.sleep(60)  # A key is kept for a minute longer than `result_retention`.
+    eventually(lambda: post(cluster, clock, TILL_B, key="later").status == 200, "the later key to expire")
+    assert load(cluster, table, file) == (0, 3)
+    assert items(cluster, table) == []

@@ -119,10 +119,8 @@ void Feeds::apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutco
     done(std::move(outcome));
   };
 
-  const ApplyChanges command{.table = table,
-                             .catalog_version = catalog->version,
-                             .keep_us = env_.limits.deleted_version_retention.count(),
-                             .resend_us = env_.limits.write_deadline.count()};
+  const ApplyChanges command{
+      .table = table, .catalog_version = catalog->version, .keep_us = env_.limits.deleted_version_retention.count()};
   const Pool pool = body.size() > kSmallBodyBytes ? Pool::storage : Pool::request;
   offload(
       env_, pool,

@@ -52,13 +52,17 @@ Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
 }
 
 Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
-    : cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan) {}
+    : cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan), settler_(env, cluster) {}
 
 void Sources::use(TableId table, SourceRequest request, const WriteId& write, Instant deadline,
                   Done<SourceRecords> done) {
-  cluster_.proposer().submit(
-      {use_sources(table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
-      [done = std::move(done)](const auto& outcomes) mutable { done(decode_sources(outcomes.front())); });
+  const bool advances = std::holds_alternative<AdvanceSource>(request);
+  cluster_.proposer().submit({use_sources(table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
+                             [=, this, done = std::move(done)](const auto& outcomes) mutable {
+                               Result<SourceRecords> records = decode_sources(outcomes.front());
+                               if (advances && records) settler_.note(table, records->at(0));
+                               done(std::move(records));
+                             });
 }
 
 // A deletion fences the source's loads in the partition first, or a late piece could follow the scan.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingest/read/leader_reads.h"
+#include "ingest/sources/settler.h"
 #include "partition/commands.h"
 
 namespace th {
@@ -59,6 +60,7 @@ class Sources {
 
   Cluster& cluster_;
   LeaderReads<FindSourceRows> reads_;
+  Settler settler_;
 };
 
 }  // namespace th

@@ -42,7 +42,7 @@ ReadRow key_of(const Schema& schema, ReadRow row, std::vector<Value>& values) {
 class Spans {
  public:
   Spans(const std::optional<SourcePlace>& place, std::uint64_t position) {
-    if (place) whole_ = {place->ticket.in_partitions(), position, place->after, place->after};
+    if (place) whole_ = {place->ticket.in_partitions(), position, place->after, place->after, {}, /*lasts=*/true};
   }
 
   // Shares are numbered in the order of their first rows.
