@@ -149,7 +149,8 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
   serve_backups(parts_->shared);
   serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
-    done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows()});
+    const double cold = parts.env.metrics.gauge("slice_cold_replicas", "Replicas that lack slices").Value();
+    done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows(), static_cast<std::uint32_t>(cold)});
   });
 }
 

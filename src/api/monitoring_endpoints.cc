@@ -71,6 +71,7 @@ HttpResponse render_activity(const cluster::Replies<AskActivity>& replies, bool 
     }
     nodes.push_back({{"id", node.value},
                      {"written_rows", may_count ? Json(activity->written_rows) : Json()},
+                     {"cold_replicas", activity->cold_replicas},
                      {"routes", std::move(routes)}});
   }
   return json_response({{"bounds_s", Metrics::latency_bounds_s()}, {"nodes", std::move(nodes)}});

@@ -102,3 +102,21 @@ def test_counts_that_a_token_may_not_see_are_not_shown_as_zero(cluster: Cluster,
     assert "rows" not in page.text("#summary")
     assert "needs the right to read" in page.text("#largest-nodes")
     assert eventually(lambda: page.text("#writes b")) == "–"  # noqa: RUF001
+
+
+def test_nodes_that_lack_slices_are_listed(cluster: Cluster, page: Browser) -> None:
+    def cold_replicas() -> list[int]:
+        return [node["cold_replicas"] for node in cluster.retrying("GET", "/v1/activity").ok()["nodes"]]
+
+    eventually(lambda: cold_replicas() == [0, 0, 0], "three warm nodes")
+    sign_in(page, cluster.url(1), cluster.token)
+    eventually(lambda: "has the slices" in page.text("#warmth"), "the note")
+    page.evaluate("""{
+      const real = window.fetch;
+      window.fetch = async (path, options) => {
+        const body = await (await real(path, options)).json();
+        if (path === "/v1/activity") for (const node of body.nodes) node.cold_replicas = [0, 5, 0, 7][node.id];
+        return Response.json(body);
+      };
+    }""")
+    eventually(lambda: cells(page, "#warmth") == [["3", "7"], ["1", "5"]], "the cold nodes, the coldest first")

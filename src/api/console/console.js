@@ -295,8 +295,15 @@ function showRoutes({ services }, called, bounds) {
   find("#routes").replaceChildren(table(headings, rows));
 }
 
+function showWarmth({ nodes }) {
+  const rows = highest(nodes, (node) => node.cold_replicas).map((node) => [node.id, number(node.cold_replicas)]);
+  const warm = "Every node that answers has the slices of the calls that repeat.";
+  find("#warmth").replaceChildren(table(["Node", "Replicas that lack slices"], rows, warm));
+}
+
 function showActivity(activity, services, cluster) {
   showErrors(activity);
+  showWarmth(activity);
   // A counter that new rights uncover has not grown from zero, so the rates start again.
   const view = JSON.stringify([services.services.map(({ name }) => name), isCounted(cluster.partitions)]);
   if (samples.some((sample) => sample.view !== view)) samples.length = 0;
