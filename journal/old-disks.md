@@ -67,7 +67,7 @@ so it was asked, and its entry became the floor. No voter reached the floor, the
 | **A review ignores learners, and a promotion needs a majority of the earlier voters too** | Chosen |
 | Doubt also awaits the learners | A learner may have no replica that could answer. Not built |
 
-We took the exception for a harmless corner. Its reviewer saw that it was a hole in P1, and showed it on the Raft core: A and B vote, as after every empty disk. B is cut off, and A promotes D and commits a write with it.
+We took the exception for a harmless corner. A second model saw that it was a hole in P1, and showed it on the Raft core: A and B vote, as after every empty disk. B is cut off, and A promotes D and commits a write with it.
 A returns on a copy from before the promotion and asks only B, who knows of no voter D. They elect a leader without the write. No simulator seed or fault run had met this.
 `AnOldDiskFromBeforeAPromotionBesideTwoVotersLosesNothing` fails without the rule.
 

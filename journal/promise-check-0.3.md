@@ -1,6 +1,6 @@
 # The promises, before and after the fixes of 0.3.0
 
-A tester listed 77 promises from the brief and the documents. Its checker shares no code with the product or with `tools/faultrun`. It runs each node as a process,
+A tester listed 77 promises from the requirements and the documents. Its checker shares no code with the product or with `tools/faultrun`. It runs each node as a process,
 records what clients send and get under faults, and judges that record. Directed checks decide what a random record cannot. The ids are that list's own.
 
 | | At b4b186c, by the core tester | At 059429b, by the promise tester |

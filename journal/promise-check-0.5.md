@@ -2,14 +2,14 @@
 
 The ids, and the checker, are those of [the check of 0.3.0](promise-check-0.3.md). "Held" means only that these checks saw no violation.
 
-| | At d7bdfce, by the record tester | At 077c1dc, by the lead |
+| | At d7bdfce, by the record tester | At 077c1dc, by an author |
 |---|---|---|
 | Random records | 21, with 4.9 M checks and 1 to 7 replicas. One had 50 nodes and 1,200 partitions | 8, of 120 to 180 s of faults each, with 2, 3 and 5 replicas and up to 10 nodes |
 | Also | two sets of directed checks, and 9,102 tops under faults | the same two sets |
 | Counted as broken | what its seven finds break | what a known issue of the README breaks, though no record showed it |
 | Held, broken, not checked | 68, 5, 4 | 52, 21, 4 |
 
-No record lost a confirmed row or had a wrong answer, and those at 077c1dc had no violation in 1.8 M checks. They ran the record tester's checker unchanged, on new seeds. The lead, who wrote some of the fixes, chose the runs and matched the known issues to ids.
+No record lost a confirmed row or had a wrong answer, and those at 077c1dc had no violation in 1.8 M checks. They ran the record tester's checker unchanged, on new seeds. An author, who wrote some of the fixes, chose the runs and matched the known issues to ids.
 Their faults included 186 one-way cuts, delays and steps of clocks, 33 losses of unsynced bytes, 18 reboots, 15 kills, 14 isolations, 9 pauses, 7 old and 5 empty disks, and 8 moves beside cut links.
 
 At d7bdfce the checker also flagged eight late answers (E2). Five came from its own shim, two fell in a stall of the whole rig, and the cause of one, at a load above 100, was not shown.
@@ -99,7 +99,7 @@ The checks of D2 to D5 and M2 are those of D1, and the checks of S1 those of K1,
 
 At d0bcc98 a second record tester made 16 records, with 107,501 answers and 3.0 M checks. None lost a row or had a wrong answer. By its own checks 72 promises held, its three finds broke V1, V6 and M1, X6 was checked in part, and S5 not at all.
 
-The lead ran that tester's checker again, on new seeds, after the fixes of those finds:
+An author ran that tester's checker again, on new seeds, after the fixes of those finds:
 
 | Commit | Runs | Flags |
 |---|---|---|

@@ -4,17 +4,17 @@ The ids are those of [the check of 0.3.0](promise-check-0.3.md). "Held" means on
 
 | Commit | By | Records | Flags |
 |---|---|---|---|
-| e905b70 | the lead | 11, with 120,661 answers and 2.5 M checks | 44 for B2 and 2 for E2 in one; 2 for V1 in another |
+| e905b70 | an author | 11, with 120,661 answers and 2.5 M checks | 44 for B2 and 2 for E2 in one; 2 for V1 in another |
 | 96f660c | the record tester | 12, with about 79,700 answers. One had 50 nodes and 1,200 partitions, and no faults of links | Its two finds. It took three more for its checker's mistakes, and did not confirm the cause of two |
-| 1b237c3, the last product code | the lead, with the tester's checkers on new seeds | 7, with 53,968 answers, and the directed checks | 7 for B2 in one |
+| 1b237c3, the last product code | an author, with the tester's checkers on new seeds | 7, with 53,968 answers, and the directed checks | 7 for B2 in one |
 
 - The flags for B2 are keyed writes that ran again on a restored cluster. It had by then run for over 120 s with a `result_retention` of 60 s, so their keys had probably expired. That was read from the records, and not tested.
 - Those for E2 are two `504`s that came 1.1 and 1.2 s late, at a load of about 70 on 32 cores. Their cause was not shown.
 - Those for V1 are the warning of `status` after all clocks had been set back.
-- The tester found that the checker's trap for a change of members no longer sprang, and mended it. Of the lead's runs only the last has that mend, with 10 traps. Checks of earlier releases may have had the same gap.
+- The tester found that the checker's trap for a change of members no longer sprang, and mended it. Of an author's runs only the last has that mend, with 10 traps. Checks of earlier releases may have had the same gap.
 
-The tester's faults included 28 rescues, 23 swaps of addresses, 10 restores, 22 traps, 45 kills, 24 isolations, 18 reboots, 17 pauses and 32 losses of unsynced bytes. The lead's at e905b70 also had full disks, damaged files and TLS.
-The last column names a known issue that breaks the promise, whether or not a record showed it. The lead matched those to the ids.
+The tester's faults included 28 rescues, 23 swaps of addresses, 10 restores, 22 traps, 45 kills, 24 isolations, 18 reboots, 17 pauses and 32 losses of unsynced bytes. An author's at e905b70 also had full disks, damaged files and TLS.
+The last column names a known issue that breaks the promise, whether or not a record showed it. An author matched those to the ids.
 
 | Id | The tester's verdict | Checks in its records | Directed | Broken by |
 |---|---|---|---|---|

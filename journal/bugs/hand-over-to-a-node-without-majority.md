@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** the lead, with a new test of [moves beside a cut link](cut-link-stops-repairs-and-drains.md). It showed on simulated nodes, and was not tried on real ones.
+**Found by:** an author, with a new test of [moves beside a cut link](cut-link-stops-repairs-and-drains.md). It showed on simulated nodes, and was not tried on real ones.
 
 **How it showed:** A group had four voters in the middle of a move. One was dead, and the link between two others was cut. Only the fourth could win an election, and the group went through 359 terms in two minutes.
 Five replicas, of which two are dead, get there without a move.

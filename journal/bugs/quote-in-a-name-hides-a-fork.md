@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** the connectors tester, by reading, at eff5589. The lead reproduced it.
+**Found by:** the connectors tester, by reading, at eff5589. An author reproduced it.
 
 **How it showed:** With a column named `size (")`, a file that started like a stored one was not refused once that one's first piece had gone.
 
