@@ -110,6 +110,18 @@ A tester, a model that wrote none of this code, read the barrier and then tried 
 Thirteen NaN expressions that were chosen by thought had shown nothing. It took random ones, and a row that falls out of step.
 Since 740743ce [every NaN of a turn has the same bits](row-digest.md), and all these attempts held at 0d09ed7f.
 
+### Keys of two parts
+
+`entry_pair` came later, and the tester tried it at 87a2ec45. It leaves a string as its code in the chunk, and keeps the parts in columns that earlier turns have filled, so either could have shown another row. Neither did.
+
+| Attempt | Through | Outcome |
+|---|---|---|
+| 32 random functions that mix the four forms of a pair with other keys, choose the form by a cell, call indirectly, leave lockstep, fill the columns, and add to a pair after its chunk has gone | Hand-made modules, in `turns_test.cc` | Keys and slots equal those of each turn run alone, in chunks of four sizes |
+| A cell of another input or column, or one before a key's first row or after its last | the same | Refused |
+| The address of an entry; strings with zeros that would run together; more entries than slots; 10 to 3,000 values a side | C++ on a node, in `tests/sdk/test_pairs.py` | One address, and sums equal to a model |
+
+Two planted faults showed that the random functions can fail: a part that was left from an earlier turn, and a column that was taken for one form by its two ends. The earlier tests of pairs passed with both.
+
 ## Deleted
 
 The literals and compared numbers that fed the trial of joins, the depths of `next_partition`, `offer_rows`, and the extremes that came with a chunk. Commit 6213fea1 was the last of this work to have them.

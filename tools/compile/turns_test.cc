@@ -19,16 +19,16 @@ using Sums = std::map<std::string, std::int64_t>;
 
 class Adder : public EmitSink {
  public:
-  explicit Adder(const abi::Stage& stage) : stage_(stage) {}
+  explicit Adder(const abi::Stage& stage, bool takes_pairs = false) : stage_(stage), takes_pairs_(takes_pairs) {}
+
+  bool takes_pairs() const override { return takes_pairs_; }
 
   Result<> add(const Emitted& emitted) override {
     std::size_t measure = 0;
     for (std::size_t tally = 0; tally < stage_.tallies.size(); ++tally) {
       std::vector<std::string> keys;
-      for (const std::int64_t key : emitted.keys[tally]) {
-        const bool bytes = stage_.tallies[tally].key_kind == abi::KeyKind::bytes;
-        TH_CHECK(!bytes || key < emitted.texts.size());
-        keys.push_back(bytes ? std::string(emitted.texts[key]) : std::to_string(key));
+      while (keys.size() < emitted.keys[tally].size()) {
+        keys.push_back(spell(emitted, tally, keys.size()));
         sums[fmt::format("{}:{}", tally, keys.back())] = 0;
       }
       for (const std::size_t end = measure + stage_.tallies[tally].columns.size(); measure < end; ++measure) {
@@ -45,7 +45,21 @@ class Adder : public EmitSink {
   Sums sums;
 
  private:
+  std::string spell(const Emitted& emitted, std::size_t tally, std::size_t entry) const {
+    const auto text_of = [&](std::int64_t code) {
+      TH_CHECK(code >= 0 && code < emitted.texts.size());
+      return emitted.texts[code];
+    };
+    const std::int64_t key = emitted.keys[tally][entry];
+    if (stage_.tallies[tally].key_kind != abi::KeyKind::bytes) return std::to_string(key);
+    if (emitted.pairs.empty() || emitted.pairs[tally].size() == 0) return std::string(text_of(key));
+    std::string pair;
+    append_key(pair, emitted.pairs[tally], entry, text_of);
+    return pair;
+  }
+
   const abi::Stage& stage_;
+  bool takes_pairs_;
 };
 
 abi::Input input_of(std::initializer_list<abi::ColumnType> types) {
@@ -412,6 +426,95 @@ TEST_P(EitherShape, PairsAreSpelledAloneAndAmongOtherKeys) {
   others.insert(alone.begin(), alone.end());
   EXPECT_EQ(run(*program, 0, {rows}).value(), alone);
   EXPECT_EQ(run(*program, 1, {rows}).value(), others);
+}
+
+// Makes a few entries for the current row, mostly pairs. Each adds its slot, so that a slot from another turn shows.
+std::string random_pairs(std::mt19937& random) {
+  const auto pick = [&](const std::vector<std::string>& choices) { return choices[random() % choices.size()]; };
+  const std::string size = "(call $text_size (i32.const 0) (i32.const 1))";
+  std::string body;
+  for (auto left = 1 + random() % 2 * (random() % 4); left > 0; --left) {
+    const auto cells = random() % 4 | random() % 2 << 31;
+    const auto part = [&](unsigned bit) {
+      return (cells & bit) != 0 ? "(i64.const 1)"
+                                : pick({"(call $cell_i64 (i32.const 0) (i32.const 0))", "(i64.const -1)",
+                                        "(i64.const 1)", "(i64.extend_i32_u (local.get $i))"});
+    };
+    const std::string pair = fmt::format("(i32.const 2) (i32.const {}) {} ", cells, part(1)).append(part(2));
+    const std::string entry = pick({"(call $entry_pair " + pair + ")", "(call $entry_pair " + pair + ")",
+                                    "(call_indirect (param i32 i32 i64 i64) (result i32) " + pair + " (i32.const 0))",
+                                    "(call $entry_pair (i32.const 2) " + size + " (i64.const 1) (i64.const 1))",
+                                    "(call $entry_cell (i32.const 2) (i32.const 0) (i32.const 1))"});
+    const std::string emit = "(call $add_slot " + entry + ")";
+    body += pick({emit, emit, fmt::format("(if (i32.eq {} (i32.const 3)) (then {}))", size, emit),
+                  fmt::format("(if (i32.eq {} (i32.const 9)) (then (local.set $i (i32.const 2300)) (loop {} "
+                              "(br_if 0 (local.tee $i (i32.sub (local.get $i) (i32.const 1)))))))",
+                              size, emit)});
+  }
+  return body;
+}
+
+TEST_P(EitherShape, PairsAreThoseOfEachTurnAlone) {
+  std::mt19937 random(1);
+  std::vector<std::string> bodies(16);
+  for (std::string& body : bodies) {
+    body = random_pairs(random);
+    if (GetParam() == abi::Shape::row) continue;
+    // The first pair gets its value once the chunk with its text is gone.
+    body = fmt::format(R"({} (drop (call $entry_pair (i32.const 2) (i32.const 2) (i64.const 0) (i64.const 1)))
+        (loop {} (br_if 0 (call $next_row (i32.const 0)))) (call $add_slot (i32.const 0)))",
+                       first_row(), body);
+  }
+  const auto program = load_bodies(GetParam(), bodies, R"(
+      (func $pair (param i32 i32 i64 i64) (result i32)
+        (call $entry_pair (local.get 0) (local.get 1) (local.get 2) (local.get 3)))
+      (func $add_slot (param i32)
+        (call $add (i32.const 3) (local.get 0) (i64.extend_i32_u (i32.add (local.get 0) (i32.const 1))))))",
+                                   "$pair");
+  const std::vector<Cell> texts{{}, "", "a", "bb", "ccc", std::string("a\0\0", 3), std::string(1, '\0')};
+  Rows rows;
+  for (std::int64_t key = 0; rows.size() < 150; key += random() % 4 == 0 ? 1 : 0)
+    rows.push_back({key, rows.size() == 100 ? "nine long" : texts[random() % texts.size()]});
+  const auto in_one_turn = [](const Row& a, const Row& b) { return GetParam() == abi::Shape::key && a[0] == b[0]; };
+
+  for (std::uint32_t i = 0; i < bodies.size(); ++i) {
+    const abi::Stage& stage = program->manifest().stages[i];
+    Adder alone(stage);
+    for (auto first = rows.begin(); first != rows.end();) {
+      const auto last = std::find_if_not(first + 1, rows.end(), std::bind_front(in_one_turn, *first));
+      Source source(stage, {Rows(std::exchange(first, last), last)});
+      ASSERT_TRUE(program->run_shaped(i, "", source, alone, kAllowance)) << bodies[i];
+    }
+    ASSERT_FALSE(alone.sums.empty());
+    for (const std::size_t chunk_rows : {1, 2, 67, 150}) {
+      for (const bool takes_pairs : {false, true}) {
+        Source source(stage, {rows}, chunk_rows);
+        Adder together(stage, takes_pairs);
+        ASSERT_TRUE(program->run_shaped(i, "", source, together, kAllowance)) << bodies[i];
+        EXPECT_TRUE(together.sums == alone.sums) << chunk_rows << " rows a chunk: " << bodies[i];
+      }
+    }
+  }
+}
+
+TEST_P(EitherShape, APairReachesNoCellButThoseOfItsTurn) {
+  const auto of_cell = [](std::int64_t input, std::int64_t column) {
+    return fmt::format("(drop (call $entry_pair (i32.const 2) (i32.const 1) (i64.const {}) (i64.const 0)))",
+                       input << 32 | column);
+  };
+  std::vector<std::string> bodies{first_row() + of_cell(1, 1), first_row() + of_cell(-1, 1),
+                                  first_row() + of_cell(0, 2), first_row() + of_cell(0, UINT32_MAX)};
+  if (GetParam() == abi::Shape::key) {  // Before its first row, and after its last.
+    bodies.insert(bodies.end(), {of_cell(0, 1), "(loop (br_if 0 (call $next_row (i32.const 0))))" + of_cell(0, 1)});
+  }
+  // Only the second turn tries, so that there are rows on both sides.
+  for (std::string& body : bodies) {
+    body = fmt::format("(if (i64.eq (call $cell_i64 (i32.const {}) (i32.const 0)) (i64.const 2)) (then {}))",
+                       GetParam() == abi::Shape::key ? 16 : 0, body);
+  }
+  const auto program = load_bodies(GetParam(), bodies);
+  for (std::size_t i = 0; i < bodies.size(); ++i)
+    EXPECT_THAT(refusal(run(*program, i, {kThree})), HasSubstr("a cell")) << bodies[i];
 }
 
 TEST(Rows, ReadEveryTypeOfEachInputAndANullShowsNoOtherRow) {
