@@ -19,7 +19,7 @@ Callers::CallNumber Callers::prepare(Question question, bool keyed) {
 HttpRequest Callers::request_for(CallNumber number, const Question& question, Duration deadline) const {
   HttpRequest request = ask(question);
   request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(deadline / 1ms));
-  if (calls_[number].keyed) request.headers.emplace_back("idempotency-key", fmt::format("call-{}", number));
+  if (calls_[number].keyed) request.headers.emplace_back("idempotency-key", fmt::format("{}-{}", name_, number));
   if (calls_[number].wants_receipt) request.headers.emplace_back("tallyhost-receipt", "full");
   return request;
 }
@@ -54,7 +54,7 @@ void Callers::persist(CallNumber number, unsigned tries) {
 
 void Callers::judge(CallNumber number, const Reply& reply) {
   log::debug("call {}: {}", number, describe(reply));
-  ++counts_[fmt::format("call.{}", reply ? reply->status : 0)];
+  ++counts_[fmt::format("{}.{}", name_, reply ? reply->status : 0)];
   if (!reply) return;
   if (reply->status == 200) {
     if (!publications_.on_result(number, *reply)) return void(++counts_["call.same_result_again"]);

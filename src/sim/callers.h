@@ -15,8 +15,9 @@ class Callers {
  public:
   using CallNumber = Publications::CallNumber;
 
-  Callers(Testbed& bed, Ledger& ledger, Deploys& deploys, Counts& counts)
-      : bed_(bed), ledger_(ledger), deploys_(deploys), counts_(counts), publications_(bed.verdict()) {}
+  // Their keys and the counts of their statuses start with `name`, which outlives them.
+  Callers(Testbed& bed, Ledger& ledger, Deploys& deploys, Counts& counts, std::string_view name = "call")
+      : bed_(bed), ledger_(ledger), deploys_(deploys), counts_(counts), name_(name), publications_(bed.verdict()) {}
 
   // A call that has not been sent yet. One without a key may be sent only once.
   CallNumber prepare(Question question, bool keyed = true);
@@ -58,6 +59,7 @@ class Callers {
   Ledger& ledger_;
   Deploys& deploys_;
   Counts& counts_;
+  std::string_view name_;
   Publications publications_;
   std::deque<Call> calls_;
   std::size_t pending_ = 0;

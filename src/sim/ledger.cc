@@ -31,23 +31,50 @@ void Ledger::acknowledge(RowId row) {
 }
 
 void Ledger::check(const Question& question, Moment asked, const Answer& answer) {
-  const std::vector<std::int64_t> marks = marks_by_row(answer);
+  using enum Question::Form;
+  const std::vector<std::int64_t> marks =
+      question.form == latest ? latest_by_row(question.k, answer.latest) : marks_by_row(answer);
+  const std::int64_t last =
+      !answer.latest.empty() && answer.latest.size() == question.k ? answer.latest.back() : kAbsent;
   for (RowId id = 0; id < rows_.size() && verdict_.clean(); ++id) {
     if (!question.accounts || std::ranges::binary_search(*question.accounts, rows_[id].account)) {
-      check_row(question, id, marks[id], asked);
+      check_row(question, last, id, marks[id], asked);
     } else if (marks[id] != kAbsent) {
       verdict_.violate("P4", "row {} was counted, though account {} was not asked for", id, rows_[id].account);
     }
   }
-  if (question.k == 0) return;
+  if (question.k == 0 || question.form == latest) return;
+  if (question.form == per_group) return check_groups(marks, question.k, answer.top);
+  if (question.form == via) return check_labels(marks, answer.top);
   if (question.declared) return check_declared(marks, question.k, answer);
   check_top(marks, question.k, &Version::bucket, answer.top);
   if (answer.top_accounts) check_top(marks, question.k, &Version::account, *answer.top_accounts);
 }
 
-bool Ledger::hides(const Question& question, std::int64_t mark) const {
+bool Ledger::is_later(std::int64_t mark, std::int64_t other) const {
+  return std::pair(-versions_[mark].minute(), mark) < std::pair(-versions_[other].minute(), other);
+}
+
+bool Ledger::hides(const Question& question, std::int64_t last, std::int64_t mark) const {
   return mark != kAbsent &&
-         (versions_[mark].amount < question.least_amount || versions_[mark].minute() < question.from_minute);
+         (versions_[mark].amount < question.least_amount || versions_[mark].minute() < question.from_minute ||
+          (last != kAbsent && is_later(last, mark)));
+}
+
+std::vector<std::int64_t> Ledger::latest_by_row(std::size_t k, const std::vector<std::int64_t>& latest) {
+  std::vector<std::int64_t> marks(rows_.size(), kAbsent);
+  if (latest.size() > k) verdict_.violate("top-K", "{} rows were given as the latest {}", latest.size(), k);
+  for (std::size_t at = 0; at < latest.size() && verdict_.clean(); ++at) {
+    const std::int64_t mark = latest[at];
+    if (mark < 0 || mark >= std::ssize(versions_)) {
+      verdict_.violate("P4", "mark {} was listed and never written", mark);
+    } else if (const RowId row = versions_[mark].row; std::exchange(marks[row], mark) != kAbsent) {
+      verdict_.violate("P4", "row {} was listed twice", row);
+    } else if (at > 0 && !is_later(latest[at - 1], mark)) {
+      verdict_.violate("top-K", "the latest rows are out of order at mark {}", mark);
+    }
+  }
+  return marks;
 }
 
 std::vector<std::int64_t> Ledger::marks_by_row(const Answer& answer) {
@@ -71,12 +98,13 @@ std::vector<std::int64_t> Ledger::marks_by_row(const Answer& answer) {
 }
 
 // A state that an earlier answer showed was committed, so it binds later calls as an acknowledgement does.
-void Ledger::check_row(const Question& question, RowId id, std::int64_t seen, Moment asked) {
+void Ledger::check_row(const Question& question, std::int64_t last, RowId id, std::int64_t seen, Moment asked) {
   std::vector<State>& states = rows_[id].states;
   auto oldest_allowed = std::prev(states.end());
   while (oldest_allowed->known >= asked) --oldest_allowed;
-  if (hides(question, seen)) return verdict_.violate("P4", "mark {} was counted, though a filter excludes it", seen);
-  const auto is_hidden = [&](const State& state) { return hides(question, state.mark); };
+  if (hides(question, last, seen))
+    return verdict_.violate("P4", "mark {} was counted, though a filter excludes it", seen);
+  const auto is_hidden = [&](const State& state) { return hides(question, last, state.mark); };
   if (seen == kAbsent && std::any_of(oldest_allowed, states.end(), is_hidden)) return;
   const auto state = std::ranges::find(oldest_allowed, states.end(), seen, &State::mark);
   if (state == states.end()) {
@@ -104,6 +132,32 @@ void Ledger::check_top(const std::vector<std::int64_t>& marks, std::size_t k, st
   std::ranges::sort(top, {}, [](const Answer::Total& total) { return std::pair(-total.sum, total.bucket); });
   top.resize(std::min(k, top.size()));
   if (top != given) verdict_.violate("top-K", "the top {} are not those of the rows that were counted", k);
+}
+
+void Ledger::check_groups(const std::vector<std::int64_t>& marks, std::size_t k,
+                          const std::vector<Answer::Total>& given) {
+  auto next = given.begin();
+  for (const std::int64_t group : {0, 1}) {
+    std::vector<std::int64_t> own = marks;
+    std::erase_if(own, [group](std::int64_t mark) { return mark % 2 != group; });
+    std::vector<Answer::Total> top;
+    for (; next != given.end() && next->group == group; ++next) top.push_back({next->bucket, next->sum});
+    check_top(own, k, &Version::bucket, top);
+  }
+  if (next != given.end()) verdict_.violate("top-K", "group {} is out of place", next->group);
+}
+
+void Ledger::check_labels(const std::vector<std::int64_t>& marks, const std::vector<Answer::Total>& given) {
+  std::map<std::int64_t, std::int64_t> sums;
+  for (const std::int64_t mark : marks) {
+    if (mark == kAbsent) continue;
+    const std::int64_t key = versions_[mark].bucket;
+    const bool has_label = key < std::ssize(versions_) && marks[versions_[key].row] == key;
+    sums[has_label ? versions_[key].bucket : Answer::kNoLabel] += versions_[mark].amount;
+  }
+  const auto as_total = [](const auto& each) { return Answer::Total{each.first, each.second}; };
+  if (!std::ranges::equal(sums, given, {}, as_total))
+    verdict_.violate("P4", "the sums by label are not those of the rows that were counted");
 }
 
 // An even k ranks buckets by their sum in the first half of the hour. An odd one ranks those with two rows or more by

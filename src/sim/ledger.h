@@ -20,23 +20,30 @@ struct Answer {
     std::int64_t bits;
     std::optional<std::int64_t> last_even;  // Its highest even mark. Only a declared question asks for it.
   };
+  static constexpr std::int64_t kNoLabel = -1;
   struct Total {
     std::int64_t bucket;
     std::int64_t sum;
+    std::int64_t group = 0;
     bool operator==(const Total&) const = default;
   };
 
   std::vector<Word> words;
   std::vector<Total> top;  // Buckets by their sum of amounts.
   std::optional<std::vector<Total>> top_accounts;
+  std::vector<std::int64_t> latest;  // Marks. Such an answer has nothing else.
 };
 
 struct Question {
+  // The guest's stages beside Audit and Contest. Their k is not 0, and `via` has no list or filter.
+  enum class Form : std::uint8_t { usual, per_group, via, latest };
+
   std::optional<std::vector<std::int64_t>> accounts;  // Sorted. Absent means all.
   std::size_t k = 0;                                  // How many buckets to rank, if any.
   std::optional<std::int64_t> least_amount;
   std::optional<std::int64_t> from_minute;
   bool declared = false;  // It asks for the rankings of the guest's Contest, and k is not 0.
+  Form form = Form::usual;
 };
 
 // What clients wrote and were told, and from that the answers that P1, P2 and P4 allow. It knows nothing of the
@@ -90,8 +97,13 @@ class Ledger {
   };
 
   std::vector<std::int64_t> marks_by_row(const Answer& answer);
-  bool hides(const Question& question, std::int64_t mark) const;
-  void check_row(const Question& question, RowId id, std::int64_t seen, Moment asked);
+  std::vector<std::int64_t> latest_by_row(std::size_t k, const std::vector<std::int64_t>& latest);
+  bool is_later(std::int64_t mark, std::int64_t other) const;
+  // `last` is kAbsent, or the mark that fills a list of the latest.
+  bool hides(const Question& question, std::int64_t last, std::int64_t mark) const;
+  void check_row(const Question& question, std::int64_t last, RowId id, std::int64_t seen, Moment asked);
+  void check_groups(const std::vector<std::int64_t>& marks, std::size_t k, const std::vector<Answer::Total>& given);
+  void check_labels(const std::vector<std::int64_t>& marks, const std::vector<Answer::Total>& given);
   void check_top(const std::vector<std::int64_t>& marks, std::size_t k, std::int64_t Version::* key,
                  const std::vector<Answer::Total>& given);
   void check_declared(const std::vector<std::int64_t>& marks, std::size_t k, const Answer& answer);

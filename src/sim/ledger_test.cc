@@ -29,6 +29,35 @@ TEST_F(LedgerTest, AWriteUnderWayMayAppearButNotVanishAgain) {
   EXPECT_THAT(judge(1, 0b01), HasSubstr("row 1"));
 }
 
+TEST_F(LedgerTest, TheLatestRowsMayLeaveOutOnlyEarlierOnes) {
+  ledger.check({.k = 1, .form = Question::Form::latest}, ledger.now(), {.latest = {1}});
+  EXPECT_EQ(verdict.violation(), "");
+  ledger.check({.k = 1, .form = Question::Form::latest}, ledger.now(), {.latest = {0}});
+  EXPECT_THAT(verdict.violation(), HasSubstr("row 1"));
+}
+
+TEST_F(LedgerTest, AShortListOfTheLatestRowsHasThemAll) {
+  ledger.check({.k = 2, .form = Question::Form::latest}, ledger.now(), {.latest = {1}});
+  EXPECT_THAT(verdict.violation(), HasSubstr("row 0"));
+}
+
+TEST_F(LedgerTest, EachGroupHasItsTop) {
+  const Question question{.k = 1, .form = Question::Form::per_group};
+  ledger.check(question, ledger.now(), {{{0, 2, 0b11}}, {{7, 10, 0}, {8, 20, 1}}});
+  EXPECT_EQ(verdict.violation(), "");
+  ledger.check(question, ledger.now(), {{{0, 2, 0b11}}, {{8, 20, 1}}});
+  EXPECT_THAT(verdict.violation(), HasSubstr("top-K"));
+}
+
+TEST_F(LedgerTest, LabelsAreThoseOfTheRowsThatWereCounted) {
+  ledger.begin_put(ledger.add_row(3), 0, 5);
+  const Question question{.k = 1, .form = Question::Form::via};
+  ledger.check(question, ledger.now(), {{{0, 3, 0b111}}, {{Answer::kNoLabel, 30}, {7, 5}}});
+  EXPECT_EQ(verdict.violation(), "");
+  ledger.check(question, ledger.now(), {{{0, 3, 0b111}}, {{Answer::kNoLabel, 35}}});
+  EXPECT_THAT(verdict.violation(), HasSubstr("by label"));
+}
+
 TEST_F(LedgerTest, AWriteThatWasAbsentAfterItsDeadlineMustNotAppear) {
   ledger.pass_deadline(1);
   EXPECT_EQ(judge(1, 0b01), "");

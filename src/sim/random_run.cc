@@ -97,6 +97,7 @@ class RandomRun {
     every(random_.one_of<Duration>({500ms, 3s}), &RandomRun::write_once);
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
     if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
+    every(random_.one_of<Duration>({1s, 3s}), &RandomRun::survey);
     nemesis_.start();
     world_.run_until([this] { return !clean(); }, kFaultyTime);
     suffering_ = false;
@@ -204,6 +205,15 @@ class RandomRun {
     sometimes_race(number);
   }
 
+  void survey() {
+    using enum Question::Form;
+    if (surveyors_.pending() >= kMostPending) return;
+    Question question{.k = random_.between(1, 5), .form = random_.one_of({per_group, via, latest})};
+    if (question.form != via && random_.chance(0.3)) question.accounts = some_accounts();
+    if (question.form != via && random_.chance(0.3)) question.least_amount = random_.below(12);
+    surveyors_.persist(surveyors_.prepare(std::move(question)), 5);
+  }
+
   // A spell of calls that differ only in their filters, which hosts serve from sheets.
   void browse() {
     constexpr int kCalls = 16;
@@ -256,6 +266,8 @@ class RandomRun {
   Testbed& bed_ = stage_.bed;
   fake::World& world_ = bed_.world();
   fake::Random& random_ = bed_.random();
+  // Apart, so that their calls take no place and no revisit from the others.
+  Callers surveyors_{bed_, stage_.ledger, stage_.deploys, stage_.counts, "survey"};
   Nemesis nemesis_{bed_, stage_.counts};
   bool suffering_ = false;
   bool versioned_ = false;  // The table has a version_by.

@@ -88,7 +88,9 @@ HttpRequest ask(const Question& question) {
   std::string filters = question.accounts ? fmt::format(R"(,"accounts":{})", *question.accounts) : "";
   if (question.least_amount) filters += fmt::format(R"(,"least_amount":{})", *question.least_amount);
   if (question.from_minute) filters += fmt::format(R"(,"from":"2026-01-01T00:{:02}:00Z")", *question.from_minute);
-  return with_body("POST", question.declared ? "/services/audit/contest" : "/services/audit/audit", "application/json",
+  constexpr std::array kRoutes{"audit", "per-group", "via", "latest"};
+  const char* route = question.declared ? "contest" : kRoutes.at(static_cast<std::size_t>(question.form));
+  return with_body("POST", fmt::format("/services/audit/{}", route), "application/json",
                    fmt::format(R"({{"k":{}{}}})", question.k, filters));
 }
 
@@ -104,14 +106,22 @@ std::string describe(const Reply& reply) {
 std::optional<Answer> parse_answer(std::string_view body) {
   return read_json(body, [](const json& all) {
     Answer answer;
+    if (all.contains("latest")) {
+      for (const json& row : all.at("latest")) answer.latest.push_back(row.at("mark"));
+      return answer;
+    }
     for (const json& word : all.at("words")) {
       answer.words.push_back({word.at("index"), word.at("count"), word.at("bits")});
       if (const json last = word.value("last_even", json()); !last.is_null())
         answer.words.back().last_even = last.get<std::int64_t>();
     }
-    for (const json& total : all.at("top")) answer.top.push_back({total.at("bucket"), total.at("sum")});
+    for (const json& total : all.at("top")) {
+      const json& bucket = total.at("bucket");
+      answer.top.push_back(
+          {bucket.is_null() ? Answer::kNoLabel : bucket.get<std::int64_t>(), total.at("sum"), total.value("group", 0)});
+    }
     answer.top_accounts.emplace();
-    for (const json& total : all.at("top_accounts"))
+    for (const json& total : all.value("top_accounts", json::array()))
       answer.top_accounts->push_back({total.at("account"), total.at("sum")});
     return answer;
   });

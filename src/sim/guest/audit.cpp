@@ -144,3 +144,78 @@ struct Contest {
   }
 };
 TH_ROUTE("POST /contest", Contest);
+
+template <class Stage>
+struct OverMarks {
+  using Args = Audit::Args;
+
+  static Plan handle(const Request& request, Args args) {
+    args.accepted = accepted_at(request);
+    return scan(marks::ts >= args.from, marks::amount >= args.least_amount).keys(args.accounts).run<Stage>(args);
+  }
+};
+
+// The best buckets among the even marks, and among the odd ones.
+struct PerGroup : OverMarks<PerGroup> {
+  struct Partial {
+    Tally<std::int64_t, Audit::Word> words;
+    Top<std::tuple<std::int64_t, std::int64_t>, Sum<>> top;
+    TH_FIELDS(words, top)
+  };
+
+  static void rank(const Args& args, Partial& out) { out.top.per_group().keep(args.k); }
+
+  static void row(Row<marks::mark, marks::bucket, marks::amount> row, Partial& out) {
+    auto [mark, bucket, amount] = row;
+    Audit::add_mark(mark, out);
+    out.top[std::tuple(mark % 2, bucket)] += amount;
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"accepted", args.accepted},
+                 {"words", table(all.words, "index")},
+                 {"top", table(all.top, "group", "bucket", "sum")}});
+  }
+};
+TH_ROUTE("POST /per-group", PerGroup);
+
+// The table is its own reference: the label of a bucket is that of the row whose mark has the bucket's number. So every
+// write changes a piece, and the words show which labels the call had to see.
+struct Via : OverMarks<Via> {
+  static constexpr Budget budget{.call_bytes = 1 << 20};  // For a label of each row.
+
+  struct Partial {
+    Tally<std::int64_t, Audit::Word> words;
+    TallyVia<marks::mark, marks::bucket> sums;
+    TH_FIELDS(words, sums)
+  };
+
+  static void row(Row<marks::mark, marks::bucket, marks::amount> row, Partial& out) {
+    auto [mark, bucket, amount] = row;
+    Audit::add_mark(mark, out);
+    out.sums[bucket] += amount;
+  }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"accepted", args.accepted},
+                 {"words", table(all.words, "index")},
+                 {"top", table(all.sums.value(), "bucket", "sum")}});
+  }
+};
+TH_ROUTE("POST /via", Via);
+
+// It has no words, or hosts would read all rows.
+struct Latest : OverMarks<Latest> {
+  struct Partial {
+    LatestRows<marks::ts, marks::mark> rows;
+    TH_FIELDS(rows)
+  };
+
+  static void rank(const Args& args, Partial& out) { out.rows.keep(args.k); }
+  static void row(Row<marks::ts, marks::mark> row, Partial& out) { out.rows.add(row); }
+
+  static Response reduce(const Args& args, const Partial& all) {
+    return json({{"accepted", args.accepted}, {"latest", table(all.rows)}});
+  }
+};
+TH_ROUTE("POST /latest", Latest);
