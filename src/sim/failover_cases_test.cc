@@ -150,6 +150,21 @@ TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOverAndHasRehearsed) {
   EXPECT_EQ(bed.leader(kGroup), successor);
 }
 
+TEST_P(Failover, ASuccessorWithCoresToSpareKeepsNoCachesForFewRows) {
+  const NodeId host = bed.leader(kGroup);
+  const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];
+  lift("reclaim");
+  bed.host(successor).crash();
+  bed.host(successor).pace.cores = 4;
+  restart(successor);
+  ASSERT_TRUE(bed.run_until_healthy(60s));
+  call_for(7s);
+  EXPECT_THAT(bed.fetch(successor, get("/metrics"))->body, testing::HasSubstr("\ntallyhost_rehearsed_orders_total 0"));
+  write();
+  bed.host(host).crash();
+  EXPECT_THAT(call({}, 800ms), HasStatus(200));
+}
+
 TEST_P(Failover, ACrashCostsLessThanTheDeadline) {
   expect_calls_on_time([&](NodeId node) { bed.host(node).crash(); }, [&](NodeId node) { restart(node); });
 }

@@ -27,6 +27,7 @@ constexpr std::size_t kMostInheritedRoles = 5;   // A host keeps caches for eigh
 constexpr int kLearningPercent = 25;             // Of a core.
 constexpr int kTimesIfIdle = 4;                  // A node that leads nothing takes this many times as much.
 constexpr int kBusyPercent = 75;                 // A node with more to do prepares for no failure.
+constexpr int kWorkersForOwnOrders = 2;          // So a node with no more rehearses every role.
 constexpr Duration kWaitedForSlices = 50ms;
 constexpr Duration kHandOffs = 30us;  // What an order costs beyond its work.
 constexpr Duration kTurn = 2ms;       // Of work between two rests.
@@ -135,7 +136,22 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
 
 bool Rehearsal::is_learnt(const Role& role) const {
   const bool has_had_enough = role.has_caught_up || (&role != coming_.get() && role.span >= kLongestSpanToInherit);
-  return role.is_quiet || has_had_enough || env_.loop.now() >= role.began + env_.limits.slicing_patience;
+  return role.is_quiet || has_had_enough || env_.loop.now() >= role.began + env_.limits.slicing_patience ||
+         is_learnt_on_the_spot(role);
+}
+
+// A warm role takes as much memory here as on its leader, for a failure that may never come. So none is kept for rows
+// that the spare workers would read in a turn each. A planned change is still rehearsed, as its caches will be used.
+bool Rehearsal::is_learnt_on_the_spot(const Role& role) const {
+  if (&role == coming_.get()) return false;
+  const double spare_workers = static_cast<double>(env_.executor.width(Pool::scan)) - kWorkersForOwnOrders;
+  double room_rows = spare_workers * slices::Sizes(env_.limits).turn;
+  for (const PartitionId partition : role.partitions) {
+    if (room_rows <= 0) break;
+    if (const auto machine = replicas_.machine(group_of(partition)))
+      room_rows -= static_cast<double>(static_cast<const Partition&>(*machine).version()->stored_rows());
+  }
+  return room_rows > 0;
 }
 
 bool Rehearsal::is_warm(PartitionId partition) const {
@@ -162,7 +178,8 @@ bool Rehearsal::has_time_to_spare() {
 
 std::vector<Rehearsal::RolePtr> Rehearsal::open_roles() const {
   std::vector<RolePtr> roles = inherited_;
-  std::erase_if(roles, [this](const RolePtr& role) { return leads_any(role->partitions); });
+  std::erase_if(roles,
+                [this](const RolePtr& role) { return leads_any(role->partitions) || is_learnt_on_the_spot(*role); });
   if (coming_) roles.push_back(coming_);
   return roles;
 }

@@ -75,6 +75,7 @@ class Rehearsal {
 
   void follow(const Catalog& catalog);
   bool is_learnt(const Role& role) const;
+  bool is_learnt_on_the_spot(const Role& role) const;
   bool leads_any(std::span<const PartitionId> partitions) const;
   bool has_time_to_spare();
   std::vector<RolePtr> open_roles() const;
