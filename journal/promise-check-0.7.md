@@ -4,7 +4,7 @@ A tester, a model that wrote none of the product, ported its checker to `row` an
 and judges the record by a model. "Held" means only that these checks saw no violation. All ran on four cores of a machine whose load was 60 to 150 on 32, so they say nothing of speed, and few calls overlapped.
 
 **No record lost a confirmed row or had a wrong answer.** Directed checks found two wrong answers and a false report of the archive, which are fixed. A reading of the code then found [two more that all these checks had missed](#what-it-missed).
-[A second](#the-second-check) and [a third check](#the-third-check) cover the later changes. The third has the latest verdicts.
+[A second](#the-second-check), [a third](#the-third-check) and [a fourth check](#the-fourth-check) cover the later changes. The fourth has the latest verdicts, and explains what the third left open.
 
 ## Records
 
@@ -327,3 +327,46 @@ Each case ran once with a `scrub_interval` of 10 s and once with an hour, on thr
 
 A node gives up a segment of its log one `scrub_interval` after closing it, whatever the archive still lacks. So with 10 s, whatever holds the archive back for 10 to 20 s while writes go on makes a gap, and old disks alone do not.
 The manual named only `log_keep_bytes`, and now names both. The logs of the second check were not kept, so what held its archive back is not known.
+
+## The fourth check
+
+The tester, again a model that wrote none of the product, had nine shared cores of a machine whose load was 100 to 240 on 32. It began with what the third check had left open, at 87a2ec45.
+The barrier [held for keys of two parts](row-barrier.md#keys-of-two-parts).
+
+### The bytes of a call
+
+The guess that starved hosts get their orders again was wrong: beside 12 busy loops, 60 of 60 calls moved exactly the bytes of a calm one. The cause is the check's own kills.
+A host that stands in for another leader gets a separate order for those partitions, and each reply has its own exact sum of floats, which the check's values spread over all exponents.
+
+| Five nodes and 60 partitions | Bytes when calm | After one kill and restart | After four in a row |
+|---|---|---|---|
+| That sum over 1,560 rows | 3,984 | 5,969-6,187 | 9,913-9,925 |
+| Over 101,560 rows | 4,020 | 6,252-6,470 | 10,716-10,728 |
+| A tally under a `call_bytes` of 20,000 | 16,528 | 16,836 | 17,510-17,534, and once 18,130 on the way |
+
+So no rows move, and the check's bound of 8,000 was wrong for a cluster after kills. Without floats, kills raise 1,091 bytes to at most 3,364, and at 0.6.0 1,036 to 2,134.
+Such envelopes, which the cap does not count, are large enough to account for the one call of 21,838 bytes; that call itself was not repeated.
+
+### Three reproductions that had failed on crowded cores
+
+**The burst of large tallies** asks a `partition` with the mark `additive`, which 0.6.0 served from slices and which now scans. That is the price of ignoring the marks, and `row` more than repays it. Each ran twice, in turn.
+
+| Program | Stage | CPU for 60 calls, s | Answered within 20 s |
+|---|---|---|---|
+| 0.6.0 | marked | 14.9, 13.4 | 60, 60 |
+| 0.6.0 | without the mark | 37.0, 44.5 | 33, 27 |
+| 87a2ec45 | marked | 44.2, 41.3 | 47, 46 |
+| 87a2ec45 | as `row` | 9.5, 9.5 | 60, 60 |
+
+**The burst of writes** sets its rate by what its three cores can do at first. Alone on them, 87a2ec45 stored every write and answered every call from 10 s after the burst.
+When six busy loops joined after the rate was set, both programs failed as the third check had: 1 and then 0 of 20 calls now, and 0 and 0 at 0.6.0. So crowded cores suffice to cause it.
+Side by side at 100 writes and one call a second over 1,200 partitions, the nodes take 6.2 to 6.9 ms of CPU a write, against 5.6 to 6.3 at 0.6.0.
+
+**The backlog of slices** had become slower, though it fails only on crowded cores. After the storm, a new threshold took 0.21 to 0.38 s against 0.10 to 0.14 s at 0.6.0, side by side.
+For 15 s the node also spent a third of its core on further slices, where 0.6.0 was idle. The script as it is gave 0.5 and 3.7 s against 0.1 s, and beside two busy loops 11.1 s against 2.2 s. It allows 15 s.
+
+### New designs
+
+| Design | Tried by | Outcome |
+|---|---|---|
+| A cut load's notes last | Loads and a folder's follower are killed, and keys erased. Then a node is emptied, all restart, and a backup is restored. Three minutes later, with a `result_retention` of 1 s, the file, a grown one or a copy is loaded | Right in 14 of 14 cases at ee8d0000. At 87a2ec45, erased rows came back in 12 |
