@@ -53,3 +53,8 @@ during a copy drops the entries that follow it, so the follower needs another. A
 
 The entries in memory may hold a deleted row, and they reach the follower's log after the leader's purge has ended. That is safe, because the follower's
 own purge begins only when it has applied them. A change of leader during the copy may still cost a second one.
+
+## A pass that reaches every block
+
+The scrub used to ask again and again for the oldest block with a deleted row, up to 1,024 times. In a partition of 3,000 blocks whose old rows keep being corrected, it rewrote the same blocks and never reached newer ones.
+A cursor would be upset by merges, which reorder blocks. It now lists the blocks that hold deleted rows when a partition's turn begins, and rewrites each of them once. A block that a merge takes meanwhile needs nothing more.

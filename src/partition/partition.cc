@@ -295,8 +295,49 @@ std::uint32_t Partition::compact(rows::Effort effort) {
   if (const std::uint32_t rows = make_locator(effort)) return rows;
   const std::lock_guard merging(merge_mutex_);
   auto plan = choose_merge(effort);
-  if (!plan) return 0;
-  const Result<std::uint32_t> rows = run_merge(*std::move(plan));
+  return plan ? try_merge(*std::move(plan)) : 0;
+}
+
+// A merge under way could yet make a block with rows that were deleted while it ran.
+std::vector<std::weak_ptr<const rows::Block>> Partition::blocks_to_purge() {
+  const std::lock_guard merging(merge_mutex_);
+  const std::lock_guard lock(mutex_);
+  std::vector<std::weak_ptr<const rows::Block>> due;
+  bool sealed = false;
+  contents_->for_each_table([&](rows::Table& table) {
+    if (table.version().memory_dead) {
+      table.seal();
+      sealed = true;
+    }
+    for (const rows::Segment& segment : table.version().layout->segments) {
+      if (segment.dead) due.emplace_back(segment.block);
+    }
+  });
+  if (sealed) publish();
+  if (sealed && !untidy_.exchange(true)) upkeep_->wake();
+  return due;
+}
+
+std::uint32_t Partition::purge_block(const rows::Block& block) {
+  const std::lock_guard merging(merge_mutex_);
+  std::optional<rows::MergePlan> plan;
+  {
+    const std::lock_guard lock(mutex_);
+    contents_->for_each_table([&](const rows::Table& table) {
+      const rows::Layout& layout = *table.version().layout;
+      for (const rows::Segment& segment : layout.segments) {
+        if (segment.block.get() == &block)
+          plan = rows::plan_one_block(layout, {&segment, 1}, most_block_rows(upkeep_->env().limits));
+      }
+    });
+  }
+  const std::uint32_t rows = plan ? try_merge(*std::move(plan)) : 0;
+  if (!untidy_.exchange(true)) upkeep_->wake();
+  return rows;
+}
+
+std::uint32_t Partition::try_merge(rows::MergePlan plan) {
+  const Result<std::uint32_t> rows = run_merge(std::move(plan));
   if (rows) return *rows;
   if (rows.error().code == Code::disk_full) return 0;
   log::warn("compaction waits for the next write: {}", rows.error().detail);

@@ -140,6 +140,12 @@ class Partition final : public StateMachine {
   // Makes one merge or locator, while apply() goes on, and returns its size in rows; 0 if there was nothing to do.
   // It leaves a merge for which the disk has no room.
   std::uint32_t compact(rows::Effort effort);
+  // Once these are gone, no block holds a row that has been deleted by now.
+  std::vector<std::weak_ptr<const rows::Block>> blocks_to_purge();
+  // Rewrites one of those, unless it has gone or the disk has no room. Returns its size in rows, like the next.
+  std::uint32_t purge_block(const rows::Block& block);
+  // Makes a locator again that names a block that has gone; 0 if there is none.
+  std::uint32_t purge_locator() { return make_locator(rows::Effort::purge); }
   // Measures the memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
   std::vector<std::weak_ptr<const rows::Block>> blocks() const;
@@ -156,6 +162,7 @@ class Partition final : public StateMachine {
   std::uint32_t make_locator(rows::Effort effort);
   // With `merge_mutex_` held. Returns the rows that it wrote, or Code::disk_full.
   Result<std::uint32_t> run_merge(rows::MergePlan plan);
+  std::uint32_t try_merge(rows::MergePlan plan);  // The same, with 0 for a failure.
   bool claim_room(std::uint64_t size_bytes);
   Error after_failed_save(Error cause);
   // These two with `mutex_` held.

@@ -340,6 +340,29 @@ TEST_F(PartitionTest, DeletedRowsLeaveTheDiskWithinAScrubInterval) {
   EXPECT_THAT(*read(), UnorderedElementsAre(event(1, 1, "kept"), event(3, 3, "kept")));
 }
 
+TEST_F(PartitionTest, DeletesThatGoOnInTheFirstAndLastBlockKeepTheScrubFromNoOther) {
+  world.limits().scrub_bytes_per_s = 512_KiB;
+  const std::int64_t block_rows = world.limits().block_rows;
+  const std::int64_t secret = block_rows * 3 / 2;
+  for (std::int64_t first = 0; first < 3 * block_rows; first += block_rows) {
+    Rows rows;
+    for (std::int64_t id = first; id < first + block_rows; ++id)
+      rows.push_back(event(id, id, id == secret ? "secret" : "kept"));
+    ASSERT_TRUE(write(rows) && replica->checkpoint());
+  }
+  const auto on_disk = [&] {
+    return std::ranges::any_of(host.disk().paths("p/"),
+                               [&](const auto& path) { return read_file(env->disk, path)->contains("secret"); });
+  };
+  run_for(5s);
+  ASSERT_TRUE(replica->apply(DeleteRows{{}, kTable, std::vector{secret}}) && replica->checkpoint() && on_disk());
+  for (std::int64_t id = 1; id <= 40; ++id) {
+    ASSERT_TRUE(replica->apply(DeleteRows{{}, kTable, std::vector{id, 3 * block_rows - id}}));
+    run_for(1s);
+  }
+  EXPECT_FALSE(on_disk());
+}
+
 TEST_F(PartitionTest, AGroupedScanIsRefusedAboveItsCap) {
   world.limits().grouped_rows = 100;
   all_columns.grouped = true;

@@ -11,8 +11,8 @@ constexpr Duration kRecheckDelay = 3s;
 constexpr std::uint64_t kStepBytes = 1_MiB;
 constexpr std::uint64_t kBytesToOpenAFile = 4_KiB;
 constexpr std::uint64_t kBytesToRewriteARow = 32;
-// For one partition in one pass, which must end even if deletes never do.
-constexpr std::uint32_t kMostRewrites = 1024;
+// For one partition in one pass, which must end even if merges never do.
+constexpr std::uint32_t kMostLocators = 1024;
 
 }  // namespace
 
@@ -52,13 +52,20 @@ std::optional<std::uint64_t> Scrubber::advance() {
   if (!suspect_.expired() || !blocks_.empty()) return check_block();
   if (partitions_.empty()) return std::nullopt;
   if (const auto partition = partitions_.back().lock()) {
-    const std::uint32_t rows = partition->compact(rows::Effort::purge);
-    if (rows > 0 && ++rewrites_ < kMostRewrites) return rows * kBytesToRewriteARow;
+    if (!to_purge_) to_purge_ = partition->blocks_to_purge();
+    if (!to_purge_->empty()) {
+      const auto block = to_purge_->back().lock();
+      to_purge_->pop_back();
+      return block ? partition->purge_block(*block) * kBytesToRewriteARow : 0;
+    }
+    const std::uint32_t rows = partition->purge_locator();
+    if (rows > 0 && ++locators_ < kMostLocators) return rows * kBytesToRewriteARow;
     if (partition->has_stale_files()) partition->request_checkpoint();
     partition->purge_key_files();
     blocks_ = partition->blocks();
   }
-  rewrites_ = 0;
+  to_purge_.reset();
+  locators_ = 0;
   partitions_.pop_back();
   return kBytesToOpenAFile;
 }

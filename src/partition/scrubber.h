@@ -23,8 +23,10 @@ class Scrubber : public std::enable_shared_from_this<Scrubber> {
   Env& env_;
   prometheus::Counter& scrubbed_bytes_;
   Instant pass_began_;
-  std::vector<std::weak_ptr<Partition>> partitions_;      // Still to purge, from the back.
-  std::uint32_t rewrites_ = 0;                            // Of the one at the back.
+  std::vector<std::weak_ptr<Partition>> partitions_;  // Still to purge, from the back.
+  // Of the one at the back. They are listed when its turn begins, so later deletes cannot keep the pass from any.
+  std::optional<std::vector<std::weak_ptr<const rows::Block>>> to_purge_;
+  std::uint32_t locators_ = 0;                            // That it has made again.
   std::vector<std::weak_ptr<const rows::Block>> blocks_;  // Still to check.
   std::weak_ptr<const rows::Block> suspect_;
 };

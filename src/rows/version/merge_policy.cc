@@ -147,11 +147,13 @@ bool is_full(const Segment& segment, std::uint32_t block_rows) {
   return segment.live_rows() > block_rows / 2 || weight_bytes(segment) > kMergeBytes / 2;
 }
 
+MergePlan plan_one_block(const Layout& layout, std::span<const Segment> sources, std::uint32_t block_rows) {
+  return {layout.shape, {sources.begin(), sources.end()}, 1, block_rows / 2 + 1};
+}
+
 std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows) {
   const std::span<const Segment> segments = layout.segments;
-  const auto into_one = [&](std::span<const Segment> sources) {
-    return MergePlan{layout.shape, {sources.begin(), sources.end()}, 1, block_rows / 2 + 1};
-  };
+  const auto into_one = [&](std::span<const Segment> sources) { return plan_one_block(layout, sources, block_rows); };
   for (std::size_t begin = 0, end = 0; begin < segments.size(); begin = ++end) {
     while (end < segments.size() && !is_full(segments[end], block_rows)) ++end;
     const auto chosen = choose_neighbours(begin > 0 ? &segments[begin - 1] : nullptr,

@@ -19,6 +19,8 @@ bool is_small(const Segment& segment, std::uint32_t block_rows);
 // A full block is joined with no other.
 bool is_full(const Segment& segment, std::uint32_t block_rows);
 
+// Rewrites these segments' live rows as one block.
+MergePlan plan_one_block(const Layout& layout, std::span<const Segment> sources, std::uint32_t block_rows);
 // What to merge next; nothing if the table is in good shape. No new block has more than `block_rows` rows.
 std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::uint32_t block_rows);
 
