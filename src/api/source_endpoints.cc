@@ -44,7 +44,7 @@ void describe_feed(const FeedState& feed, Json& source) {
   source["position"] = source["rows"] = feed.changes;
   source["followed"] = {{"current_to", format_timestamp(feed.current_us)},
                         {"offsets", Json::array()},
-                        {"copying", feed.copying},
+                        {"copying", !feed.has_been_whole()},
                         {"rejected", feed.rejected}};
   for (const FeedPosition position : feed.positions) source["followed"]["offsets"].push_back(position.major);
 }

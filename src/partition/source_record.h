@@ -45,9 +45,22 @@ struct FeedState {
   bool copying = false;
   Bytes note;  // For the follower alone.
 
+  // Until then, `current_us` is only the time at which the feed began.
+  bool has_been_whole() const { return saves > 0 && !copying; }
   bool operator==(const FeedState&) const = default;
 };
 using FeedStates = std::map<std::string, FeedState>;  // By name.
+
+// Lets a load read a grown file from the end of its loaded rows.
+struct ReadingEnd {
+  std::uint64_t reading = 0;        // A hash of the format and the options.
+  std::uint64_t opening_bytes = 0;  // Of the header, and what stands above it.
+  std::uint64_t unread_bytes = 0;   // Of an unfinished last line.
+  std::uint64_t lines = 0;          // Between the two.
+  std::uint32_t evidence = 0;       // See Survey.
+
+  bool operator==(const ReadingEnd&) const = default;
+};
 
 // The bytes from which a file's rows were read. A file that still begins with them has not been replaced, even if they
 // now give other rows.
@@ -55,6 +68,7 @@ struct FileBytes {
   std::uint64_t size_bytes = 0;  // Zero if they are not known.
   std::uint32_t crc = 0;
   bool ends_in_a_row = false;  // Its last row had no line end, and so may have been half of one.
+  std::optional<ReadingEnd> end;
 
   bool operator==(const FileBytes&) const = default;
 };

@@ -17,6 +17,7 @@ HEADER = "id,account,step\n"
 
 def await_a_look(cluster: Cluster, table: str, follower: Follower) -> None:
     now = time.time()
+    follower.until(lambda: report_of(cluster, table).get("copying") is False)
     follower.until(lambda: time.time() - report_of(cluster, table).get("lag_us", 1e18) / 1e6 > now)
 
 

@@ -66,7 +66,10 @@ class Folder {
       // A scan during a rotation may find the new log and miss the old one, whose last rows must come first.
       const auto first_new = std::ranges::find_if(due, [this](const auto& path) { return files_.at(path).is_new; });
       TH_TRY(load_all({due.begin(), first_new}));
-      if (first_new == due.end() && !is_stopping()) state_.current_us = began_us;
+      if (first_new == due.end() && !is_stopping()) {
+        state_.current_us = began_us;
+        state_.copying = false;
+      }
       if (Clock::now() - reported >= kReportInterval) {
         TH_TRY(follower_.save(state_));
         reported = Clock::now();
@@ -202,6 +205,7 @@ Result<> follow_folder(const Options& options) {
   if (options.end) return follower.forget();
   TH_TRY(follower.take_over());
   fmt::print(stderr, "Following {}.\n", name);
+  follower.begin_with_a_copy();
   return follower.keep_trying([&] {
     Result<> outcome = Folder(follower, options.place).run();
     if (!outcome && is_race(outcome.error())) outcome.error().code = Code::unavailable;

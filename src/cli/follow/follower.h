@@ -35,6 +35,8 @@ class Follower {
   std::uint64_t id() const { return ticket_.id; }
   // As of the last batch that is stored. It is empty for a feed without a record.
   const FeedState& state() const { return state_; }
+  // A new feed counts as copying from its first save on.
+  void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
 
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();

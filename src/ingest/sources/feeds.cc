@@ -166,7 +166,7 @@ std::vector<FeedReport> report_feeds(const Env& env, Replicas& replicas, const C
     for (const auto& [source, state] : *feeds) {
       const std::int64_t lag_us =
           std::max<std::int64_t>(env.loop.wall_us() - std::max<std::int64_t>(state.current_us, 0), 0);
-      reports.push_back({name, source, lag_us, state.copying, state.rejected});
+      reports.push_back({name, source, lag_us, !state.has_been_whole(), state.rejected});
     }
   }
   return reports;
