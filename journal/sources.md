@@ -49,7 +49,13 @@ Three nodes and the command shared four cores, on a machine that was busy with b
 | The same with a key | 3.0, 2.9, 1.7 | 2.9, 2.1, 2.0 | 0.9-1.0, now 0.9-1.1 |
 | Deleting the grown file; by its name | too large | 7.2, 5.5; 7.8 | 12.1-13.2 |
 
-The grown load is all parsing in the command. Hashing the keys costs it about 0.3 s of CPU for 6 million rows.
+Hashing the keys costs the command about 0.3 s of CPU for 6 million rows.
+
+## Passing over the old bytes
+
+That grown load was all parsing of old rows. The record already had the file's CRC, and a follower could already read from a mark. What stood in the way is that one row can change how another is read: a late `2,5` puts an early `1.234` in doubt,
+and a last row may hold the total of all. To store that evidence would put sums and cells into a record that must outlive an erasure. So the record keeps six bits, such as "some number was doubtful", and the new rows are judged against the worst old rows that fit them.
+Whatever that refuses is read again whole, which also gives the right line for the message. Checksums of the 8 MiB pieces would have served packed files too, but need three passes and up to a piece of parsing.
 
 ## Wrong guesses
 

@@ -80,7 +80,13 @@ Result<> run_load(const LoadOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
   if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
-  const auto files = TH_TRY(check_files(client, table, reading, paths, load::UnknownFiles::refuse));
+  const auto check = [&](const std::string& path,
+                         const std::optional<SourceRecord>& earlier) -> Result<std::optional<load::CheckedFile>> {
+    if (earlier && !options.choices.resend)
+      return load::CheckedFile::check_grown(table.schema(), reading, path, *earlier);
+    return load::CheckedFile::check(table.schema(), reading, path, earlier ? earlier->rows : 0);
+  };
+  const auto files = TH_TRY(check_files(client, table, reading, paths, load::UnknownFiles::refuse, check));
   for (const load::NamedFile& named : files) {
     if (const std::uint64_t lines = named.file.title_lines())
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", named.file.path(), lines);

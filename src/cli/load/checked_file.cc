@@ -270,6 +270,7 @@ void CheckedFile::describe(SourceRecord& source) const {
   source.hash = run_.hash;
   source.half_numbered = whole_.half_numbered;
   source.bytes = bytes_;
+  source.bytes.end = reading_end();
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {
@@ -280,22 +281,28 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, E
     if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(take(*std::move(piece)));
   }
   Piece last = cutter.finish(bytes);
-  TH_TRY(reading_.follows ? cut_unfinished(last, end) : settle_last_line(last));
+  const std::size_t uncut_bytes = last.body.size();
+  const bool is_plain = !packed_ && !parquet_;
+  if (!reading_.follows) {
+    TH_TRY(settle_last_line(last));
+  } else if (is_plain && snapshot_->may_go_on()) {
+    last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
+  }
+  if (is_plain && end != nullptr) {
+    const Result<End> found = end_of(last, uncut_bytes - last.body.size());
+    *end = reading_.follows ? TH_TRY(found) : found.value_or(End());
+  }
   return take(std::move(last));
 }
 
-Result<> CheckedFile::cut_unfinished(Piece& last, End* end) const {
-  if (packed_ || parquet_) return {};
-  const std::size_t size_bytes = last.body.size();
-  if (snapshot_->may_go_on()) last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
-  if (end == nullptr) return {};
+Result<CheckedFile::End> CheckedFile::end_of(const Piece& last, std::size_t unread_bytes) const {
   const std::string_view text = TH_TRY(text_of(last.body));
   const std::size_t opening_bytes = TH_TRY(find_opening(*schema_, format_, options_, text)).size_bytes;
-  *end = {std::nullopt, last.skipped_lines + count_line_ends(text.substr(opening_bytes)),
-          last.body.size() < size_bytes};
+  End end{std::nullopt, last.skipped_lines + count_line_ends(text.substr(opening_bytes)), unread_bytes > 0};
   if (format_ == Format::csv ? text.ends_with('\n') || text.ends_with('\r') : opening_bytes == 0)
-    end->mark = TH_TRY(snapshot_->mark(Bytes(text.substr(0, opening_bytes)), size_bytes - last.body.size()));
-  return {};
+    end.mark = TH_TRY(snapshot_->mark(Bytes(text.substr(0, opening_bytes)), unread_bytes));
+  end.may_split_a_line_end = text.ends_with('\r');
+  return end;
 }
 
 // A text that has passed the check can be refused only if it is no longer the same.

@@ -34,6 +34,10 @@ class CheckedFile {
   // The schema outlives it. begins_with() costs nothing more for a source of `likely_rows`.
   static Result<CheckedFile> check(const Schema& schema, const Reading& reading, const std::string& path,
                                    std::uint64_t likely_rows = 0);
+  // The same for a file that was last loaded as this source. If it is plain text that has only grown, its loaded
+  // bytes are just hashed, and it can send no earlier row.
+  static Result<CheckedFile> check_grown(const Schema& schema, const Reading& reading, const std::string& path,
+                                         const SourceRecord& source);
   // The same for a followed file that has been sent and has grown since. It reads only what is new, and so can send no
   // earlier row.
   Result<CheckedFile> check_rest() const;
@@ -58,7 +62,7 @@ class CheckedFile {
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
   Result<bool> has_bytes_of(const SourceRecord& source) const;
-  // Gives each of its first rows again. Not after check_rest().
+  // Gives each of its first rows again. Only after check().
   Result<> visit(std::uint64_t rows, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
   void describe(SourceRecord& source) const;
@@ -88,6 +92,7 @@ class CheckedFile {
     std::optional<Snapshot::Mark> mark;
     std::uint64_t lines = 0;  // Before the mark, without those of the opening.
     bool is_unfinished = false;
+    bool may_split_a_line_end = false;  // It ends in a CR.
   };
   struct Surveyed {
     Piece piece;
@@ -101,13 +106,17 @@ class CheckedFile {
   CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)
       : schema_(&schema), reading_(std::move(reading)), snapshot_(std::move(snapshot)) {}
   Result<> settle_options(const Input& input);
+  // These three are in grown_file.cc.
+  Result<> pass_over(Snapshot& snapshot, const SourceRecord& source);
+  std::uint64_t hash_of_reading() const;
+  std::optional<ReadingEnd> reading_end() const;
   Result<CheckedFile> surveyed(Snapshot& snapshot, std::uint64_t likely_rows) &&;
   Result<> survey(std::uint64_t likely_rows);
   // Its run has at most `most_rows`, and holds for the rows before a bad one too.
   Surveyed survey_piece(Piece piece, std::size_t columns, std::uint64_t most_rows) const;
   Result<> add(Surveyed piece, std::uint64_t likely_rows);
   Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end = nullptr) const;
-  Result<> cut_unfinished(Piece& last, End* end) const;
+  Result<End> end_of(const Piece& last, std::size_t unread_bytes) const;
   Result<std::vector<BadRow>> sift(Piece& piece) const;
   Result<> cut_again(Fn<Result<>(Piece)> take) const;
   Result<> settle_last_line(Piece& last) const;
@@ -128,7 +137,7 @@ class CheckedFile {
   FileBytes bytes_;
   std::vector<BadRow> bad_rows_;
   End end_;
-  // What lies before the snapshot, after check_rest().
+  // What lies before the snapshot, after check_grown() or check_rest().
   std::optional<RowRun> passed_;
   std::uint64_t passed_lines_ = 0;
 };

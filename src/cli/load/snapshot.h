@@ -20,6 +20,7 @@ class Snapshot {
   Result<Mark> mark(Bytes opening, std::size_t left_bytes) const;
   // From now on it is only what follows the mark. False if the file is no longer the same just before that.
   Result<bool> skip_to(const Mark& mark);
+  void rewind() { start_.reset(); }
 
   // The CRC-32 of its bytes before `end`, as far as it still has them, given that of those before `begin`.
   Result<std::uint32_t> extend_crc(std::uint32_t crc, std::uint64_t begin, std::uint64_t end) const;

@@ -9,6 +9,14 @@
 namespace th {
 namespace {
 
+// The bits of Survey::evidence().
+constexpr std::uint32_t kPoint = 1;
+constexpr std::uint32_t kComma = 2;
+constexpr std::uint32_t kDoubtfulNumber = 4;
+constexpr std::uint32_t kEscapedNull = 8;
+constexpr std::uint32_t kBackslash = 16;
+constexpr std::uint32_t kEmptyFirstColumn = 32;
+
 // Fills in the numbers that a row lacks. `values` holds the row then.
 void number_row(ReadRow& row, NumberingColumns numbering, std::int64_t digest, std::vector<Value>& values) {
   values.assign(row.values.begin(), row.values.end());
@@ -132,6 +140,26 @@ Result<> Survey::verdict() const {
   TH_TRY(spelling.marks.verdict());
   if (spelling.saw_escaped_null) TH_TRY(spelling.first_backslash);
   return totals.verdict();
+}
+
+std::uint32_t Survey::evidence() const {
+  const DecimalMarks& marks = spelling.marks;
+  return (marks.saw_point ? kPoint : 0) | (marks.saw_comma ? kComma : 0) | (marks.first_doubt ? 0 : kDoubtfulNumber) |
+         (spelling.saw_escaped_null ? kEscapedNull : 0) | (spelling.first_backslash ? 0 : kBackslash) |
+         (totals.saw_empty_first_column() ? kEmptyFirstColumn : 0);
+}
+
+Survey Survey::from_evidence(std::uint32_t evidence) {
+  const auto saw = [evidence](std::uint32_t bit) { return (evidence & bit) != 0; };
+  const auto doubt = [&](std::uint32_t bit) -> Result<> {
+    if (!saw(bit)) return {};
+    return fail(Code::bad_request, "ambiguous", "an earlier row may now read otherwise");
+  };
+  return {
+      .spelling = {.marks = {.saw_point = saw(kPoint), .saw_comma = saw(kComma), .first_doubt = doubt(kDoubtfulNumber)},
+                   .saw_escaped_null = saw(kEscapedNull),
+                   .first_backslash = doubt(kBackslash)},
+      .totals = TotalsWatch(saw(kEmptyFirstColumn))};
 }
 
 Result<> read_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,

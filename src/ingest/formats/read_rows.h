@@ -53,6 +53,11 @@ struct Survey {
   void append(const Survey& next);
   // Refuses what only the rows together show to be in doubt.
   Result<> verdict() const;
+
+  // What later rows must be judged by, without any value of these. It is stored, so its bits are fixed for ever.
+  std::uint32_t evidence() const;
+  // Stands for such rows. With later ones appended, it refuses at least what the survey of all would.
+  static Survey from_evidence(std::uint32_t evidence);
 };
 Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body);
 Result<Survey> survey_rows(const Schema& schema, Format format, const ReadOptions& options, std::string_view body,

@@ -91,6 +91,7 @@ void TotalsWatch::append(const TotalsWatch& next) {
 }
 
 Result<> TotalsWatch::verdict() const {
+  if (!knows_sums_ && !suspects_.empty()) return at_place(suspects_[0].line, "", ambiguous("this row may hold totals"));
   for (const Suspect& suspect : suspects_) {
     for (std::size_t at = 0; at < suspect.values.size() && suspect.rows_above > 1; ++at) {
       const long double value = suspect.values[at];

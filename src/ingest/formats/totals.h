@@ -11,6 +11,12 @@ namespace th {
 // In a table that numbers its rows, the first column stands for the key if every earlier row has a value in it.
 class TotalsWatch {
  public:
+  TotalsWatch() = default;
+  // Follows rows whose sums are not known, so that any suspect may hold their total.
+  explicit TotalsWatch(bool saw_empty_first_column)
+      : knows_sums_(false), saw_empty_first_column_(saw_empty_first_column) {}
+
+  bool saw_empty_first_column() const { return saw_empty_first_column_; }
   void see(const Schema& schema, std::span<const Value> row, std::uint64_t line);
   // The same as seeing each row of `next`.
   void append(const TotalsWatch& next);
@@ -27,6 +33,7 @@ class TotalsWatch {
   void keep(Suspect suspect);
 
   std::uint64_t rows_ = 0;
+  bool knows_sums_ = true;
   bool saw_empty_first_column_ = false;
   std::vector<long double> sums_;  // By column. They hold 64 bits exactly.
   std::vector<Suspect> suspects_;  // The first few, and the last.
