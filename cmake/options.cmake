@@ -21,6 +21,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-missing-designated-field-initializers
                     -Werror=unused-result -Werror=return-type -fno-omit-frame-pointer)
+add_compile_options(-U__DEPRECATED)  # libstdc++ 12 warns of its own stable_sort.
 add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
 if(TH_SANITIZE)
   add_compile_options(-fsanitize=${TH_SANITIZE} -fno-sanitize-recover=all)
