@@ -1,6 +1,7 @@
 #include "shard/tree/attempt.h"
 
 #include "base/check.h"
+#include "shard/tree/tree_sum.h"
 
 namespace th::slices {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kLongAttempt = 2 * Scheduler::kLongTask;
 // A first order costs less on the plain way while each worker reads at most this many turns.
 constexpr double kPlainTurns = 2;
+// Those of one window take some 20 ms, and a busy core gives them a fiftieth of its time.
+constexpr Duration kTimeForLadders = 2s;
 
 Moment::Member member_of(const OrderRun::Setup& setup, std::size_t shard) {
   const auto [position, version] = setup.shards[shard];
@@ -35,6 +38,23 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
     question.family->keep_whole(question.window);
     return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
   };
+}
+
+// For one order at a time, and on time that nothing else wants. Any later order that lacks them asks again.
+void make_ladders_later(const std::shared_ptr<Shelf>& shelf, const SliceOrder& order, const Scope& scope) {
+  if (!order.question.family->wants_ladders() || shelf->urgent_crews > 0 || shelf->makes_ladders.exchange(true)) return;
+  const Job& job = order.setup.job;
+  shelf->env.executor.post(
+      Pool::spare, [shelf, question = order.question, program = order.setup.program, moment = scope.moment,
+                    job = Job{.stage = job.stage, .args = job.args, .budget = job.budget}] {
+        Work work(*shelf, *program, job, shelf->env.loop.now() + kTimeForLadders, rows::Caching::off);
+        const Wanted none;
+        for (const Moment::Member& member : moment->members()) {
+          if (!TreeSum(work, *question.family, member.partition, *member.table, none).make_ladders(question.window))
+            break;
+        }
+        shelf->makes_ladders = false;
+      });
 }
 
 // Of its filters, with any function. Orders cannot be counted instead, as a busy cluster sends those of one call again.
@@ -163,6 +183,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
     return Served::failed;
   }
   family->note_answer();
+  if (sums.lacks_ladders()) make_ladders_later(shelf, order, scope);
 
   const Slice& slice = (*sum)->slice;
   // A cap on rows that a route has lowered is for the rows that match, read or not.

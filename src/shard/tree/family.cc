@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/codec.h"
+#include "shard/tree/ladder.h"
 
 namespace th::slices {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kRestAfterAnOverrun = 1min;
 constexpr Duration kBetweenLoads = 10s;
 // Leaders come from slices of at least this share of the largest, so that they follow the data.
 constexpr std::uint64_t kLeadersFromOneIn = 4;
+constexpr double kVisitsInAMean = 24;
 // Under a rare filter, one window may be flat by chance.
 constexpr int kTimesFlat = 3;
 constexpr Duration kFlatFor = 1min;
@@ -57,6 +59,16 @@ void Family::note_chore(int change, rows::Range window) {
   const std::lock_guard lock(mutex_);
   chores_ += change;
   being_built_ = chores_ > 0 ? being_built_ | window : rows::Range();
+}
+
+void Family::note_visit(std::uint64_t number) {
+  const std::uint64_t last = last_visit_.exchange(number);
+  if (last != 0 && last < number)
+    visits_apart_ += (static_cast<double>(number - last) - visits_apart_) / kVisitsInAMean;
+}
+
+bool Family::wants_ladders() const {
+  return visits_apart_ < kMostVisitsApart && wants_leaves() && Ladder::suits(form());
 }
 
 void Family::keep_whole(rows::Range window) {

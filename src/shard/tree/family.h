@@ -96,6 +96,11 @@ class Family {
   bool wants_leaves() const { return repeats() && has_small_leaves_ && grain_.rows() == 0; }
   void note_large_leaf() { has_small_leaves_ = false; }
 
+  // One of its windows is added up from trees, and is this number among those of all families.
+  void note_visit(std::uint64_t number);
+  // Whether it has lately had so many of those that its blocks are worth a Ladder each.
+  bool wants_ladders() const;
+
   // An order of this window is about to be repeated, because it abridged in vain. The repeat does not.
   void keep_whole(rows::Range window);
   bool keeps_whole(rows::Range window) const;
@@ -120,6 +125,9 @@ class Family {
   bool load_once(PartitionId partition, Instant now, absl::FunctionRef<void()> load);
 
  private:
+  // Ladders take half a byte a row for a top, and repay their making once each block has been cut about 25 times.
+  static constexpr double kMostVisitsApart = 30;
+
   struct Leaders {
     std::shared_ptr<const Bytes> keys;
     std::uint64_t most_rows = 0;
@@ -136,6 +144,8 @@ class Family {
   std::atomic<Instant> rests_until_;
   std::atomic<Instant> rests_ahead_until_;
   std::atomic<int> overruns_ = 0;
+  std::atomic<std::uint64_t> last_visit_ = 0;
+  std::atomic<double> visits_apart_ = 2 * kMostVisitsApart;
   std::atomic<bool> has_small_leaves_ = true;
   std::atomic<bool> is_on_the_menu_ = false;
   Grain grain_{is_.id % 2 == 1};

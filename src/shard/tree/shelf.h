@@ -25,6 +25,8 @@ struct Shelf {
   prometheus::Counter& passes =
       env.metrics.counter("slice_passes_total", "Blocks that were read to make slices apart from any order");
   std::atomic<std::uint64_t> orders = 0;
+  std::atomic<std::uint64_t> visits = 0;  // Windows that were added up from trees.
+  std::atomic<bool> makes_ladders = false;
   std::atomic<std::uint64_t> sheets = 0;
   std::atomic<std::uint64_t> followings = 0;
   std::atomic<std::uint32_t> urgent_crews = 0;  // Of the Builder.

@@ -51,6 +51,7 @@ class SliceStore {
   enum class Kind : std::uint8_t {
     part,
     leaf,
+    ladder,
     window,
     stack,
     block_of_sheet,

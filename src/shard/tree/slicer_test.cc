@@ -83,7 +83,7 @@ TEST(Slices, GiveWhatAScanGivesWhileRowsChange) {
        {"slices.abridged", "slices.patched", "slices.subtracted", "slices.cannot_subtract", "slices.made_whole",
         "slices.bounds_too_loose", "slices.contenders_looked_up", "slices.evicted", "slices.order_waited",
         "slices.changes_forgotten", "slices.history_replaced", "slices.window_moved", "slices.edge_subtracted",
-        "slices.spilt", "slices.shortlisted", "slices.recorded"}) {
+        "slices.spilt", "slices.shortlisted", "slices.recorded", "slices.by_ladder"}) {
     EXPECT_GT(probe_counter(probe), 0) << probe;
   }
 }

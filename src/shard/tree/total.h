@@ -17,6 +17,7 @@ class Total final : public EmitSink {
   const Form& form() const { return form_; }
   std::uint64_t rows() const { return rows_; }
   bool is_whole() const;
+  FlatTally& flat(std::size_t tally) { return tallies_[tally].flat; }
 
   // Starts afresh, but with tables as large as they have grown. No partition has ended.
   void clear();

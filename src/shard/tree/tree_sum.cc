@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "shard/tree/ladder.h"
 
 namespace th::slices {
 namespace {
@@ -15,8 +16,19 @@ constexpr double kShareOfARecord = 1.0 / 16;
 // It also costs as much as adding and cutting this much of a slice.
 constexpr double kBytesOfADeadRow = 8_KiB;
 
+// A ladder is made again once this many rows of its block have died, and is not used with four times as many.
+constexpr double kDeadRowsOfAStaleLadder = 3;
+// The edges that these leave take about as long to tally as to find and open. A top's steps are far larger.
+constexpr std::uint32_t kStepsOfALadder = 64;
+constexpr std::uint32_t kStepsOfATop = 32;
+
 double changed_rows(const Shared& kept, const Outline::Part& part) {
   return static_cast<double>(std::abs(std::ssize(*kept->dead) - std::ssize(*part.dead)));
+}
+
+bool is_within(double most_changed_rows, const Shared& kept, const Outline::Part& part) {
+  return kept &&
+         (kept->stamp == part.stamp || (kept->dead && part.dead && changed_rows(kept, part) < most_changed_rows));
 }
 
 }  // namespace
@@ -223,6 +235,7 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   const bool is_small = leaf_rows == 0;
   const rows::Run run = TH_TRY(rows_within(block, window));
   if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
+  if (add_by_ladder(block, run, terms)) return {};
 
   absl::InlinedVector<SliceStore::Key, 8> keys;
   for (const rows::Run leaf : outline_->leaves(block)) {
@@ -241,12 +254,62 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
       continue;
     }
     terms.slices.push_back(TH_TRY(slice_of(key, old, block, leaf)));
-    for (const rows::Run outside : {rows::Run{leaf.begin, inside.begin}, rows::Run{inside.end, leaf.end}}) {
-      if (outside.size() == 0) continue;
-      TH_PROBE("slices.edge_subtracted");
-      terms.removed.push_back(reading_of(block, outside));
-      terms.unsliced_rows += outside.size();
-    }
+    add_beside(block, leaf, inside, terms);
+  }
+  return {};
+}
+
+// What leads from the slice of some rows to that of a run which overlaps them.
+void TreeSum::add_beside(const Part& block, rows::Run sliced, rows::Run run, Terms& terms) const {
+  const rows::Run both = sliced & run;
+  add_rows(block, {run.begin, both.begin}, terms);
+  add_rows(block, {both.end, run.end}, terms);
+  for (const rows::Run outside : {rows::Run{sliced.begin, both.begin}, rows::Run{both.end, sliced.end}}) {
+    if (outside.size() == 0) continue;
+    TH_PROBE("slices.edge_subtracted");
+    terms.removed.push_back(reading_of(block, outside));
+    terms.unsliced_rows += outside.size();
+  }
+}
+
+SliceStore::Key TreeSum::ladder_key(const Part& block) const {
+  return {SliceStore::Kind::ladder, family_.id(), partition_.value, block.name};
+}
+
+bool TreeSum::add_by_ladder(const Part& block, rows::Run run, Terms& terms) {
+  if (!wanted_.partial().empty()) return false;
+  const Shared kept = shelf_.store.find(ladder_key(block), use_);
+  lacks_ladders_ |= !is_within(kDeadRowsOfAStaleLadder, kept, block);
+  if (!is_within(subtracts_ ? 4 * kDeadRowsOfAStaleLadder : 0, kept, block) || !kept->other) return false;
+  const auto& ladder = kept->as<Ladder>();
+  const rows::Run steps = subtracts_ ? ladder.steps_near(run) : ladder.steps_within(run);
+  if ((steps & run).size() == 0) return add_rows(block, run, terms), true;
+  TH_PROBE("slices.by_ladder");
+  const auto slice = std::make_shared<const Kept>(ladder.slice_of(steps, family_.form()), kept->stamp, kept->dead);
+  kept->stamp == block.stamp ? terms.slices.push_back(slice) : terms.append(changes_since(slice, block, steps));
+  add_beside(block, steps, run, terms);
+  return true;
+}
+
+// A block that can have none gets an empty entry, so that it is not tried at each cut.
+Result<> TreeSum::make_ladders(Range window) {
+  for (const Part* block : outline_->cover(window).cut) {
+    const SliceStore::Key key = ladder_key(*block);
+    if (outline_->leaf_rows(*block) == 0 || !is_at_hand(*block) ||
+        is_within(kDeadRowsOfAStaleLadder, shelf_.store.find(key, use_), *block))
+      continue;
+    TH_PROBE("slices.ladder_made");
+    const auto size = static_cast<std::uint32_t>(block->rows);
+    const std::uint32_t step_rows =
+        std::bit_ceil(size / (family_.form().abridges_any ? kStepsOfATop : kStepsOfALadder));
+    const auto read = [&](rows::Run run, EmitSink& sink) {
+      return work_.run(std::array{reading_of(*block, run)}, sink);
+    };
+    const Shared of_block = TH_TRY(slice_of(*block));
+    auto ladder = Ladder::make(family_.form(), work_.budget(), of_block->slice, size, step_rows, read);
+    if (!ladder && ladder.error().retryable()) return std::unexpected(std::move(ladder).error());
+    shelf_.store.put(key, {.stamp = block->stamp, .dead = block->dead, .other = std::move(ladder).value_or(nullptr)},
+                     size, use_);
   }
   return {};
 }

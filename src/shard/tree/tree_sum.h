@@ -21,6 +21,10 @@ class TreeSum {
   void allow_subtracting() { subtracts_ = true; }
   Result<> add(Range window, Using slices, Terms& terms);
 
+  // Whether add() has cut a block whose Ladder it would have liked. The second makes those.
+  bool lacks_ladders() const { return lacks_ladders_; }
+  Result<> make_ladders(Range window);
+
   // No call needs its blocks yet, so it leaves those on trial that can be read from the disk.
   void work_ahead() { is_ahead_ = true; }
   // For a caller who goes step by step. The newest part inside the window that lacks its slice, though all its children
@@ -56,7 +60,10 @@ class TreeSum {
   Result<> add_cut_atom(const Part& atom, Range window, Using slices, Terms& terms);
   Result<rows::Run> rows_within(const Part& block, Range window) const;
   Result<> add_edge(const Part& block, Range window, Using slices, Terms& terms);
+  SliceStore::Key ladder_key(const Part& block) const;
+  bool add_by_ladder(const Part& block, rows::Run run, Terms& terms);
   void add_rows(const Part& block, rows::Run run, Terms& terms) const;
+  void add_beside(const Part& block, rows::Run sliced, rows::Run run, Terms& terms) const;
   Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run);
   Terms changes_since(const Shared& old, const Part& part, rows::Run run) const;
   Shared keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total);
@@ -72,6 +79,7 @@ class TreeSum {
   const double grain_rows_ = family_.grain().rows();
   bool subtracts_ = false;
   bool is_ahead_ = false;
+  bool lacks_ladders_ = false;
 };
 
 }  // namespace th::slices

@@ -270,7 +270,7 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
   parts.unsliced_rows = parts.of_sheets.unsliced_rows;
   if (rest.empty()) return parts;
 
-  visited_ = true;
+  if (!std::exchange(visited_, true)) family->note_visit(++shelf_.visits);
   if (slices != Using::whole_ones) family->grain().note_use(moment_.guess_rows({window_.min, INT64_MAX}));
   std::vector<TreeSum> trees;
   trees.reserve(members.size());
@@ -296,6 +296,7 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
     for (const Range range : rest) TH_TRY(tree.add(range, slices, terms));
     if (!rows_.empty()) rows_[parts.of_members.size() - 1].read += work_.read_rows() - read_before;
     parts.unsliced_rows += terms.unsliced_rows;
+    lacks_ladders_ |= tree.lacks_ladders();
   }
   return parts;
 }

@@ -42,6 +42,7 @@ class WindowSum {
   Result<Shared> whole();
 
   std::optional<Lack>& lack() { return lack_; }
+  bool lacks_ladders() const { return lacks_ladders_; }
   // By member, if the scope has no timeline.
   std::span<const Rows> rows() const { return rows_; }
 
@@ -80,6 +81,7 @@ class WindowSum {
   bool subtracts_ = false;      // At the edges of trees.
   bool takes_sheets_ = false;   // For all of the window.
   bool visited_ = false;        // Some plan has taken the partitions' trees.
+  bool lacks_ladders_ = false;
   std::optional<Lack> lack_;
   std::vector<Rows> rows_;
 };
