@@ -104,7 +104,8 @@ const SheetSum::Cover& SheetSum::cover(Range window) {
 
 // False if the cell has no stack.
 bool SheetSum::cover_cell(Cell cell, Cover& cover) {
-  Stack::Current current = Stack::find(shelf_, scope_, {cell, family_.columns(), subtracts_}, allowed_rows_);
+  Stack::Current current =
+      Stack::find(shelf_, scope_, {cell, family_.columns(), subtracts_, family_.repeats()}, allowed_rows_);
   if (!current.kept) return false;
   TH_PROBE("slices.sheet_read");
   const Stack& stack = current.stack();

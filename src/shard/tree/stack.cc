@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint32_t kWishes = 4;
 // In a few large partitions, a stack spares few visits, and takes memory that their trees need.
 constexpr std::uint32_t kWishesIfLarge = 32;
+// Unless all its rows would be scanned, as for a threshold that never repeats.
+constexpr std::uint32_t kWishesIfScanned = 8;
 constexpr std::uint64_t kAmongOrders = 2048;
 // A new sheet, with the blocks and sums that are made of it, costs as much as reading each of its rows this often.
 constexpr std::uint64_t kCostOfRemaking = 64;
@@ -82,9 +84,12 @@ std::optional<Stack::Current> Stack::try_to_find(Shelf& shelf, const Scope& scop
     return std::nullopt;
   }
   const double large_rows = shelf.sizes.most_read * static_cast<double>(moment.members().size());
-  const std::uint32_t wishes = static_cast<double>(moment.rows()) > large_rows ? kWishesIfLarge : kWishes;
-  if (!stored && !shelf.sightings.is_nth(
-                     {key.owner, key.name, key.detail, shelf.orders / kAmongOrders, shelf.store.epoch()}, wishes))
+  const std::uint32_t wishes = static_cast<double>(moment.rows()) <= large_rows ? kWishes
+                               : wish.has_trees                                 ? kWishesIfLarge
+                                                                                : kWishesIfScanned;
+  if (!stored &&
+      !shelf.sightings.is_nth(
+          {key.owner, key.name, key.detail, shelf.orders / kAmongOrders, shelf.store.epoch(), wishes}, wishes))
     return found;
   if (auto next = takes_patch ? found.stack().with(shelf, moment, found.patch) : nullptr) return keep(std::move(next));
   if (allowed_rows <= 0) return found;

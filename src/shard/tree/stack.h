@@ -31,6 +31,7 @@ class Stack final : public Keepable {
     Cell cell;
     std::span<const std::uint32_t> columns;
     bool subtracts = true;  // Otherwise it gets one without removed rows.
+    bool has_trees = true;  // Its family has slices to fall back on.
   };
 
   static bool exists(Shelf& shelf, const Scope& scope, Cell cell);

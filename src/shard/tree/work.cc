@@ -14,6 +14,8 @@ namespace {
 // whole at up to eight times the usual keys, if each of them spares reading this many rows.
 constexpr std::uint64_t kRowsForAWholeKey = 32;
 constexpr std::uint64_t kLongerIfWhole = 8;
+// Once there is a Spill, 64 rows are enough for its vectors.
+constexpr std::uint32_t kShorterBatches = 16;
 
 }  // namespace
 
@@ -58,7 +60,10 @@ Result<bool> Work::add_up(const Terms& terms, Total& total) {
 
 Result<> Work::add_rows(const Terms& terms, Total& total) {
   if (terms.added.empty() && terms.removed.empty()) return {};
-  total.begin_spills(terms.unsliced_rows, terms.unsliced_rows > 0 ? shelf_.sizes.spilt : UINT32_MAX);
+  // Beside ladders, edges come in short batches. Their keys would burden each later step.
+  const bool spills_all = terms.unsliced_rows > shelf_.sizes.spilt && terms.has_abridged();
+  const std::uint32_t least_batch = spills_all ? shelf_.sizes.spilt / kShorterBatches + 1 : shelf_.sizes.spilt;
+  total.begin_spills(terms.unsliced_rows, terms.unsliced_rows > 0 ? least_batch : UINT32_MAX);
   const absl::Cleanup forget = [this] { then_removed_ = {}; };
   removing_from_ = &total;
   if (terms.added.empty()) {
