@@ -57,6 +57,8 @@ That grown load was all parsing of old rows. The record already had the file's C
 and a last row may hold the total of all. To store that evidence would put sums and cells into a record that must outlive an erasure. So the record keeps six bits, such as "some number was doubtful", and the new rows are judged against the worst old rows that fit them.
 Whatever that refuses is read again whole, which also gives the right line for the message. Checksums of the 8 MiB pieces would have served packed files too, but need three passes and up to a piece of parsing.
 
+One more line after 2 M rows in 91 MB now takes 65 to 75 ms in three runs, against 0.9 s of the command's CPU for a parse. `cksum` needs 22 ms for the file.
+
 ## Wrong guesses
 
 - A swap that names the record which it expects seemed harmless to repeat. A late copy of the one that creates a record made it again after its deletion, and the next load stored nothing. Swaps now apply once under their key.

@@ -222,15 +222,27 @@ def test_a_load_that_is_finished_after_any_time_brings_no_erased_row_back(
         paths.append(path)
         return not any("/rows" in earlier for earlier in paths[:-1])
 
-    limits = {"result_retention": "1s", "write_deadline": "5s", "write_id_tick": "200ms"}
-    cluster = start_cluster(nodes=1, partitions=1, limits=limits)
-    table, clock, file = create(cluster, schema()), create(cluster, schema()), write(tmp_path / "a", TILL_A)
+    def log_index(cluster: Cluster, table: str) -> int:
+        sql = {"sql": f"select count(*) from {table}"}
+        call = cluster.retrying("POST", "/v1/query", sql, headers={"Tallyhost-Receipt": "full"})
+        receipt = cluster.retrying("GET", f"/v1/calls/{call.headers['tallyhost-call-id']}/receipt").ok()
+        return int(receipt["partitions"][0]["index"])
+
+    def has_forgotten_all() -> bool:
+        """A partition gets an entry in each tick for as long as it remembers a write."""
+        index = log_index(whole, whole_table)
+        time.sleep(2)
+        return log_index(whole, whole_table) == index
+
+    limits = {"result_retention": "20s", "write_deadline": "5s", "write_id_tick": "200ms"}
+    cut, whole = (start_cluster(nodes=1, partitions=1, limits=limits) for _ in range(2))
+    table, whole_table, file = create(cut, schema()), create(whole, schema()), write(tmp_path / "a", TILL_A)
     paths: list[str] = []
-    assert "cut short" in load_through(cluster, until_the_rows, table, file)
-    assert len(items(cluster, table)) == 3 and sources(cluster, table) == {"a": (0, 3)}
-    erase(cluster, table, 1)
-    post(cluster, clock, TILL_A, key="later").ok()
-    time.sleep(60)  # A key is kept for a minute longer than `result_retention`.
-    eventually(lambda: post(cluster, clock, TILL_B, key="later").status == 200, "the later key to expire")
-    assert load(cluster, table, file) == (0, 3)
-    assert items(cluster, table) == []
+    assert "cut short" in load_through(cut, until_the_rows, table, file)
+    assert len(items(cut, table)) == 3 and sources(cut, table) == {"a": (0, 3)}
+    erase(cut, table, 1)
+    load(whole, whole_table, file)
+    time.sleep(150)  # Taken rows are kept for two minutes longer than `result_retention`.
+    eventually(has_forgotten_all, "the finished load to be forgotten")
+    assert load(cut, table, file) == (0, 3)
+    assert items(cut, table) == []
