@@ -106,3 +106,8 @@ In 150 s, 862 of 75,028 calls missed. No answer of the second run was checked: t
 | None | 14 |
 
 So `rack`, where a kill and such a deploy cost nothing, is too kind: its rows fit in memory. The next steps fit one machine again. `three-shares` has the followers and the short memory, and has never run.
+
+## The third question
+
+`three-shares` showed the same full store, the same reads and the same endless passes on one machine, and their causes were mended there. Three hosts have no relays, no tail to speak of, and a third of each merchant's rows each.
+Do the cures carry over to 50 hosts, so that they hold 2,000 calls/s from no slices, and through a kill, a pause and a deploy? This time the answers are to be checked.
