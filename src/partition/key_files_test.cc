@@ -6,7 +6,7 @@
 
 #include "base/metrics.h"
 #include "partition/test_model.h"
-#include "rows/index/key_files.h"
+#include "rows/index/table_keys.h"
 
 namespace th::rig {
 namespace {
@@ -364,6 +364,19 @@ TEST_F(KeyFilesTest, DeletedRowsStayHiddenAfterACrashHasLeftAFileBesideItsSucces
   expect_scan({kTable, {kAmount}}, key(1));
   ASSERT_TRUE(world.run_until([&] { return std::ranges::count(key_files(), path) == 0; }));
   expect_scan(notes, key(7));
+}
+
+TEST_F(KeyFilesTest, TheScansOfABacklogShareTheCoverOfTheirEarlierLayout) {
+  const auto earlier = replica->partition().version();
+  const rows::TableVersion& table = *earlier->find(kTable);
+  add_block();
+  world.run_for(2s);
+  expect_scan(notes, key(0));
+  ASSERT_NE(replica->partition().version()->find(kTable)->layout->blocks_hash, table.layout->blocks_hash);
+  const auto cover = table.keys->by(0)->cover_of(*table.layout);
+  ASSERT_TRUE(cover);
+  EXPECT_EQ(cover->blocks_hash, table.layout->blocks_hash);
+  EXPECT_EQ(table.keys->by(0)->cover_of(*table.layout), cover);
 }
 
 TEST_F(KeyFilesTest, TheNextLeaderMakesItsFilesFromTheHeat) {

@@ -676,6 +676,38 @@ TEST(Slices, AreNotMadeForACallerWhoHasGoneUnlessTheQuestionRepeats) {
   EXPECT_EQ(build(), 0);
 }
 
+TEST(Slices, AFamilyIsMadeForTheWindowOfAnotherOnlyIfItRepeatsAndItsOwnIsNotFarShorter) {
+  Host host(1);
+  slice_by(host, 4);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  const auto shelf = std::make_shared<Shelf>(host.env());
+  const auto version = host.versions()[0];
+  const Moment::Member member{PartitionId(0), version, version->find(kTable)};
+  std::vector<Builder::Wish> wishes;
+  const auto wish = [&](std::int64_t one_in, std::uint32_t orders, bool is_whole = false) {
+    const Job job = Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", 5000 + wishes.size()));
+    auto family = shelf->families.question_of(*program(), job, *member.table->layout->shape, {}, 1min).value().family;
+    if (is_whole) family = family->whole();
+    family->count_orders(orders);
+    wishes.push_back({{family, program(), job, {host.clock() - host.clock() / one_in, host.clock()}}, member});
+    return family->id();
+  };
+  const std::map<std::uint64_t, bool> reaches_back{{wish(1, Family::kOrdersToRepeat), true},
+                                                   {wish(Family::kMostWidening / 2, Family::kOrdersToRepeat), true},
+                                                   {wish(Family::kMostWidening + 8, Family::kOrdersToRepeat), false},
+                                                   {wish(2, Family::kOrdersToRepeat - 1), false},
+                                                   {wish(2, Family::kOrdersToRepeat, /*is_whole=*/true), false}};
+  Builder builder(shelf, host.scheduler(), [](auto&&...) {});
+  builder.build(wishes, Builder::Pace::urgent, Instant::max(), [] {});
+  host.world().run_for(1min);
+  const Outline outline(member.table->layout, shelf->sizes, nullptr);
+  for (const auto& [family, is_expected] : reaches_back) {
+    const auto key = SliceStore::Key::in_tree(family, PartitionId(0), outline.parts()[0].name);
+    EXPECT_EQ(shelf->store.find(key, SliceStore::Use::in_passing) != nullptr, is_expected) << family;
+  }
+}
+
 TEST(Slices, CorrectionsDuringTheirMakingDoNotSendAFamilyToScans) {
   Host host(1);
   slice_by(host, 4);
