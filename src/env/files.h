@@ -21,6 +21,11 @@ class File {
   virtual Result<> truncate(std::uint64_t size_bytes) = 0;
   // Makes the content durable, though not the name. After a failure, what was unsynced may be lost for good.
   virtual Result<> sync() = 0;
+
+  // Hints for the operating system's cache. The first starts to read these bytes, and does not wait. The second frees
+  // the file's pages. It starts to write those that have changed, and a later call frees them.
+  virtual void will_read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) const {}
+  virtual void forget_pages() const {}
 };
 
 // A folder tree; paths are relative to it. Calls block, so once a node has booted they belong on a pool.

@@ -70,6 +70,12 @@ class PosixFile final : public File {
     return failure;
   }
 
+  void will_read(std::uint64_t offset, std::uint64_t size_bytes) const override {
+    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
+  }
+
+  void forget_pages() const override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
  private:
   Descriptor descriptor_;
   std::string path_;
