@@ -80,6 +80,7 @@ std::uint64_t Scrubber::check_block() {
   }
   if (!block || block->image()) return 0;
   const auto checked = block->verify();
+  block->pass_by();
   if (!checked && checked.error().code == Code::unavailable && !second_try) {
     suspect_ = block;
     return kStepBytes;

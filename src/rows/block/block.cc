@@ -11,6 +11,8 @@ namespace {
 
 // A replica that installs a snapshot deletes files just before it retires their blocks.
 constexpr Duration kMissingFileGrace = 2s;
+// About three edges of windows. A follower has had fewer for a correction or a rehearsal.
+constexpr std::uint32_t kStripReadsInUse = 12;
 
 thread_local std::uint64_t reads = 0;
 
@@ -87,6 +89,10 @@ Result<Bytes> Block::read_filter(Run lines) const { return BlockReader(*this).re
 Result<> Block::verify() const {
   file_.set(nullptr);
   return BlockReader(*this).verify();
+}
+
+void Block::pass_by() const {
+  if (const auto file = file_.get(); strip_reads_.exchange(0) < kStripReadsInUse && file) file->forget_pages();
 }
 
 std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {

@@ -51,6 +51,9 @@ class Block : public std::enable_shared_from_this<Block> {
   static std::uint64_t reads_by_this_thread();
   // Reads the whole file and checks it.
   Result<> verify() const;
+  // Work in the background has read whole columns. They leave the page cache, unless calls have read strips of the
+  // block since the last time.
+  void pass_by() const;
 
   // A part that is in the cache, or null. Each kind has one type.
   template <class T>
@@ -134,6 +137,7 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::atomic<std::uint32_t> key_misses_ = 0;
   mutable std::atomic<std::uint32_t> filter_misses_ = 0;
   mutable std::atomic<std::uint32_t> read_cuts_ = 0;
+  mutable std::atomic<std::uint32_t> strip_reads_ = 0;
   mutable bool retired_ = false;
   mutable std::optional<Instant> missing_since_;
   std::shared_ptr<const BlockHome> home_;

@@ -85,6 +85,7 @@ Result<const BlockReader::Opened*> BlockReader::open_column(std::uint32_t positi
 
 Result<> BlockReader::read_stored(std::uint32_t position, Run rows, StoredStrips& into) {
   into.rows = {};
+  block_.strip_reads_.fetch_add(1, std::memory_order_relaxed);
   const StripMap& map = *TH_TRY(open_column(position))->map;
   const Run strips{rows.begin / kStripRows, (rows.end + kStripRows - 1) / kStripRows};
   into.values = TH_TRY(read_extents(position, map, map.values, strips, into.value_storage));

@@ -55,6 +55,10 @@ Result<KeyFile::Head> KeyFile::read_head(const BlockHome& home, const std::strin
 
 void KeyFile::remove(const BlockHome& home, const std::string& name) { home.keys->remove_file(path_of(home, name)); }
 
+void KeyFile::forget_pages() const {
+  if (const auto file = home_->env.disk.open(path_of(*home_, name_), FileSystem::Mode::read)) (*file)->forget_pages();
+}
+
 bool KeyFile::fits(const Head& head, const Shape& shape, std::uint32_t key_position) {
   std::uint64_t rows = 0;
   for (const Part& part : head.parts) rows += part.rows;

@@ -52,6 +52,8 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   ~KeyFile();
 
   const std::string& name() const { return name_; }
+  // See File::forget_pages().
+  void forget_pages() const;
   // See BlockCache::new_id().
   std::uint64_t id() const { return id_; }
   std::span<const Part> parts() const { return head_.parts; }

@@ -210,8 +210,10 @@ Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, cons
     size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
   TH_TRY(check_room_for_derived(home_->env, kFreeTimesBlocks * size_bytes));
   auto file = TH_TRY(make_key_file(home_, layout.shape, key_position_, blocks, demand.positions));
+  if (!plan.urgent) file->forget_pages();
   // The key indexes that scans built meanwhile are of no more use.
   for (const auto& block : blocks) {
+    if (!plan.urgent) block->pass_by();
     const auto cached = key_position_ < block->summary().columns ? block->cached() : nullptr;
     if (cached && cached->keyed_by(key_position_).loaded_key_index() != nullptr) block->evict();
   }

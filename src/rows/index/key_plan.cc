@@ -101,7 +101,8 @@ std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cov
     if (best && best->urgent) break;
     const bool is_doomed = contains(doomed, entry.file);
     auto plan = planner.remake(entry, is_doomed);
-    if (plan && (!best || plan->urgent || is_doomed)) best = std::move(plan);
+    const bool is_newer = plan && best && doomed.empty() && plan->segments > best->segments;
+    if (plan && (!best || plan->urgent || is_doomed || is_newer)) best = std::move(plan);
   }
   constexpr double kSmall = 0.5;
   if (!best) best = planner.join_small(cover.entries, 0, kSmall / kFanIn);
