@@ -38,13 +38,14 @@ constexpr Duration kShortRest = 100ms;
 }  // namespace
 
 Rehearsal::Rehearsal(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster,
-                     Scheduler& scheduler, OrderRunner& runner)
+                     Scheduler& scheduler, OrderRunner& runner, const slices::Keeper& keeper)
     : env_(env),
       bus_(bus),
       replicas_(replicas),
       artifacts_(artifacts),
       scheduler_(scheduler),
       runner_(runner),
+      keeper_(keeper),
       timer_(env.loop),
       rehearsed_(env.metrics.counter("rehearsed_orders_total", "Leaders' orders that were run here to keep warm")) {
   bus.serve<AskOrders>(
@@ -195,7 +196,9 @@ void Rehearsal::step() {
   const auto is_urgent = [this](const RolePtr& role) { return role == coming_ && !is_learnt(*role); };
   std::vector<RolePtr> ready;
   for (const RolePtr& role : roles) {
-    if (!has_time && !is_urgent(role)) continue;
+    // Orders that ran ahead of the keeper would read all blocks once for each family, where it reads them once for all.
+    const bool has_slices = std::ranges::all_of(role->partitions, std::bind_front(&slices::Keeper::is_warm, &keeper_));
+    if (!(has_time && has_slices) && !is_urgent(role)) continue;
     if (role->ask_at <= now - kQuietRest) role->samples.clear();
     if (role->samples.empty() && role->ask_at <= now) ask(role);
     if (!role->samples.empty()) ready.push_back(role);

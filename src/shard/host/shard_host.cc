@@ -52,7 +52,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       comparison_(env, scheduler_),
       keeper_(env, bus, replicas, artifacts, runner_.slicer()),
-      rehearsal_(env, bus, replicas, artifacts, cluster, scheduler_, runner_),
+      rehearsal_(env, bus, replicas, artifacts, cluster, scheduler_, runner_, keeper_),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
