@@ -266,7 +266,7 @@ class Host {
       TH_CHECK(env_.disk.make_folder(replica::folder_of(group_of(PartitionId(i)))));
       bool done = false;
       slicer.build(std::move(recipes), {PartitionId(i)}, slices::Builder::Pace::gentle,
-                   [&] { slicer.save(PartitionId(i), [&] { done = true; }); });
+                   [&] { slicer.save(PartitionId(i), slices::Builder::Pace::gentle, [&] { done = true; }); });
       TH_CHECK(world_.run_until([&] { return done; }));
     }
   }

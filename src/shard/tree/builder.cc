@@ -6,9 +6,6 @@
 namespace th::slices {
 namespace {
 
-constexpr int kGentleRestsForATurn = 3;
-// While calls wait for slices, those of followed partitions can wait too.
-constexpr int kRestsWhileCallsWait = 30;
 // A crew that kept an old version would for ever take back the corrections that calls bring into the slices.
 constexpr Duration kOldestVersion = 200ms;
 // Newcomers ride along from where the others are, and later catch up together. Each that caught up at once would cost a
@@ -41,6 +38,7 @@ bool is_worth_widening(const Errand& errand, Range common) {
 Builder::Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made, Latest latest)
     : shelf_(std::move(shelf)),
       scheduler_(scheduler),
+      spare_time_(shelf_->env, scheduler),
       made_(std::move(made)),
       latest_(std::move(latest)),
       worked_s_(shelf_->env.metrics.counter("slice_building_seconds_total",
@@ -97,31 +95,36 @@ void Builder::start_turn(const Name& name) {
     if (is_worth_widening(*chore.errand, crew.common & crew.member.table->orders()))
       widen(chore, crew.common, std::get<Pace>(name));
   }
-  std::vector<std::shared_ptr<const Errand>> errands(crew.chores.size());
-  std::vector<Progress> progress(crew.chores.size());
-  std::ranges::transform(crew.chores, errands.begin(), &Chore::errand);
-  std::ranges::transform(crew.chores, progress.begin(), &Chore::progress);
+  const auto turn = std::make_shared<Turn>();
+  for (const Chore& chore : crew.chores) {
+    turn->errands.push_back(chore.errand);
+    turn->progress.push_back(chore.progress);
+  }
+  const std::span errands = turn->errands;
   const FlowId flow = errands[++crew.turns % errands.size()]->job.flow;
   const auto riders = std::ranges::count_if(errands, [](const auto& errand) { return rides_along(*errand); });
   const auto weight = static_cast<unsigned>(std::clamp<std::ptrdiff_t>(riders / kRidersForAQueue, 1, kMostWeight));
   const bool is_dear = std::ranges::none_of(errands, repeats);
   note_pressing(crew, !is_dear && std::get<Pace>(name) == Pace::urgent);
-  auto turn = [this, shelf = shelf_, name, member = crew.member, errands = std::move(errands),
-               progress = std::move(progress),
-               first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::commonest]() mutable {
+  auto work = [shelf = shelf_, member = crew.member, turn,
+               first = crew.turns % kNewestFirstOneIn == 0 ? First::newest : First::commonest] {
     const Instant began = shelf->env.loop.now();
-    auto made = make_pass(*shelf, member, errands, progress, first);
-    shelf->env.loop.post([this, name, errands = std::move(errands), progress = std::move(progress),
-                          made = std::move(made), worked = shelf->env.loop.now() - began] {
-      if (!made.empty() && std::ranges::any_of(errands, repeats)) made_(std::get<PartitionId>(name), made);
-      end_turn(name, errands, progress, worked);
-    });
+    turn->made = make_pass(*shelf, member, turn->errands, turn->progress, first);
+    turn->worked = shelf->env.loop.now() - began;
   };
-  scheduler_.submit(flow, {}, is_dear ? Scheduler::Place::dear : Scheduler::Place::front, std::move(turn), weight);
+  auto end = [this, name, turn] { end_turn(name, *turn); };
+  if (std::get<Pace>(name) == Pace::gentle) return spare_time_.run(std::move(work), std::move(end));
+  auto both = [&loop = shelf_->env.loop, work = std::move(work), end = std::move(end)]() mutable {
+    work();
+    loop.post(std::move(end));
+  };
+  scheduler_.submit(flow, {}, is_dear ? Scheduler::Place::dear : Scheduler::Place::front, std::move(both), weight);
 }
 
-void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
-                       std::span<const Progress> progress, Duration worked) {
+void Builder::end_turn(const Name& name, const Turn& turn) {
+  const auto& [errands, progress, made, worked] = turn;
+  if (!made.empty() && std::ranges::any_of(errands, repeats))
+    made_(std::get<PartitionId>(name), std::get<Pace>(name), made);
   worked_s_.Increment(std::chrono::duration<double>(worked).count());
   Crew& crew = crews_.at(name);
   for (std::size_t at = 0; at < errands.size(); ++at) {
@@ -143,9 +146,9 @@ void Builder::end_turn(const Name& name, std::span<const std::shared_ptr<const E
   if (crew.chores.empty()) {
     note_pressing(crew, false);
     crews_.erase(name);
-  } else if (std::get<Pace>(name) == Pace::gentle) {
-    const int rests = shelf_->urgent_crews > 0 ? kRestsWhileCallsWait : kGentleRestsForATurn;
-    shelf_->env.loop.start_timer(rests * worked, [this, name] { start_turn(name); });
+  } else if (std::get<Pace>(name) == Pace::gentle && shelf_->urgent_crews > 0) {
+    // The workers are idle for a moment between two turns of those.
+    shelf_->env.loop.start_timer(SpareTime::kLongestWait, [this, name] { start_turn(name); });
   } else {
     start_turn(name);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/run/scheduler.h"
+#include "shard/run/spare_time.h"
 #include "shard/tree/pass.h"
 
 namespace th::slices {
@@ -14,7 +14,7 @@ inline constexpr FlowId kUpkeepFlow{UINT64_MAX};
 // thread only.
 class Builder {
  public:
-  // Gentle work leaves three quarters of a core to calls.
+  // Gentle work takes only spare time.
   enum class Pace : std::uint8_t { gentle, urgent };
 
   struct Wish {
@@ -23,7 +23,7 @@ class Builder {
   };
 
   // Hears the names of the blocks whose slices a turn has made, if some of its families repeat.
-  using Made = Fn<void(PartitionId, std::span<const std::uint64_t>)>;
+  using Made = Fn<void(PartitionId, Pace, std::span<const std::uint64_t>)>;
   // Without a table if the node has none.
   using Latest = Fn<Moment::Member(PartitionId, TableId)>;
   Builder(std::shared_ptr<Shelf> shelf, Scheduler& scheduler, Made made, Latest latest = nullptr);
@@ -31,6 +31,7 @@ class Builder {
   // Calls `done` later, once the slices are made or cannot be. After `wanted_until` it may drop it instead, and then
   // goes on only for a family that repeats.
   void build(std::vector<Wish> wishes, Pace pace, Instant wanted_until, Task done);
+  SpareTime& spare_time() { return spare_time_; }
 
  private:
   struct Waiter {
@@ -56,15 +57,23 @@ class Builder {
   };
   using Name = std::tuple<PrincipalId, TableId, PartitionId, Pace>;
 
+  // What a worker has of a crew.
+  struct Turn {
+    std::vector<std::shared_ptr<const Errand>> errands;
+    std::vector<Progress> progress;
+    std::vector<std::uint64_t> made;
+    Duration worked{};
+  };
+
   static void widen(Chore& chore, Range window, Pace pace);
   void note_pressing(Crew& crew, bool is_pressing);
   void start_turn(const Name& name);
-  void end_turn(const Name& name, std::span<const std::shared_ptr<const Errand>> errands,
-                std::span<const Progress> progress, Duration worked);
+  void end_turn(const Name& name, const Turn& turn);
   bool is_over(Chore& chore, std::size_t blocks, std::vector<Task>& served);
 
   std::shared_ptr<Shelf> shelf_;
   Scheduler& scheduler_;
+  SpareTime spare_time_;
   Made made_;
   Latest latest_;
   std::map<Name, Crew> crews_;  // Each has a turn under way, or rests after one.

@@ -64,9 +64,9 @@ std::vector<PartitionId> Keeper::held_partitions() const {
   return held;
 }
 
-bool Keeper::leads_any() const {
-  return std::ranges::any_of(held_partitions(), [this](PartitionId each) { return replicas_.leads(group_of(each)); });
-}
+bool Keeper::leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
+
+bool Keeper::leads_any() const { return std::ranges::any_of(held_partitions(), std::bind_front(&Keeper::leads, this)); }
 
 std::vector<Recipe> Keeper::recipes() const {
   std::vector<Recipe> all;
@@ -146,7 +146,7 @@ void Keeper::prepare_successor(const Digest& live, const Digest& next, Task done
     carried.push_back(std::move(recipe));
   }
   std::vector<PartitionId> led = held_partitions();
-  std::erase_if(led, [this](PartitionId partition) { return !replicas_.leads(group_of(partition)); });
+  std::erase_if(led, [this](PartitionId partition) { return !leads(partition); });
   build(std::move(carried), std::move(led), Builder::Pace::urgent, std::move(done));
 }
 
@@ -156,28 +156,31 @@ void Keeper::start_round() {
   awaits_artifacts_ =
       env_.loop.now() < started_ + env_.limits.slicing_patience && std::ranges::any_of(inherited_, lacks_artifact);
   std::vector<PartitionId> partitions = held_partitions();
-  // From the back: first those that it leads.
-  const auto led =
-      std::ranges::stable_partition(partitions, [this](PartitionId each) { return !replicas_.leads(group_of(each)); });
-  if (partitions.empty() || !led.empty()) return continue_round(std::move(partitions));
+  if (partitions.empty() || leads_any()) return continue_round(std::move(partitions));
   ask_for_recipes(partitions[0], [this, partitions] { continue_round(partitions); });
 }
 
-// One partition at a time, so that its families share the decoding of its rows.
+// One partition at a time, so that its families share the decoding of its rows. Those that it leads come first.
 void Keeper::continue_round(std::vector<PartitionId> partitions) {
   cold_gauge_.Set(
       static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
   // A round can take minutes, and a restart removes the files of families that it does not know.
   may_have_files_ = save_recipes() || may_have_files_ || shelf_.files.size_bytes() > 0;
   if (partitions.empty() || !may_have_files_) return end_round();
-  const PartitionId partition = partitions.back();
-  partitions.pop_back();
-  const bool is_urgent = (replicas_.leads(group_of(partition)) && !inherited_.empty()) || !leads_any();
-  warm({partition}, is_urgent ? Builder::Pace::urgent : Builder::Pace::gentle,
-       [this, partition, partitions = std::move(partitions)] {
+  const auto next = std::ranges::max_element(partitions, {}, std::bind_front(&Keeper::leads, this));
+  const PartitionId partition = *next;
+  partitions.erase(next);
+  const bool is_led = leads(partition);
+  warm({partition}, is_led && !inherited_.empty() ? Builder::Pace::urgent : Builder::Pace::gentle,
+       [this, partition, is_led, partitions = std::move(partitions)]() mutable {
+         // A new family of the led partitions does not wait for the rest of the round.
+         for (const PartitionId each : is_led ? std::vector<PartitionId>() : held_partitions()) {
+           if (leads(each) && !contains(partitions, each) && !is_warm(each)) partitions.push_back(each);
+         }
          Task go_on = [this, partitions] { continue_round(partitions); };
          // It would take the files of families whose artifacts are still being loaded for leftovers.
-         awaits_artifacts_ ? next_round_.start(0us, std::move(go_on)) : slicer_.save(partition, std::move(go_on));
+         awaits_artifacts_ ? next_round_.start(0us, std::move(go_on))
+                           : slicer_.save(partition, Builder::Pace::gentle, std::move(go_on));
        });
 }
 

@@ -29,6 +29,7 @@ class Keeper {
   void forget(Done<bool> done);
 
   std::vector<PartitionId> held_partitions() const;
+  bool leads(PartitionId partition) const;
   bool leads_any() const;
   std::vector<Recipe> recipes() const;
   void build(std::vector<Recipe> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done);

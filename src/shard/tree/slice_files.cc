@@ -21,6 +21,10 @@ constexpr std::uint64_t kUnsavedOneIn = 32;
 constexpr Duration kLongestStale = 10min;
 // Beside as much as the table takes, so that a small one has room for its families.
 constexpr std::uint64_t kLeastRoomBytes = 16_MiB;
+constexpr Duration kStep = 10ms;
+// Fewer are not worth a write to the disk of their own.
+constexpr std::uint64_t kLeastFreedBytes = 64_KiB;
+constexpr Duration kUsualFlush = 1s;
 
 bool is_of_slices(std::string_view file) { return file.ends_with(kCrown) || file.ends_with(kRecords); }
 std::string path_of(const std::pair<PartitionId, Digest>& name, std::string_view suffix) {
@@ -173,41 +177,44 @@ bool SliceFiles::load(const Family& family, PartitionId partition, const Outline
   return true;
 }
 
-void SliceFiles::save(PartitionId partition, std::span<const Tree> trees, const NewBlocks& only, std::uint64_t era) {
+void SliceFiles::save_some(Saving& saving) {
   const std::lock_guard lock(changing_);
-  if (era != era_) return;
-  if (!trees.empty() && env_.disk.free_bytes().value_or(0) < rows::least_free_for_derived(env_.limits)) trees = {};
-  std::map<TableId, std::uint64_t> taken_bytes;
-  std::set<Name> wanted;
-  for (const Tree& tree : trees) {
-    std::uint64_t& taken = taken_bytes[tree.family->input().table];
+  if (saving.era != era_) return void(saving.has_ended = true);
+  free_written_pages();
+  std::deque<Tree>& trees = saving.trees;
+  if (!trees.empty() && env_.disk.free_bytes().value_or(0) < rows::least_free_for_derived(env_.limits)) trees.clear();
+  for (const Instant end = env_.loop.now() + kStep; !trees.empty(); trees.pop_front()) {
+    if (env_.loop.now() > end) return;
+    const Tree& tree = trees.front();
+    std::uint64_t& taken = saving.taken_bytes[tree.family->input().table];
     if (taken > tree.table_bytes + kLeastRoomBytes) continue;
-    const Name name(partition, tree.family->digest());
-    Result<Written> written = save(name, tree, only);
+    const Name name(saving.partition, tree.family->digest());
+    Result<Written> written = save(name, tree, saving);
     if (!written) {
       note(name, nullptr);
-      swept_.erase(partition);
+      swept_.erase(saving.partition);
       continue;
     }
-    wanted.insert(name);
+    saving.wanted.insert(name.second);
     taken += written->crown_bytes + written->records_bytes;
     note(name, std::make_shared<const Written>(*std::move(written)));
   }
-  if (!only) remove_others(partition, wanted);
+  if (!saving.only) remove_others(saving.partition, saving.wanted);
+  saving.has_ended = true;
 }
 
-Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree, const NewBlocks& only) {
+Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree, const Saving& saving) {
   if (!find(name)) note(name, std::make_shared<const Written>(read_crown(name, tree.family->form()).second));
   Written written = *find(name);
-  if (only) {
-    TH_TRY(write_records(name, tree, only, written));
+  if (saving.only) {
+    TH_TRY(write_records(name, tree, saving, written));
     return written;
   }
   const Instant now = env_.loop.now();
   if (written.has_only(*tree.outline)) written.at = now;
   const bool is_stale = now > written.at + std::min(kLongestStale, env_.limits.scrub_interval / 2);
   if (is_stale) drop_from_first_stale(name, tree, written);
-  TH_TRY(write_records(name, tree, only, written));
+  TH_TRY(write_records(name, tree, saving, written));
   if (is_stale && written.records_bytes == 0) TH_TRY(env_.disk.remove(path_of(name, kRecords)));
   if (is_stale && written.records_bytes != 0)
     TH_TRY(TH_TRY(env_.disk.open(path_of(name, kRecords), FileSystem::Mode::update))->truncate(written.records_bytes));
@@ -279,11 +286,12 @@ std::vector<StoredSlice> SliceFiles::slices_of(const Name& name, const Tree& tre
 
 // Of the blocks that `written` has none of, or none with the leaves that they have gained since. All the slices of a
 // coarse family fit the memory, and so go into its crown.
-Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const NewBlocks& only, Written& written) {
+Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const Saving& saving, Written& written) {
   if (tree.family->grain().rows() > 0) return {};
   Bytes bytes;
+  std::vector<SliceStore::Key> saved;
   for (const Outline::Part& block : tree.outline->parts()) {
-    if (only && !only->contains(block.name)) continue;
+    if (saving.only && !saving.only->contains(block.name)) continue;
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
     const auto old = written.records.find(block.name);
     if (leaf_rows == 0 || (old != written.records.end() && old->second.leaves != 0)) continue;
@@ -301,12 +309,13 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const New
                                    record.size(), checksum(record)};
     written.unlisted_rows += block.rows;
     bytes += record;
+    for (const StoredSlice& one : std::span(slices).subspan(block.stamp != 0 ? 1 : 0))
+      saved.push_back(SliceStore::Key::in_tree(tree.family->id(), name.first, block.name, one.leaf));
   }
   if (bytes.empty()) return {};
-  TH_TRY(rows::check_room_for_derived(env_, bytes.size()));
-  const auto mode = written.records_bytes == 0 ? FileSystem::Mode::create : FileSystem::Mode::update;
-  TH_TRY(TH_TRY(env_.disk.open(path_of(name, kRecords), mode))->write(written.records_bytes, bytes));
+  TH_TRY(write(path_of(name, kRecords), written.records_bytes, bytes, saving.frees_memory));
   written.records_bytes += bytes.size();
+  if (saving.only && saving.frees_memory) store_.drop_on_trial(saved);
   return {};
 }
 
@@ -328,23 +337,39 @@ Result<> SliceFiles::write_crown(const Name& name, const Tree& tree, Written& wr
   const Bytes file = is_empty ? Bytes() : TH_TRY(file_of(crown, name.second, tree.family->form()));
   written.note_crown(crown, file.size());
   if (is_empty) return env_.disk.remove(path_of(name, kCrown));
-  TH_TRY(rows::check_room_for_derived(env_, file.size()));
-  return TH_TRY(env_.disk.open(path_of(name, kCrown), FileSystem::Mode::create))->write(0, file);
+  return write(path_of(name, kCrown), 0, file, /*frees_pages=*/true);
 }
 
-void SliceFiles::remove_others(PartitionId partition, const std::set<Name>& wanted) {
+Result<> SliceFiles::write(const std::string& path, std::uint64_t offset, std::string_view bytes, bool frees_pages) {
+  TH_TRY(rows::check_room_for_derived(env_, bytes.size()));
+  const auto file = TH_TRY(env_.disk.open(path, offset == 0 ? FileSystem::Mode::create : FileSystem::Mode::update));
+  TH_TRY(file->write(offset, bytes));
+  if (!frees_pages || bytes.size() < kLeastFreedBytes) return {};
+  file->forget_pages();
+  flushing_.emplace_back(env_.loop.now(), path);
+  return {};
+}
+
+void SliceFiles::free_written_pages() {
+  for (; !flushing_.empty() && flushing_.front().first + kUsualFlush < env_.loop.now(); flushing_.pop_front()) {
+    if (const auto file = env_.disk.open(flushing_.front().second, FileSystem::Mode::read)) (*file)->forget_pages();
+  }
+}
+
+void SliceFiles::remove_others(PartitionId partition, const std::set<Digest>& wanted) {
   std::unique_lock lock(mutex_);
   std::vector<Name> others;
   for (auto each = written_.lower_bound({partition, {}}); each != written_.end() && each->first.first == partition;
        ++each) {
-    if (!wanted.contains(each->first)) others.push_back(each->first);
+    if (!wanted.contains(each->first.second)) others.push_back(each->first);
   }
   lock.unlock();
   for (const Name& name : others) note(name, nullptr);
   if (others.empty() && swept_.contains(partition)) return;
 
   std::set<std::string> paths;
-  for (const Name& name : wanted) paths.insert({path_of(name, kCrown), path_of(name, kRecords)});
+  for (const Digest& digest : wanted)
+    paths.insert({path_of({partition, digest}, kCrown), path_of({partition, digest}, kRecords)});
   const std::string folder = replica::folder_of(group_of(partition));
   const auto sweep = [&]() -> Result<> {
     for (const std::string& file : TH_TRY(env_.disk.list(folder))) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <set>
 
 #include "env/env.h"
@@ -43,10 +44,20 @@ class SliceFiles {
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }
   using NewBlocks = std::optional<absl::flat_hash_set<std::uint64_t>>;
-  // Writes the files of these trees that have fallen behind, until they take as much room as their table, and removes
-  // the partition's others. Or it `only` appends the records of the blocks with those names. It does nothing if the era
-  // in which the trees were taken has passed.
-  void save(PartitionId partition, std::span<const Tree> trees, const NewBlocks& only, std::uint64_t era);
+  // Writes the files of its trees that have fallen behind, until they take as much room as their table, and removes the
+  // partition's others. Or it `only` appends the records of the blocks with those names.
+  struct Saving {
+    PartitionId partition;
+    std::uint64_t era = 0;  // From before the trees were taken. It ends once that has passed.
+    NewBlocks only;
+    bool frees_memory = false;  // Of the pages that it writes, and of the new blocks' slices that are on trial.
+    std::deque<Tree> trees;     // Those that are left.
+    bool has_ended = false;
+    std::map<TableId, std::uint64_t> taken_bytes;
+    std::set<Digest> wanted;
+  };
+  // Takes it on by about as much work as a block's pass.
+  void save_some(Saving& saving);
   // The node holds only these partitions, which ascend. The others' folders have gone.
   void keep_track_of(std::span<const PartitionId> partitions);
   // Durably.
@@ -75,12 +86,14 @@ class SliceFiles {
   std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
   std::vector<StoredSlice> read_record(const Name& name, const Record& record, const Form& form);
   void drop_from_first_stale(const Name& name, const Tree& tree, Written& written);
-  Result<Written> save(const Name& name, const Tree& tree, const NewBlocks& only);
+  Result<Written> save(const Name& name, const Tree& tree, const Saving& saving);
   std::vector<StoredSlice> slices_of(const Name& name, const Tree& tree, const Outline::Part& block);
-  Result<> write_records(const Name& name, const Tree& tree, const NewBlocks& only, Written& written);
+  Result<> write_records(const Name& name, const Tree& tree, const Saving& saving, Written& written);
   Result<> write_crown(const Name& name, const Tree& tree, Written& written);
   Shared current(const Name& name, const Tree& tree, const Outline::Part& part);
-  void remove_others(PartitionId partition, const std::set<Name>& wanted);
+  void remove_others(PartitionId partition, const std::set<Digest>& wanted);
+  Result<> write(const std::string& path, std::uint64_t offset, std::string_view bytes, bool frees_pages);
+  void free_written_pages();
   void note(const Name& name, std::shared_ptr<const Written> written);
 
   Env& env_;
@@ -88,9 +101,10 @@ class SliceFiles {
   prometheus::Counter& reads_;
   std::atomic<std::uint64_t> era_ = 0;
   std::atomic<std::uint64_t> size_bytes_ = 0;
-  std::mutex changing_;          // Held while files change, and guards the next.
-  std::set<PartitionId> swept_;  // Their folders have no files but those in `written_`.
-  mutable std::mutex mutex_;     // Guards the rest.
+  std::mutex changing_;                                   // Held while files change, and guards the next two.
+  std::deque<std::pair<Instant, std::string>> flushing_;  // Their pages are on their way to the disk.
+  std::set<PartitionId> swept_;                           // Their folders have no files but those in `written_`.
+  mutable std::mutex mutex_;                              // Guards the rest.
   std::map<Name, std::shared_ptr<const Written>> written_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 320;
 // What is on trial may always take this share: a second of the builder's leaves, which are on the disk by then.
 constexpr std::uint64_t kOnTrialOneIn = 8;
+constexpr std::uint64_t kLeavesOneIn = 3;
 // A sweep of some thousand fleeting entries holds the lock for about a millisecond.
 constexpr std::uint32_t kAgesBetweenSweeps = 5;
 
@@ -30,13 +31,14 @@ SliceStore::SliceStore(std::uint64_t budget_bytes)
 void SliceStore::confine(std::uint64_t budget_bytes) {
   for (;;) {
     const std::lock_guard lock(mutex_);
-    if (places_.empty() || size_bytes_ + other_bytes_ <= budget_bytes) return void(budget_bytes_ = budget_bytes);
+    if (!exceeds(budget_bytes)) return void(budget_bytes_ = budget_bytes);
     make_room(budget_bytes);
   }
 }
 
 SliceStore::Clock& SliceStore::clock_of(const Key& key, Use use) {
-  return clocks_.try_emplace({Family::account_in(key.family), use}, use).first->second;
+  const bool is_leaf = key.kind == Kind::leaf;
+  return clocks_.try_emplace({Family::account_in(key.family), use, is_leaf}, use, is_leaf).first->second;
 }
 
 void SliceStore::note_use(Place entry) {
@@ -95,19 +97,28 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   entry.used_at = ages_;
   old = std::exchange(entry.kept, shared);
   entry.clock->size_bytes += size_bytes - entry.size_bytes;
+  if (key.kind == Kind::leaf) leaf_bytes_ += size_bytes - entry.size_bytes;
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
   entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
   if (use == Use::lasting) note_use(place->second);
-  while (!places_.empty() && size_bytes_ + other_bytes_ > budget_bytes_) make_room(budget_bytes_);
+  while (exceeds(budget_bytes_)) make_room(budget_bytes_);
   return shared;
 }
 
+bool SliceStore::exceeds(std::uint64_t budget_bytes) const {
+  return !places_.empty() && (size_bytes_ + other_bytes_ > budget_bytes || leaf_bytes_ > budget_bytes / kLeavesOneIn);
+}
+
 void SliceStore::make_room(std::uint64_t budget_bytes) {
+  const auto may_lose = [only_leaves = leaf_bytes_ > budget_bytes / kLeavesOneIn](const Clock& clock) {
+    return clock.size_bytes != 0 && (clock.has_leaves || !only_leaves);
+  };
   std::uint64_t on_trial_bytes = 0;
-  for (const auto& [name, clock] : clocks_) on_trial_bytes += clock.use == Use::in_passing ? clock.size_bytes : 0;
+  for (const auto& [name, clock] : clocks_)
+    on_trial_bytes += clock.use == Use::in_passing && may_lose(clock) ? clock.size_bytes : 0;
   const Use due = on_trial_bytes > budget_bytes / kOnTrialOneIn ? Use::in_passing : Use::lasting;
-  Clock& clock = std::ranges::max_element(clocks_, {}, [due](const auto& each) {
-                   return std::tuple(each.second.size_bytes != 0, each.second.use == due, each.second.size_bytes);
+  Clock& clock = std::ranges::max_element(clocks_, {}, [&](const auto& each) {
+                   return std::tuple(may_lose(each.second), each.second.use == due, each.second.size_bytes);
                  })->second;
   if (clock.use == Use::in_passing) clock.entries.front().lives = 0;
   step(clock);
@@ -122,6 +133,7 @@ void SliceStore::step(Clock& clock) {
 
 void SliceStore::drop(Place entry) {
   size_bytes_ -= entry->size_bytes;
+  if (entry->key.kind == Kind::leaf) leaf_bytes_ -= entry->size_bytes;
   entry->clock->size_bytes -= entry->size_bytes;
   places_.erase(entry->key);
   if (is_fleeting(entry->key.kind)) fleeting_.erase(entry->key);
@@ -131,6 +143,14 @@ void SliceStore::drop(Place entry) {
 void SliceStore::drop(const Key& key) {
   const std::lock_guard lock(mutex_);
   if (const auto place = places_.find(key); place != places_.end()) drop(place->second);
+}
+
+void SliceStore::drop_on_trial(std::span<const Key> keys) {
+  for (const Key& key : keys) {
+    const std::lock_guard lock(mutex_);
+    const auto place = places_.find(key);
+    if (place != places_.end() && place->second->clock->use == Use::in_passing) drop(place->second);
+  }
 }
 
 void SliceStore::drop_if(absl::FunctionRef<bool(const Key&)> unwanted) {

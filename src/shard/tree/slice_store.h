@@ -44,6 +44,9 @@ using Shared = std::shared_ptr<const Kept>;
 // Otherwise the account with the most proven bytes loses one, by a generalised clock. A use gives an entry a life for
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 //
+// Leaves take a third of the budget at most, by the same rules. Each is seldom used and can be read from a file, so
+// more would only take the page cache from the blocks, of which the same windows need four reads.
+//
 // Sheets and what is made of them are *fleeting*: they go after kFleetingAges without a use, even while there is room.
 // Windows slide on and never come back to them, and they take hundreds of bytes a row.
 class SliceStore {
@@ -95,6 +98,7 @@ class SliceStore {
   Shared put(const Key& key, Kept kept, double cost_rows, Use use);
 
   void drop(const Key& key);
+  void drop_on_trial(std::span<const Key> keys);
   void drop_if(absl::FunctionRef<bool(const Key&)> unwanted);
   // Moves the hand by this share of a turn, so that unused entries go even while there is room. `other_bytes` count
   // against the budget from now on.
@@ -118,6 +122,7 @@ class SliceStore {
 
   struct Clock {
     Use use = Use::in_passing;
+    bool has_leaves = false;
     std::list<Entry> entries;  // The hand is at the front.
     std::uint64_t size_bytes = 0;
     double steps_due = 0;
@@ -126,15 +131,17 @@ class SliceStore {
   Clock& clock_of(const Key& key, Use use);
   void note_use(Place entry);
   void confine(std::uint64_t budget_bytes);
+  bool exceeds(std::uint64_t budget_bytes) const;
   void make_room(std::uint64_t budget_bytes);
   void step(Clock& clock);
   void drop(Place entry);
 
   mutable std::mutex mutex_;
   std::uint64_t budget_bytes_;  // Less than was set, while the node is short of memory.
-  std::map<std::pair<Family::Account, Use>, Clock> clocks_;
+  std::map<std::tuple<Family::Account, Use, bool>, Clock> clocks_;
   absl::flat_hash_map<Key, Place> places_;
   std::uint64_t size_bytes_ = 0;
+  std::uint64_t leaf_bytes_ = 0;
   std::uint64_t other_bytes_ = 0;
   std::atomic<std::uint32_t> ages_ = 0;
   bool was_used_ = false;  // In this age.

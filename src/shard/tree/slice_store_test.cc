@@ -44,6 +44,17 @@ TEST(SliceStore, APrincipalThatRepeatsItsQuestionsTakesAtMostItsShare) {
   EXPECT_NEAR(held(store, 3, 100 * kRoom), 40, 1);
 }
 
+TEST(SliceStore, LeavesTakeAThirdAtMostThoughThereIsRoom) {
+  SliceStore store(kRoom * kSliceBytes);
+  put(store, 1, 20, in_passing);
+  for (std::uint64_t name = 0; name < 10 * kRoom; ++name) {
+    const auto key = SliceStore::Key::in_tree(Family::id_of(1, 1), PartitionId(0), name, {0, 1});
+    store.put(key, {{Bytes(kSliceBytes, 0)}}, 0, name % 2 == 0 ? lasting : in_passing);
+  }
+  EXPECT_EQ(held(store, 1, 20), 20);
+  EXPECT_EQ(store.size_bytes() / kSliceBytes, 20 + kRoom / 3);
+}
+
 TEST(SliceStore, SheetsGoOnceUnusedThoughThereIsRoom) {
   SliceStore store(kRoom * kSliceBytes);
   put(store, 1, 1, lasting);

@@ -188,31 +188,47 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
   scheduler_.submit(kUpkeepFlow, {}, Scheduler::Place::back, std::move(adopt));
 }
 
-void Slicer::save(PartitionId partition, Task done, SliceFiles::NewBlocks only) {
-  auto write = [shelf = shelf_, partition, version = versions_(partition), only = std::move(only),
-                era = shelf_->files.era()] {
-    std::vector<SliceFiles::Tree> trees;
+void Slicer::save(PartitionId partition, Builder::Pace pace, Task done, SliceFiles::NewBlocks only) {
+  const bool is_gentle = pace == Builder::Pace::gentle;
+  const auto saving = std::make_shared<SliceFiles::Saving>(partition, shelf_->files.era(), std::move(only), is_gentle);
+  auto begin = [shelf = shelf_, saving, partition, version = versions_(partition)] {
+    std::set<TableId> tables;
     for (auto& [family, recipe] : shelf->families.standing(shelf->env.loop.now())) {
       const rows::TableVersion* table = member_of(partition, version, family->input().table).table;
-      if (table == nullptr || (only && family->grain().rows() > 0)) continue;
-      trees.push_back(
-          {std::move(family), shelf->outlines.of(partition, table->layout, shelf->sizes), table->layout->size_bytes});
+      if (table == nullptr) continue;
+      auto outline = shelf->outlines.of(partition, table->layout, shelf->sizes);
+      if (saving->only && saving->frees_memory && tables.insert(family->input().table).second) {
+        for (const Outline::Part& part : outline->parts()) {
+          if (saving->only->contains(part.name)) table->layout->segments[part.segment].block->pass_by();
+        }
+      }
+      if (!saving->only || family->grain().rows() == 0)
+        saving->trees.push_back({std::move(family), std::move(outline), table->layout->size_bytes});
     }
-    shelf->files.save(partition, trees, only, era);
+    shelf->files.save_some(*saving);
   };
-  offload(env_, Pool::storage, std::move(write), std::move(done));
+  continue_saving(saving, std::move(begin), std::move(done));
 }
 
-void Slicer::save_records_soon(PartitionId partition, std::span<const std::uint64_t> blocks) {
-  const auto [unsaved, is_new] = unsaved_.try_emplace(partition);
+void Slicer::continue_saving(const std::shared_ptr<SliceFiles::Saving>& saving, Task step, Task done) {
+  Task then = [this, saving, done = std::move(done)]() mutable {
+    if (saving->has_ended) return done();
+    continue_saving(saving, [shelf = shelf_, saving] { shelf->files.save_some(*saving); }, std::move(done));
+  };
+  saving->frees_memory ? builder_.spare_time().run(std::move(step), std::move(then))
+                       : offload(env_, Pool::storage, std::move(step), std::move(then));
+}
+
+void Slicer::save_records_soon(PartitionId partition, Builder::Pace pace, std::span<const std::uint64_t> blocks) {
+  const auto [unsaved, is_new] = unsaved_.try_emplace({partition, pace});
   unsaved->second.insert(blocks.begin(), blocks.end());
   if (!is_new) return;
-  env_.loop.start_timer(kSaveRecordsAfter, [this, partition] {
-    auto saved = [this, partition] {
-      const auto later = unsaved_.extract(partition).mapped();
-      if (!later.empty()) save_records_soon(partition, std::vector(later.begin(), later.end()));
+  env_.loop.start_timer(kSaveRecordsAfter, [this, partition, pace] {
+    auto saved = [this, partition, pace] {
+      const auto later = unsaved_.extract({partition, pace}).mapped();
+      if (!later.empty()) save_records_soon(partition, pace, std::vector(later.begin(), later.end()));
     };
-    save(partition, std::move(saved), std::exchange(unsaved_.at(partition), {}));
+    save(partition, pace, std::move(saved), std::exchange(unsaved_.at({partition, pace}), {}));
   });
 }
 

@@ -36,8 +36,9 @@ class Slicer {
   // Makes the recipes' families standing ones, and makes or loads their slices of these partitions.
   void build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done,
              FlowId payer = kUpkeepFlow);
-  // Brings the partition's files up to the slices that the standing families have in memory.
-  void save(PartitionId partition, Task done, SliceFiles::NewBlocks only = {});
+  // Brings the partition's files up to the slices that the standing families have in memory. If that is gentle, the
+  // new blocks and their slices then leave the memory.
+  void save(PartitionId partition, Builder::Pace pace, Task done, SliceFiles::NewBlocks only = {});
   // No family is standing any more, until further orders make it so.
   void end_standing();
   const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
@@ -55,7 +56,8 @@ class Slicer {
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);
-  void save_records_soon(PartitionId partition, std::span<const std::uint64_t> blocks);
+  void continue_saving(const std::shared_ptr<SliceFiles::Saving>& saving, Task step, Task done);
+  void save_records_soon(PartitionId partition, Builder::Pace pace, std::span<const std::uint64_t> blocks);
   void start_tending();
   void tend();
 
@@ -66,7 +68,7 @@ class Slicer {
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
   // By name. Each partition has a save coming or under way.
-  std::map<PartitionId, absl::flat_hash_set<std::uint64_t>> unsaved_;
+  std::map<std::pair<PartitionId, Builder::Pace>, absl::flat_hash_set<std::uint64_t>> unsaved_;
   Timer tender_;
   bool tending_ = false;
   std::uint64_t purges_ = 0;  // Calls of end_standing().

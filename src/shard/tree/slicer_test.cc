@@ -585,7 +585,11 @@ TEST(Slices, TheirFilesTakeAboutAsMuchRoomAsTheirTableAndTheFirstFamiliesGetIt) 
   const auto layout = host.versions()[0]->find(kTable)->layout;
   const auto outline = shelf.outlines.of(PartitionId(0), layout, shelf.sizes);
   const Outline::Part& block = outline->parts()[0];
-  std::vector<SliceFiles::Tree> trees;
+  std::deque<SliceFiles::Tree> trees;
+  const auto save = [&] {
+    for (SliceFiles::Saving saving{.partition = PartitionId(0), .trees = trees}; !saving.has_ended;)
+      shelf.files.save_some(saving);
+  };
   for (int most = 0; most < 30; ++most) {
     const Job job = Host::job_for(kSums, fmt::format(R"("k":2,"most":{})", most));
     const auto family = shelf.families.question_of(*program(), job, *layout->shape, {}, 1min).value().family;
@@ -599,7 +603,7 @@ TEST(Slices, TheirFilesTakeAboutAsMuchRoomAsTheirTableAndTheFirstFamiliesGetIt) 
     return slice_files(host).contains(fmt::format("{}/{}.records.derived", folder, to_hex(tree.family->digest())));
   };
   for (int round = 0; round < 2; ++round, std::ranges::reverse(trees)) {
-    shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+    save();
     std::uint64_t size_bytes = 0;
     for (const auto& [path, bytes] : slice_files(host)) size_bytes += bytes.size();
     EXPECT_EQ(shelf.files.size_bytes(), size_bytes);
@@ -607,7 +611,7 @@ TEST(Slices, TheirFilesTakeAboutAsMuchRoomAsTheirTableAndTheFirstFamiliesGetIt) 
     EXPECT_TRUE(has_files(trees.front()) && !has_files(trees.back()));
   }
   host.world().limits().disk_reserve_bytes = host.env().disk.free_bytes().value();
-  shelf.files.save(PartitionId(0), trees, std::nullopt, shelf.files.era());
+  save();
   EXPECT_TRUE(slice_files(host).empty());
 }
 
