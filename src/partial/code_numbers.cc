@@ -17,7 +17,8 @@ void CodeNumbers::number(const CodedTexts& texts, KeySet& keys, std::span<std::u
   const bool goes_on = texts.edition != 0 && texts.edition == edition_;
   if (!goes_on) forget();
   edition_ = texts.edition;
-  if (!goes_on && texts.code_count > codes.size() * kMostCodesForAnEntry)
+  entries_ = (goes_on ? entries_ : 0) + codes.size();
+  if (texts.code_count > entries_ * kMostCodesForAnEntry)
     return keys.insert([&](std::size_t entry) { return texts.text_of(codes[entry]); }, numbers);
   by_code_.resize(texts.lasting_codes, kUnknown);
   by_code_.resize(texts.code_count, kUnknown);

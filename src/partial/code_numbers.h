@@ -16,6 +16,7 @@ class CodeNumbers {
 
  private:
   std::uint64_t edition_ = 0;
+  std::uint64_t entries_ = 0;  // Of that edition.
   std::vector<std::uint32_t> by_code_;
 };
 

@@ -5,26 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "partial/quick_hash.h"
 #include "tallyhost/detail/key_index.h"
 
 namespace th {
-namespace {
-
-// Tells most texts apart by their ends, for a fraction of what a hash costs.
-std::int64_t glance_at(std::string_view text) {
-  std::uint64_t first = 0;
-  std::uint64_t last = 0;
-  if (text.size() >= sizeof first) {
-    std::memcpy(&first, text.data(), sizeof first);
-    std::memcpy(&last, text.end() - sizeof last, sizeof last);
-  } else {
-    for (const char byte : text) last = last << 8 | static_cast<std::uint8_t>(byte);
-  }
-  const std::uint64_t both = first * tallyhost::detail::QuickHash::kOdd + last;
-  return static_cast<std::int64_t>(both ^ both >> 32);
-}
-
-}  // namespace
 
 std::vector<std::int64_t> KeySet::integers() const {
   std::vector<std::int64_t> all(integers_.size());
@@ -91,7 +75,8 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   };
   std::vector<std::uint64_t> sieve(bits / 64);
   for (std::uint32_t number = 0; number < size(); ++number) {
-    const std::uint64_t bit = bit_of(integer_ ? integers_.key(number) : glance_at(strings_.key(number)));
+    const std::uint64_t bit =
+        bit_of(integer_ ? integers_.key(number) : static_cast<std::int64_t>(quick_hash(text(number))));
     sieve[bit / 64] |= std::uint64_t{1} << (bit % 64);
   }
   const auto likely = std::make_unique_for_overwrite<std::uint32_t[]>(rows);
@@ -107,7 +92,7 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   const std::size_t passed = tally.keys.visit([&, bytes = tally.key_bytes.data()](auto key) {
     if (integer_) return sift(key);
     return sift(
-        [=](std::uint32_t row) { return glance_at({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
+        [=](std::uint32_t row) { return quick_hash({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
   });
   return find_among(tally, {likely.get(), passed});
 }

@@ -22,6 +22,17 @@ class TextIndex {
   // All keys back to back, and where each ends.
   std::string_view bytes() const { return bytes_; }
   std::int64_t end(std::size_t number) const { return ends_[number]; }
+  std::span<const std::uint32_t> ends() const { return ends_; }
+
+  struct Room {
+    std::size_t keys;
+    std::size_t bytes;
+  };
+  // Within that, bytes() and ends() do not move.
+  void reserve(Room room) {
+    ends_.reserve(room.keys);
+    bytes_.reserve(room.bytes);
+  }
 
   std::uint32_t insert(std::string_view key);
   // Sets numbers[i] to the number of key(i). In a large table, the misses of the CPU's cache then overlap.

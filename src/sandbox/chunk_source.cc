@@ -26,7 +26,7 @@ Result<std::uint32_t> ChunkSource::next_columns(std::uint32_t input, std::span<C
     if (at.codes != LentTexts::kMark) continue;
     LentTexts lent;
     std::memcpy(&lent, chunk + at.bounds, sizeof lent);
-    columns[i] = {columns[i].values, columns[i].nulls, lent.codes, lent.bounds, lent.text, lent.edition};
+    columns[i] = {columns[i].values, columns[i].nulls, lent.codes, lent.bounds, lent.text, lent.edition, lent.lexicon};
   }
   return rows;
 }

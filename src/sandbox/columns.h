@@ -12,8 +12,13 @@
 
 namespace th {
 
+class Lexicon;
+
 // One column of up to abi::kChunkRows rows, with the types of abi::ChunkColumn. The guest cannot see this memory.
 struct CellColumn {
+  // Of 32 bits. Only strings with an edition may have so many.
+  bool has_wide_codes() const { return codes > UINT16_MAX; }
+
   const void* values = nullptr;
   const std::uint8_t* nulls = nullptr;  // Null if no row is. The value of a null is zero.
   // Strings only: code c is the bytes from text + bounds[c] up to text + bounds[c + 1].
@@ -21,6 +26,7 @@ struct CellColumn {
   const std::uint32_t* bounds = nullptr;
   const char* text = nullptr;
   std::uint64_t edition = 0;  // Set if the strings are LentTexts.
+  const Lexicon* lexicon = nullptr;
 };
 
 // Feeds a `row` or `key` stage. An error ends the run and is returned from it unchanged.
@@ -50,6 +56,7 @@ class EmittedTexts {
     const std::uint32_t* bounds = nullptr;
     const char* text = nullptr;
     std::uint64_t edition = 0;  // As in CellColumn. Those that have one come first.
+    const Lexicon* lexicon = nullptr;
   };
 
   // In ascending order of code, from 0.
@@ -64,9 +71,13 @@ class EmittedTexts {
   }
 
   std::uint32_t size() const { return size_; }
-  std::string_view operator[](std::int64_t code) const {
+  const Dictionary* holder_of(std::int64_t code) const {
     const Dictionary* holder = &dictionaries_.back();
     while (holder->first_code > code) --holder;
+    return holder;
+  }
+  std::string_view operator[](std::int64_t code) const {
+    const Dictionary* holder = holder_of(code);
     const std::uint32_t* bounds = holder->bounds + (code - holder->first_code);
     return {holder->text + bounds[0], bounds[1] - bounds[0]};
   }

@@ -80,6 +80,20 @@ KeyPairs EmitColumns::pairs_at(const std::int64_t* keys, std::size_t count) cons
   return {{{{{firsts, count}, (~*keys & 1) != 0}, {{firsts + turns_.keys_to_a_part, count}, (~*keys & 2) != 0}}}};
 }
 
+void EmitColumns::replace_stand_ins(std::span<const std::uint32_t> true_codes) {
+  const auto replace = [codes = true_codes.data()](std::int64_t& code) {
+    if (code >= ChunkTexts::kFirstStandIn) code = codes[(code - ChunkTexts::kFirstStandIn) >> 1];
+  };
+  for (std::size_t i = 0; i < keys_.size(); ++i) {
+    const std::span keys(tallies_[i].keys, tallies_[i].form == TH_BYTE_KEYS ? keys_[i].size() : 0);
+    std::ranges::for_each(keys, replace);
+    for (std::int64_t& key : keys.first(turns_.has_pairs != 0 ? keys.size() : 0)) {
+      if (key < 0 && (~key & 1) != 0) replace((&key)[turns_.keys_to_a_part]);
+      if (key < 0 && (~key & 2) != 0) replace((&key)[std::size_t{2} * turns_.keys_to_a_part]);
+    }
+  }
+}
+
 // Lists the pairs of each tally that has nothing else, and gives all others codes after those of `texts`.
 Result<> EmitColumns::sort_out_pairs(const EmittedTexts& texts, bool sink_takes_them) {
   pairs_.resize(keys_.size());
@@ -103,8 +117,8 @@ Result<> EmitColumns::sort_out_pairs(const EmittedTexts& texts, bool sink_takes_
   return {};
 }
 
-Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Dictionary> dictionaries,
-                                std::uint32_t slots, std::uint32_t key_bytes) {
+Result<> EmitColumns::hand_over(EmitSink& sink, const ChunkTexts& chunks, std::uint32_t slots,
+                                std::uint32_t key_bytes) {
   bool any = false;
   for (std::size_t i = 0; i < keys_.size(); ++i) {
     keys_[i] = filled(tallies_[i].keys, std::exchange(tallies_[i].count, 0));
@@ -117,7 +131,8 @@ Result<> EmitColumns::hand_over(EmitSink& sink, std::span<const EmittedTexts::Di
     any = any || count != 0;
   }
   ThByteKeys& own = turns_.byte_keys;
-  dictionaries_.assign(dictionaries.begin(), dictionaries.end());
+  if (!chunks.true_codes.empty()) replace_stand_ins(chunks.true_codes);
+  dictionaries_ = chunks.dictionaries;
   dictionaries_.push_back({own.first_code, own.bounds, own.text});
   std::uint32_t codes = own.first_code + std::exchange(own.count, 0);
   pairs_.clear();

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/memory_account.h"
-#include "sandbox/columns.h"
+#include "sandbox/chunk_texts.h"
 #include "sandbox/native_turns.h"
 #include "tallyhost/abi/layout.h"
 
@@ -17,12 +17,11 @@ class EmitColumns {
   explicit EmitColumns(ThTurns& turns) : turns_(turns) {}
   Result<> allocate(std::span<const abi::TallyLayout> tallies);
 
-  // Gives the sink all that was emitted, and empties the columns. `dictionaries` are those of the current chunks.
+  // Gives the sink all that was emitted, and empties the columns.
   //
   // A turn that is under way has `slots` in use. Their entries are made again, with bytes of their own in place of a
   // chunk's codes. Afterwards each column has room for one more, and there is room for a key of `key_bytes`.
-  Result<> hand_over(EmitSink& sink, std::span<const EmittedTexts::Dictionary> dictionaries, std::uint32_t slots,
-                     std::uint32_t key_bytes);
+  Result<> hand_over(EmitSink& sink, const ChunkTexts& chunks, std::uint32_t slots, std::uint32_t key_bytes);
   // After hand_over(), when the chunks have changed and have this many codes.
   void follow_codes(std::uint32_t chunk_codes);
 
@@ -30,6 +29,7 @@ class EmitColumns {
   template <class T>
   T* cut(std::size_t count);
   KeyPairs pairs_at(const std::int64_t* keys, std::size_t count) const;
+  void replace_stand_ins(std::span<const std::uint32_t> true_codes);
   Result<> sort_out_pairs(const EmittedTexts& texts, bool sink_takes_them);
   Result<> keep_slots(const EmittedTexts& texts, std::uint32_t slots, std::uint32_t key_bytes);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/check.h"
 #include "tallyhost/abi/chunk.h"
@@ -10,6 +11,11 @@ namespace th {
 namespace {
 
 constexpr std::array<std::uint8_t, abi::kChunkRows> kNoNulls{};
+constexpr auto kStandIns = [] {
+  std::array<std::uint16_t, abi::kChunkRows> codes{};
+  for (std::size_t row = 0; row < codes.size(); ++row) codes[row] = 2 * row;
+  return codes;
+}();
 
 ThColumn column_of(const CellColumn& cells, abi::ColumnType type) {
   ThColumn column{.nulls = cells.nulls != nullptr ? cells.nulls : kNoNulls.data()};
@@ -39,6 +45,7 @@ Result<std::uint32_t> InputColumns::next(ColumnSource& source, std::uint32_t num
     const abi::ColumnType type = input_->columns[i].type;
     if (type == abi::ColumnType::string && cells_[i].nulls != nullptr && cells_[i].edition == 0) give_nulls_a_code(i);
     columns_[i] = column_of(cells_[i], type);
+    if (type == abi::ColumnType::string && cells_[i].has_wide_codes()) make_stand_ins(i);
   }
   target = {.columns = columns_.data(),
             .column_count = static_cast<std::uint32_t>(cells_.size()),
@@ -49,7 +56,7 @@ Result<std::uint32_t> InputColumns::next(ColumnSource& source, std::uint32_t num
 
 void InputColumns::give_nulls_a_code(std::size_t column) {
   CellColumn& cells = cells_[column];
-  TH_CHECK(cells.codes <= UINT16_MAX);
+  TH_CHECK(cells.codes < UINT16_MAX);
   recoded_.resize(cells_.size());
   auto& [codes, bounds] = recoded_[column];
   bounds.assign(cells.bounds, cells.bounds + cells.codes + 1);
@@ -61,6 +68,17 @@ void InputColumns::give_nulls_a_code(std::size_t column) {
                          [empty](std::uint16_t code, std::uint8_t null) { return null != 0 ? empty : code; });
   cells.values = codes.data();
   cells.bounds = bounds.data();
+}
+
+void InputColumns::make_stand_ins(std::size_t column) {
+  recoded_.resize(cells_.size());
+  recoded_[column].bounds.resize(2 * kStandIns.size());
+  std::uint32_t* copy = recoded_[column].bounds.data();
+  columns_[column].codes = kStandIns.data();
+  columns_[column].bounds = copy;
+  const std::uint32_t* const bounds = cells_[column].bounds;
+  for (const std::uint32_t code : std::span(static_cast<const std::uint32_t*>(cells_[column].values), rows_))
+    std::memcpy(std::exchange(copy, copy + 2), bounds + code, 2 * sizeof *copy);
 }
 
 const std::int64_t* InputColumns::wide_keys() {
@@ -75,13 +93,18 @@ const std::int64_t* InputColumns::wide_keys() {
   return wide_keys_.data();
 }
 
-std::uint32_t InputColumns::number_codes(bool lent, std::uint32_t first_code,
-                                         std::vector<EmittedTexts::Dictionary>& dictionaries) {
+std::uint32_t InputColumns::number_codes(bool lent, std::uint32_t first_code, ChunkTexts& texts) {
   for (std::size_t i = 0; rows_ != 0 && i < cells_.size(); ++i) {
     if (input_->columns[i].type != abi::ColumnType::string || (cells_[i].edition != 0) != lent) continue;
     columns_[i].first_code = first_code;
-    dictionaries.push_back({first_code, cells_[i].bounds, cells_[i].text, cells_[i].edition});
+    texts.dictionaries.push_back({first_code, cells_[i].bounds, cells_[i].text, cells_[i].edition, cells_[i].lexicon});
+    if (std::vector<std::uint32_t>& all = texts.true_codes; cells_[i].has_wide_codes()) {
+      columns_[i].first_code = ChunkTexts::kFirstStandIn + 2 * all.size();
+      const auto* const codes = static_cast<const std::uint32_t*>(cells_[i].values);
+      for (std::uint32_t& code : std::span(all.insert(all.end(), codes, codes + rows_), rows_)) code += first_code;
+    }
     first_code += cells_[i].codes;
+    TH_CHECK(first_code < ChunkTexts::kFirstStandIn / 4 * 3);
   }
   return first_code;
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sandbox/columns.h"
+#include "sandbox/chunk_texts.h"
 #include "sandbox/native_turns.h"
 #include "tallyhost/abi/messages.h"
 
@@ -20,16 +20,18 @@ class InputColumns {
   const std::int64_t* wide_keys();
   // Appends the chunk's dictionaries with codes from `first_code` on, and returns the code after them. It
   // takes either the lent ones or the others.
-  std::uint32_t number_codes(bool lent, std::uint32_t first_code, std::vector<EmittedTexts::Dictionary>& dictionaries);
+  std::uint32_t number_codes(bool lent, std::uint32_t first_code, ChunkTexts& texts);
 
  private:
-  // A column of strings in which nulls have a code of their own, since code 0 is some other row's string.
+  // A column of strings in which nulls have a code of their own, since code 0 is some other row's string. Or
+  // one with stand-ins.
   struct Recoded {
     std::vector<std::uint16_t> codes;
     std::vector<std::uint32_t> bounds;
   };
 
   void give_nulls_a_code(std::size_t column);
+  void make_stand_ins(std::size_t column);
 
   const abi::Input* input_;
   std::uint32_t rows_ = 0;

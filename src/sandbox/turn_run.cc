@@ -67,17 +67,18 @@ Result<> TurnRun::each_key() {
 Result<std::uint32_t> TurnRun::read_chunk(std::uint32_t input, ThInput& target) {
   const std::uint32_t rows = TH_TRY(inputs_[input].next(source_, input, target));
   TH_TRY(invocation_.count_rows(rows));
-  dictionaries_.clear();
+  texts_.dictionaries.clear();
+  texts_.true_codes.clear();
   std::uint32_t codes = 0;
   for (const bool lent : {true, false}) {
-    for (InputColumns& each : inputs_) codes = each.number_codes(lent, codes, dictionaries_);
+    for (InputColumns& each : inputs_) codes = each.number_codes(lent, codes, texts_);
   }
   emitted_.follow_codes(codes);
   return rows;
 }
 
 Result<> TurnRun::take_emitted(std::uint32_t slots, std::uint32_t key_bytes) {
-  return emitted_.hand_over(sink_, dictionaries_, slots, key_bytes);
+  return emitted_.hand_over(sink_, texts_, slots, key_bytes);
 }
 
 Result<> TurnRun::next_columns(std::uint32_t slots, std::uint32_t input) {

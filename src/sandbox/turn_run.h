@@ -36,7 +36,7 @@ class TurnRun : private TurnHost {
   ThTurns turns_{};
   EmitColumns emitted_{turns_};
   std::vector<InputColumns> inputs_;
-  std::vector<EmittedTexts::Dictionary> dictionaries_;  // Of the current chunks.
+  ChunkTexts texts_;
   std::vector<ThColumn> key_columns_;
   std::vector<char> key_text_;
 };

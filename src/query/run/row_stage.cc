@@ -142,8 +142,9 @@ class RowRun {
         return convert(double(), ordered);
       case abi::ColumnType::string: {
         const std::uint32_t base = std::exchange(dictionaries_.codes, dictionaries_.codes + cells.codes);
-        dictionaries_.parts.push_back({base, cells.bounds, cells.text, cells.edition});
-        return convert(std::uint16_t(), [base](std::uint32_t code) { return base + code; });
+        dictionaries_.parts.push_back({base, cells.bounds, cells.text, cells.edition, cells.lexicon});
+        const auto shifted = [base](std::uint32_t code) { return base + code; };
+        return cells.has_wide_codes() ? convert(std::uint32_t(), shifted) : convert(std::uint16_t(), shifted);
       }
       default:
         return static_cast<const std::int64_t*>(cells.values) + first;

@@ -9,6 +9,7 @@
 
 #include "base/memory_account.h"
 #include "base/metrics.h"
+#include "rows/block/lexicons.h"
 #include "rows/block/open_files.h"
 #include "rows/block/part.h"
 
@@ -45,6 +46,7 @@ class BlockCache {
   std::uint64_t new_id() { return ++ids_; }
 
   OpenFiles& open_files() { return open_files_; }
+  Lexicons& lexicons() { return lexicons_; }
 
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   std::uint64_t used_bytes() const { return used_bytes_; }
@@ -88,6 +90,7 @@ class BlockCache {
   std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
   std::size_t reviews_due_ = 0;
   OpenFiles open_files_;
+  Lexicons lexicons_;
   MemoryAccount::Cache account_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "rows/block/block_cache.h"
 #include "rows/block/key_filter.h"
 #include "rows/block/strip_map.h"
 #include "rows/column/search.h"
@@ -193,14 +194,26 @@ Result<std::shared_ptr<const StripMap>> BlockReader::map_of(std::uint32_t positi
 
 Result<Page> BlockReader::dictionary_of(std::uint32_t position, const StripMap& map) {
   if (map.codes == 0) return nullptr;
-  const PartId id{PartKind::dictionary, position};
-  if (auto dictionary = block_.find<OwnedColumn>(id, use_)) return dictionary;
   const Shape& shape = block_.shape();
+  // Strings that hardly repeat within a block are unlikely to be in the next.
+  const bool suits_a_lexicon = shape.type(position) == ColumnType::string && map.codes > SharedDictionary::kMaxCodes &&
+                               map.codes < block_.summary().rows / 8 * 7;
+  const bool wants_a_lexicon = suits_a_lexicon && caching_ == Caching::off;
+  const PartId own{PartKind::dictionary, position};
+  const PartId coded{PartKind::dictionary, position, 1};
+  if (auto dictionary = suits_a_lexicon ? block_.find<OwnedColumn>(coded) : nullptr) return dictionary;
+  if (auto dictionary = wants_a_lexicon ? nullptr : block_.find<OwnedColumn>(own, use_)) return dictionary;
   const std::string_view bytes = TH_TRY(read_extents(position, map, map.dictionary, {0, 1}, values_));
-  OwnedColumn decoded =
-      TH_TRY(blamed(decode_dictionary(bytes, map.codes, shape.type(position), shape.dictionaries[position].get())));
-  const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;
-  return block_.keep(id, std::move(decoded), size_bytes);
+  std::optional<OwnedColumn> decoded;
+  if (wants_a_lexicon) {
+    const ColumnValues column = TH_TRY(blamed(decode_texts(bytes, map.codes)));
+    decoded = block_.cache().lexicons().enter({shape.table, position}, column.texts, block_.home_->cache);
+  }
+  if (!decoded)
+    decoded =
+        TH_TRY(blamed(decode_dictionary(bytes, map.codes, shape.type(position), shape.dictionaries[position].get())));
+  const std::size_t size_bytes = decoded->size_bytes() + kPartBytes;
+  return block_.keep(wants_a_lexicon ? coded : own, *std::move(decoded), size_bytes);
 }
 
 Result<std::string_view> BlockReader::read_extents(std::uint32_t position, const StripMap& map,

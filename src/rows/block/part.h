@@ -10,7 +10,7 @@ class BlockCache;
 
 enum class PartKind : std::uint8_t {
   map,         // A StripMap.
-  dictionary,  // An OwnedColumn, like the next two.
+  dictionary,  // An OwnedColumn, like the next two. With the index 1, its strings are in a Lexicon if they fit.
   page,
   strip,      // Of the order column.
   key_ranks,  // A Range for each strip of a column of the primary key.

@@ -1,6 +1,7 @@
 #include "rows/column/column.h"
 
 #include "base/secret_hash.h"
+#include "partial/lexicon.h"
 #include "rows/column/kernels.h"
 #include "rows/column/shape.h"
 
@@ -90,6 +91,12 @@ OwnedColumn::OwnedColumn(ColumnValues values, SharedDictionary* dictionary) {
   if (dictionary != nullptr && !share_texts(values, *dictionary)) own_texts(values);
   view_.values = pack(values.numbers, values_);
   view_.nulls = pack(values.nulls, nulls_);
+}
+
+OwnedColumn::OwnedColumn(std::span<const std::uint32_t> codes, std::shared_ptr<const Lexicon> lexicon)
+    : view_{{}, {}, true, lexicon->codes(), lexicon->bounds(), lexicon->bytes(), lexicon.get()},
+      lexicon_(std::move(lexicon)) {
+  view_.values = pack(std::vector<std::int64_t>(codes.begin(), codes.end()), values_);
 }
 
 void OwnedColumn::reorder(std::span<const std::uint32_t> rows) {

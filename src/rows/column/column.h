@@ -6,6 +6,10 @@
 #include "rows/column/schema.h"
 #include "rows/column/shared_dictionary.h"
 
+namespace th {
+class Lexicon;
+}
+
 namespace th::rows {
 
 // One column of a block or a memory table, in the form that scans read. It owns nothing.
@@ -18,6 +22,7 @@ struct ColumnView {
   std::uint32_t fixed_codes = 0;  // How many own codes there are, or 0 if there may come more.
   const std::uint32_t* bounds = nullptr;
   const char* text = nullptr;
+  const Lexicon* lexicon = nullptr;  // Set if its own codes are the first of that.
 
   bool has_nulls() const { return nulls.width != 0 || nulls.base != 0; }
   bool is_null(std::size_t row) const { return nulls[row] != 0; }
@@ -65,6 +70,7 @@ class OwnedColumn {
  public:
   // `dictionary` is null unless the column holds strings, and outlives this.
   OwnedColumn(ColumnValues values, SharedDictionary* dictionary);
+  OwnedColumn(std::span<const std::uint32_t> codes, std::shared_ptr<const Lexicon> lexicon);
   // The view points into the buffers, and its strings are those of `texts`.
   OwnedColumn(const ColumnView& view, Buffer values, Buffer nulls, std::shared_ptr<const OwnedColumn> texts)
       : view_(view), values_(std::move(values)), nulls_(std::move(nulls)), texts_(std::move(texts)) {}
@@ -84,6 +90,7 @@ class OwnedColumn {
   Buffer values_;
   Buffer nulls_;
   std::shared_ptr<const OwnedColumn> texts_;
+  std::shared_ptr<const Lexicon> lexicon_;
   std::vector<std::uint32_t> bounds_;
   std::vector<char> text_;
 };

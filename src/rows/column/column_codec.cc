@@ -233,6 +233,13 @@ Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnT
   return Mapper(bytes, rows, strip_rows).run(type);
 }
 
+Result<ColumnValues> decode_texts(std::string_view bytes, std::uint32_t codes) {
+  abi::Reader reader(bytes);
+  ColumnValues column;
+  if (!get_texts(reader, codes, column) || column.texts.size() != codes) return bad_column();
+  return column;
+}
+
 Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
                                       SharedDictionary* shared) {
   abi::Reader reader(bytes);
@@ -240,8 +247,8 @@ Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t code
     if (reader.get<std::uint32_t>() != codes) return bad_column();
     return decode_page({.rows = codes, .values = {reader.rest()}}, type);
   }
-  ColumnValues column{.numbers = Numbers(codes)};
-  if (!get_texts(reader, codes, column) || column.texts.size() != codes) return bad_column();
+  ColumnValues column = TH_TRY(decode_texts(bytes, codes));
+  column.numbers.resize(codes);
   std::iota(column.numbers.begin(), column.numbers.end(), 0);
   return OwnedColumn(std::move(column), shared);
 }
@@ -254,7 +261,8 @@ Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type, OnlyRo
   const auto flags = page.nulls.bytes.empty() ? Packed() : unpack_narrow(page.nulls, page.rows, {0, 1}, nulls);
   if (!stored || !flags) return bad_column();
   ColumnView view = page.dictionary ? page.dictionary->view() : ColumnView();
-  view.values = page.dictionary && !view.own_codes ? values_of_codes(page, *stored, values, only) : *stored;
+  const bool translates = page.dictionary && (!view.own_codes || view.lexicon != nullptr);
+  view.values = translates ? values_of_codes(page, *stored, values, only) : *stored;
   view.nulls = *flags;
   return OwnedColumn(view, std::move(values), std::move(nulls), view.own_codes ? page.dictionary : nullptr);
 }

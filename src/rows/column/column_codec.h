@@ -50,6 +50,8 @@ struct EncodedPage {
 
 // These are safe on any bytes too. `strip_rows` is a multiple of kFrameRows, or all rows.
 Result<ColumnMap> map_column(std::string_view bytes, std::uint32_t rows, ColumnType type, std::uint32_t strip_rows);
+// The dictionary of a column of strings, as the texts of a column without rows.
+Result<ColumnValues> decode_texts(std::string_view bytes, std::uint32_t codes);
 // Row c of the result has the value of code c.
 Result<OwnedColumn> decode_dictionary(std::string_view bytes, std::uint32_t codes, ColumnType type,
                                       SharedDictionary* shared);

@@ -1,5 +1,6 @@
 #include "rows/scan/chunk_writer.h"
 
+#include "partial/lexicon.h"
 #include "rows/column/kernels.h"
 
 namespace th::rows {
@@ -10,6 +11,11 @@ constexpr std::size_t kArrayOverheadBytes = kAlignment + kVectorSlackBytes;
 constexpr std::size_t kMostBufferBytes = 1_GiB;
 // With fewer rows selected, copying them one by one beats compressing vectors (edge_bench).
 constexpr std::uint32_t kSparseOneIn = 6;
+// Wide codes follow their LentTexts in the room for strings.
+constexpr std::uint32_t kWideCodesAt = kAlignment;
+constexpr std::size_t kWideCodeBytes = 4;
+constexpr std::size_t kMostLentColumns = 256;  // The codes of all then fit 30 bits.
+static_assert(sizeof(LentTexts) <= kWideCodesAt);
 
 constexpr std::size_t aligned(std::size_t size_bytes) {
   return (size_bytes + kAlignment - 1) / kAlignment * kAlignment;
@@ -52,6 +58,8 @@ void find_texts(const RowList& list, std::span<const RowList::Entry> entries, st
 }
 
 }  // namespace
+
+std::uint32_t ChunkWriter::Output::first_value() const { return lent.are_wide() ? texts + kWideCodesAt : values; }
 
 ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions) {
   outputs_.reserve(positions.size());
@@ -103,13 +111,16 @@ Result<> ChunkWriter::begin(std::span<std::byte> buffer) {
 
 bool ChunkWriter::takes_runs(std::span<const ColumnView* const> views) const {
   return std::ranges::equal(views.first(outputs_.size()), outputs_, [](const ColumnView* view, const Output& output) {
-    return (view->own_codes ? view->bounds : nullptr) == output.lent.bounds;
+    return (view->own_codes ? view->bounds : nullptr) == output.lent.bounds && view->fixed_codes <= output.lent.codes;
   });
 }
 
 bool ChunkWriter::can_lend(std::span<const ColumnView* const> views) const {
-  return std::ranges::all_of(views.first(outputs_.size()), [](const ColumnView* view) {
-    return !view->own_codes || (view->fixed_codes > 0 && view->fixed_codes <= UINT16_MAX && view->values.width <= 2);
+  return std::ranges::all_of(views.first(outputs_.size()), [this](const ColumnView* view) {
+    const bool has_room = outputs_.size() <= kMostLentColumns &&
+                          text_room_bytes_ >= kWideCodesAt + capacity_rows_ * kWideCodeBytes + kVectorSlackBytes;
+    return !view->own_codes || (view->fixed_codes > 0 && has_room &&
+                                view->values.width <= (view->fixed_codes > UINT16_MAX ? kWideCodeBytes : 2));
   });
 }
 
@@ -118,7 +129,9 @@ void ChunkWriter::lend(std::span<const ColumnView* const> views) {
   const std::uint64_t edition = views.empty() ? 0 : ++editions;
   for (std::size_t column = 0; column < outputs_.size(); ++column) {
     const ColumnView& view = views.empty() ? null_column() : *views[column];
-    outputs_[column].lent = view.own_codes ? LentTexts{view.bounds, view.text, view.fixed_codes, edition} : LentTexts();
+    const std::uint32_t codes = view.lexicon != nullptr ? view.lexicon->codes() : view.fixed_codes;
+    outputs_[column].lent =
+        view.own_codes ? LentTexts{view.bounds, view.text, codes, edition, view.lexicon} : LentTexts();
   }
 }
 
@@ -132,7 +145,8 @@ void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& 
   };
   for (std::size_t column = 0; column < outputs_.size(); ++column) {
     const Output& output = outputs_[column];
-    copy(views[column]->values, output.width, &buffer_[output.values + std::size_t{rows_} * output.width]);
+    const std::uint8_t width = output.lent.are_wide() ? kWideCodeBytes : output.width;
+    copy(views[column]->values, width, &buffer_[output.first_value() + std::size_t{rows_} * width]);
     if (output.nullable) copy(views[column]->nulls, 1, &buffer_[output.nulls + rows_]);
   }
   rows_ += piece.selected;
@@ -265,7 +279,7 @@ std::uint32_t ChunkWriter::finish() {
       std::transform(values, values + rows_, values, flip_float_bits);
     }
     const bool has_nulls = output.nullable && std::memchr(&buffer_[output.nulls], 1, rows_) != nullptr;
-    *headers++ = {output.values, has_nulls ? output.nulls : 0, output.codes, output.texts};
+    *headers++ = {output.first_value(), has_nulls ? output.nulls : 0, output.codes, output.texts};
   }
   return rows_;
 }

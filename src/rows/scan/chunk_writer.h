@@ -36,6 +36,8 @@ class ChunkWriter {
 
  private:
   struct Output {
+    std::uint32_t first_value() const;
+
     ColumnType type = ColumnType::int64;
     std::uint8_t width = 0;
     bool nullable = false;

@@ -56,6 +56,7 @@ ColumnView RowList::copy_of(const ColumnView& view, std::span<const std::uint32_
   copy.fixed_codes = static_cast<std::uint32_t>(old_codes.size());
   copy.bounds = bounds;
   copy.text = text;
+  copy.lexicon = nullptr;
   for (const std::int64_t code : old_codes) text = std::copy_n(view.text + view.bounds[code], length(code), text);
   return copy;
 }

@@ -228,3 +228,56 @@ struct ViaItself : Window {
   }
 };
 TH_ROUTE("POST /via-itself", ViaItself);
+
+// Each way in which a function can use a cell's string.
+struct Spellings : Window {
+  struct Partial {
+    Top<std::string, Sum<>> labels;
+    Tally<std::string, Sum<>> endings;
+    Tally<std::tuple<std::int64_t, std::string>, Count> large;
+    TH_FIELDS(labels, endings, large)
+  };
+
+  static void rank(const Args& args, Partial& out) { out.labels.keep(args.k); }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    out.labels[label] += amount;
+    const std::string text(label);
+    out.endings[text.substr(text.size() - std::min<std::size_t>(text.size(), 2))] += amount;
+    if (account % 64 == 0) ++out.large[std::tuple(account % 3, label)];
+  }
+};
+TH_ROUTE("POST /spellings", Spellings);
+
+// A lone top, to which a row gives no entry, or several, and an entry no value, or several.
+struct Uneven : Window {
+  struct Partial {
+    Top<std::int64_t, Sum<>> top;
+    TH_FIELDS(top)
+  };
+
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    for (std::int64_t key = account; key < account + account % 3; ++key) {
+      auto& sum = out.top[key - 400];
+      for (std::int64_t times = key % 3; times > 0; --times) sum += amount;
+    }
+    if (amount > 1900) out.top[account << 40] += 1;
+  }
+};
+TH_ROUTE("POST /uneven", Uneven);
+
+struct Labels : Window {
+  struct Partial {
+    Top<std::string, Sum<>> top;
+    TH_FIELDS(top)
+  };
+
+  static void rank(const Args& args, Partial& out) { out.top.keep(args.k); }
+  static void row(Sale row, Partial& out) {
+    auto [account, amount, label] = row;
+    out.top[label] += amount;
+  }
+};
+TH_ROUTE("POST /labels", Labels);

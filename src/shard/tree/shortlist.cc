@@ -1,6 +1,6 @@
 #include "shard/tree/shortlist.h"
 
-#include "base/hash.h"
+#include "partial/quick_hash.h"
 
 // Highway compiles the part of this file in HWY_NAMESPACE once for each instruction set.
 #undef HWY_TARGET_INCLUDE
@@ -79,7 +79,7 @@ void Shortlist::weigh(const abi::TallyView& tally, std::int64_t floor) {
     HWY_DYNAMIC_DISPATCH(find_buckets)(tally.keys, shift(), buckets);
   } else {
     for (std::size_t row = 0; row < size; ++row)
-      buckets[row] = static_cast<std::uint16_t>(checksum(tally.bytes_key(row)) >> shift());
+      buckets[row] = static_cast<std::uint16_t>(quick_hash(tally.bytes_key(row)) >> shift());
   }
   const auto add = [&](auto doubt) {
     tally.columns[0].values.visit([=, gains = gains_.data()](auto score) {
@@ -95,7 +95,7 @@ void Shortlist::weigh(const abi::TallyView& tally, std::int64_t floor) {
 }
 
 std::uint64_t Shortlist::hash_of(const KeySet& keys, std::uint32_t key) {
-  return keys.kind() == abi::KeyKind::integer ? Spill::hash_of(keys.integer(key)) : checksum(keys.text(key));
+  return keys.kind() == abi::KeyKind::integer ? Spill::hash_of(keys.integer(key)) : quick_hash(keys.text(key));
 }
 
 void Shortlist::weigh(Spill::Leader leader) {

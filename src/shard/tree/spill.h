@@ -55,7 +55,7 @@ class Spill {
 
   // The rest of what is public is for the vector loops.
 
-  static std::uint64_t hash_of(std::int64_t key) {
+  static constexpr std::uint64_t hash_of(std::int64_t key) {
     return static_cast<std::uint64_t>(key) * tallyhost::detail::QuickHash::kOdd;
   }
   // Room for as many rows as are read.

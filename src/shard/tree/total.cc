@@ -160,7 +160,7 @@ Result<> Total::add(const Emitted& emitted) {
     std::span<const std::int64_t> keys = emitted.keys[at];
     const std::uint32_t repeated = emitted.repeated.empty() ? 0 : emitted.repeated[at];
     if (repeated == 0 && keys.size() >= spills_.least_batch && form_.listed[at] != 0 &&
-        spill(at, keys, all_values[measure])) {
+        spill(at, keys, emitted.texts, all_values[measure])) {
       keys = {};
       all_values[measure] = {};
     }
@@ -318,12 +318,18 @@ Result<bool> Total::end_removing() {
 }
 
 // False if the batch is to be tallied.
-bool Total::spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedValues& sums) {
+bool Total::spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedTexts& texts,
+                  const EmittedValues& sums) {
   Tally& tally = tallies_[at];
   const abi::TallyLayout& layout = form_.tallies[at];
-  if ((tally.floor == 0 && needs_all_keys_) || layout.key_kind != abi::KeyKind::integer || layout.columns.size() != 2 ||
-      sums.values.size() != keys.size() || !count_up(sums.entries))
+  if ((tally.floor == 0 && needs_all_keys_) || layout.columns.size() != 2 || sums.values.size() != keys.size() ||
+      !count_up(sums.entries))
     return false;
+  if (layout.key_kind != abi::KeyKind::integer) {
+    if (!tally.spill) tally.tokens = std::make_unique<TextTokens>();
+    keys = tally.tokens->of(keys, texts);
+    if (keys.empty()) return false;
+  }
   TH_PROBE("slices.spilt");
   if (!tally.spill) tally.spill = std::make_unique<Spill>(spills_.rows);
   return tally.spill->add({keys, sums.values}, removes_ ? -1 : 1);
@@ -338,21 +344,21 @@ Result<> Total::end_spills() {
     if (!spill) continue;
     const KeySet& keys = tally.flat.keys();
     for (std::uint32_t key = 0; key < keys.size(); ++key) {
-      if (tally.doubt(key) == 0) spill->choose(keys.integer(key));
+      if (tally.doubt(key) == 0) spill->choose(TextTokens::like(keys, key));
     }
     for (const Spill::Leader leader : spill->leaders(leaders_of(at))) {
       if (leader.sum > tally.floor / kFloorOverASpiltSum) spill->choose(leader);
     }
     const std::int64_t bound = spill->hand_over([&](Spill::Rows rows, std::span<const std::int64_t> counts) {
       const auto entries = std::span(kEachEntry).first(counts.size());
-      tally.flat.enter(rows.keys);
+      tally.tokens ? tally.tokens->enter(rows.keys, tally.flat) : tally.flat.enter(rows.keys);
       tally.flat.add(0, rows.values, entries, {});
       tally.flat.add(1, counts, entries, {});
     });
     if (__builtin_add_overflow(tally.floor, bound, &tally.floor)) return out_of_range();
     tally.listed_by.resize(keys.size());
     for (std::uint32_t key = 0; key < keys.size(); ++key)
-      tally.listed_by[key] += spill->is_chosen(keys.integer(key)) ? bound : 0;
+      tally.listed_by[key] += spill->is_chosen(TextTokens::like(keys, key)) ? bound : 0;
   }
   return check_caps();
 }

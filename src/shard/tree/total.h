@@ -5,6 +5,7 @@
 #include "sandbox/columns.h"
 #include "shard/tree/slice.h"
 #include "shard/tree/spill.h"
+#include "shard/tree/text_tokens.h"
 
 namespace th::slices {
 
@@ -77,6 +78,7 @@ class Total final : public EmitSink {
     absl::InlinedVector<Holders, 1> holders;
 
     std::unique_ptr<Spill> spill;
+    std::unique_ptr<TextTokens> tokens;  // Of its keys, if they are strings.
 
     // Of a local top, for the partitions that have ended.
     std::int64_t highest_floor = 0;
@@ -93,7 +95,7 @@ class Total final : public EmitSink {
   bool shortlists() const { return !needs_all_keys_ && tallies_.size() == 1 && form_.listed[0] != 0; }
   std::uint32_t leaders_of(std::size_t tally) const;
   void add_rows(const abi::TallyView& view, std::int64_t floor, std::span<const std::uint32_t> rows);
-  bool spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedValues& sums);
+  bool spill(std::size_t at, std::span<const std::int64_t> keys, const EmittedTexts& texts, const EmittedValues& sums);
   void negate_sums(std::span<EmittedValues> measures);
   Result<> check_caps();
   std::span<const std::int64_t> counts_of(std::size_t tally) const;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "partial/text_index.h"
+
+namespace th {
+
+// Numbers the strings of one column alike for many blocks. A block's dictionary then takes four bytes a string, and a
+// tally can go by codes as it would by integers. It only grows, never moves what it holds, and is never stored. Safe
+// from any thread; reading takes no lock.
+class Lexicon : public std::enable_shared_from_this<Lexicon> {
+ public:
+  // It reserves about twice that, but touches only what it uses.
+  explicit Lexicon(std::uint32_t most_text_bytes);
+
+  // Sets the code of each, and adds those that are new. False, having done nothing, if they might not fit.
+  bool number(std::span<const std::string_view> texts, std::span<std::uint32_t> codes);
+
+  std::uint32_t codes() const { return codes_.load(std::memory_order_acquire); }
+  std::uint64_t size_bytes() const;
+  // Code c is the bytes from bounds()[c] up to bounds()[c + 1].
+  const std::uint32_t* bounds() const { return bounds_; }
+  const char* bytes() const { return bytes_; }
+  std::string_view text(std::uint32_t code) const { return {bytes_ + bounds_[code], bytes_ + bounds_[code + 1]}; }
+  // By code, the upper half of its quick_hash().
+  const std::uint32_t* marks() const { return marks_.get(); }
+
+ private:
+  const std::uint32_t most_text_bytes_;
+  const std::uint32_t most_codes_;
+  const std::unique_ptr<std::uint32_t[]> marks_;
+  const std::uint32_t* bounds_ = nullptr;
+  const char* bytes_ = nullptr;
+  std::atomic<std::uint32_t> codes_ = 0;
+  std::mutex mutex_;  // Guards the next.
+  TextIndex index_;   // A code is one less than its number, so that the ends are the bounds.
+};
+
+}  // namespace th
