@@ -67,7 +67,7 @@ bool has_had_another_window(Shelf& shelf, const Families::Question& question) {
 
 // Counts the order, and returns whether it is the first of its kind and small enough to cost less on the plain way,
 // which has all the workers. Short windows share slices whatever they ask of their axis.
-bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows, double all_rows) {
+bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows, const Moment& moment) {
   Family& family = *order.question.family;
   const std::size_t partitions = order.setup.shards.size();
   ++shelf.orders;
@@ -75,11 +75,13 @@ bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows, double all
   const bool is_counted = family.is_of_the_same_call(
       static_cast<std::uint32_t>(rows::mix_key(rows::mix_key(1, from), to)), member_of(order.setup, 0).partition);
   if (!is_counted && rows >= shelf.sizes.many * static_cast<double>(partitions)) {
-    shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
+    // A standing family is made from its window's start up to the present, on every replica.
+    if (rows * Family::kMostWidening >= moment.guess_rows({from, INT64_MAX}))
+      shelf.families.note_long_order(order.question, order.setup.job, shelf.env.loop.now());
     // So few rows are sliced finely at once, or a later order would wait for that.
     if (rows <= Limits().slice_rows && !family.repeats()) family.grain().set(0);
-    if (rows * Family::kMostWidening >= all_rows && has_had_another_window(shelf, order.question) &&
-        shelf.families.has_menus() && family.is_new_on_the_menu())
+    if (rows * Family::kMostWidening >= static_cast<double>(moment.rows()) &&
+        has_had_another_window(shelf, order.question) && shelf.families.has_menus() && family.is_new_on_the_menu())
       order.kin = shelf.families.kin_of(family, order.setup.job);
   }
   std::uint64_t earlier = is_counted ? family.count_orders(0) - 1 : family.count_orders();
@@ -155,8 +157,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
 
   Scope scope = scope_of(*shelf, setup, family->columns(), began);
   const double rows = scope.moment->guess_rows(window);
-  if (is_new && is_first_and_small(*shelf, order, rows, static_cast<double>(scope.moment->rows())))
-    return Served::first_call;
+  if (is_new && is_first_and_small(*shelf, order, rows, *scope.moment)) return Served::first_call;
   if (setup.exact_versions && is_newer(*scope.moment, setup)) {
     std::vector<Moment::Member> members(setup.shards.size());
     for (std::size_t at = 0; at < members.size(); ++at) members[at] = member_of(setup, at);

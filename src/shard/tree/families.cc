@@ -1,7 +1,5 @@
 #include "shard/tree/families.h"
 
-#include <cmath>
-
 #include "base/codec.h"
 #include "base/contains.h"
 #include "rows/column/predicate.h"
@@ -21,8 +19,6 @@ constexpr std::size_t kMostStanding = kMostSeats / 2;
 constexpr double kShareOfTrees = 0.55;
 // With fewer filters, each is asked with every function within seconds.
 constexpr std::size_t kLeastMenu = 24;
-// Uses count half as much after this long. The rarest families have about one a minute.
-constexpr Duration kHalfLife = 5min;
 
 // The first bound on a number, or else the first filter for one value.
 std::optional<std::size_t> axis_among(std::span<const BoundFilter> filters) {
@@ -129,6 +125,7 @@ void Families::note_long_order(const Question& question, const Job& job, Instant
 
 void Families::adopt(const std::shared_ptr<Family>& family, const Recipe& recipe, Instant now) {
   family->count_orders(Family::kOrdersToRepeat);
+  family->grain().recall(recipe.grain);
   seat(family, recipe.job, recipe.first, now - Duration(recipe.idle_us), Family::kOrdersToRepeat);
 }
 
@@ -147,7 +144,7 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
   if (!seat.family) {
     seat = {family, {.first = first}, asked};
     // The quickest way to a first answer.
-    family->grain().set(sizes_.turn);
+    if (!family->grain().is_settled()) family->grain().set(sizes_.turn);
   }
   // A deploy may leave the function as it was, and the family then passes to the new artifact.
   if (seat.recipe.job.inputs.empty() || (seat.recipe.job.native != job.native && asked >= seat.asked)) {
@@ -160,13 +157,12 @@ void Families::seat(const std::shared_ptr<Family>& family, const Job& job, std::
   seat.long_orders = std::min(seat.long_orders + orders, Family::kOrdersToRepeat);
   if (seat.long_orders != Family::kOrdersToRepeat) return;
   ++edition_;
-  if (!crowded_.contains(Family::account_in(family->id()))) family->grain().set(0);
+  if (!family->grain().is_settled() && !crowded_.contains(Family::account_in(family->id()))) family->grain().set(0);
 }
 
 void Families::apportion(Instant now) {
   const std::lock_guard lock(mutex_);
-  const auto passed = std::chrono::duration<double>(now - std::exchange(apportioned_, std::max(now, apportioned_)));
-  const double factor = std::exp2(-std::max(passed / kHalfLife, 0.0));
+  const Duration passed = std::max<Duration>(now - std::exchange(apportioned_, std::max(now, apportioned_)), 0us);
   std::map<Family::Account, std::vector<Grain*>> by_account;
   std::map<std::pair<Family::Account, Digest>, std::vector<const Recipe*>> by_function;
   // The Builder makes each for the longest window of any.
@@ -192,7 +188,7 @@ void Families::apportion(Instant now) {
   crowded_.clear();
   double left_bytes = kShareOfTrees * sizes_.store_bytes;
   for (std::size_t others = accounts.size(); const auto& [account, grains] : accounts) {
-    for (Grain* grain : grains) grain->fade(factor);
+    for (Grain* grain : grains) grain->age(passed);
     const double share_bytes = left_bytes / static_cast<double>(others--);
     const std::optional<double> taken_bytes = Grain::apportion(grains, share_bytes, sizes_);
     if (!taken_bytes) crowded_.insert(account);

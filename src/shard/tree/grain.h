@@ -25,18 +25,36 @@ class Grain {
   double covered_rows() const { return covered_rows_; }
   void cover(double rows) { covered_rows_ = std::max(covered_rows(), rows); }
   void note_slice(std::size_t size_bytes);
-  // Earlier uses count this much less.
-  void fade(double factor);
+  // Its family has been standing for this much longer.
+  void age(Duration passed);
+  // A *settled* grain has had the time to get its slices. It keeps its leaves while the disk has room for them, and
+  // seldom gets finer, since either change would cost a pass over all rows sooner or later.
+  bool is_settled() const;
+
+  // What a restart or another node needs to go on with the same slices. Without uses if it is not settled.
+  struct Memo {
+    std::uint64_t rows = 0;
+    std::uint64_t uses = 0;  // Rounded, so that it seldom changes.
+  };
+  Memo memo();
+  // Unless it is settled.
+  void recall(Memo memo);
 
   // If all can have a slice of each block, it gives them the grain 0 and returns the bytes of that. Otherwise the
   // grains fill the budget and have the shortest edges over all uses, so each goes by the root of its bytes for a use.
+  // Those that are settled at 0 stay there.
   static std::optional<double> apportion(std::span<Grain* const> grains, double budget_bytes, const Sizes& sizes);
 
  private:
+  struct Claim;
+
+  void move_towards(double best_rows);
+
   const bool is_bulky_;
   std::atomic<double> rows_ = 0;
   std::mutex mutex_;  // Guards changes of the rest.
   double uses_ = 0;
+  std::atomic<Duration> age_{};
   std::atomic<double> covered_rows_ = 0;
   std::atomic<double> slice_bytes_ = 0;  // Of late.
 };

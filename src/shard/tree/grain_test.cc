@@ -38,6 +38,25 @@ TEST(Grain, IsFinestWhileAllFitAndThenGoesByTheRootOfBytesForAUse) {
   EXPECT_EQ(rare.rows(), 0);
 }
 
+TEST(Grain, ThatIsSettledKeepsItsLeavesThroughACrowdAndARestart) {
+  const Sizes sizes{Limits()};
+  std::deque<Grain> grains;
+  std::vector<Grain*> all;
+  const auto add = [&](int count) {
+    while (count-- > 0) all.emplace_back(&grains.emplace_back())->note_use(4e8);
+  };
+  add(50);
+  EXPECT_EQ(grains[0].memo().uses, 0);
+  for (int second = 0; second < 60; ++second) {
+    for (Grain& grain : grains) grain.age(1s);
+  }
+  add(200);
+  grains[50].set(sizes.turn);
+  grains[50].recall(grains[0].memo());
+  EXPECT_FALSE(Grain::apportion(all, 7e8, sizes));
+  for (std::size_t at = 0; at < grains.size(); ++at) EXPECT_EQ(grains[at].rows() == 0, at <= 50) << at;
+}
+
 TEST(Grain, OfWholeTalliesIsCoarseAndLeavesOthersFine) {
   const Sizes sizes{Limits()};
   Grain whole(/*is_bulky=*/true);

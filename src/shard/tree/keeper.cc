@@ -9,7 +9,7 @@ namespace th::slices {
 namespace {
 
 constexpr const char* kPath = "cluster/habits";
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 // Time for a node to load its services and catch up.
 constexpr Duration kFirstRoundAfter = 1s;
 // A busy partition fills a block in minutes, so a new leader lacks at most one.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/run/protocol.h"
+#include "shard/tree/grain.h"
 
 namespace th::slices {
 
@@ -9,6 +10,7 @@ struct Recipe {
   Job job;                   // Without a window.
   std::int64_t first = 0;    // The lowest order that its windows have covered.
   std::int64_t idle_us = 0;  // Since its last order.
+  Grain::Memo grain;
 };
 
 struct AskRecipes {
