@@ -40,7 +40,7 @@ std::shared_ptr<Family> Family::whole() {
 
 void Family::list_grains(std::vector<Grain*>& grains) {
   const std::lock_guard lock(mutex_);
-  grains.push_back(&grain_);
+  if (!is_flat_throughout()) grains.push_back(&grain_);
   if (whole_) grains.push_back(&whole_->grain_);
 }
 
@@ -83,7 +83,13 @@ bool Family::keeps_whole(rows::Range window) const {
                              [=](rows::Range each) { return each.min == window.min && each.max == window.max; });
 }
 
+bool Family::is_flat_throughout() const {
+  const int times = flat_large_tops_;
+  return times >= kTimesFlat || (times != 0 && is_.axis && is_.axis->wider->is_flat_throughout());
+}
+
 bool Family::is_flat(double rows, Instant now) const {
+  if (is_flat_throughout()) return true;
   const std::lock_guard lock(mutex_);
   const auto found = flatness_.find(size_of(rows));
   return found != flatness_.end() && found->second.times >= kTimesFlat && now < found->second.at + kFlatFor;

@@ -110,6 +110,11 @@ class Family {
   bool is_flat(double rows, Instant now) const;
   void note_flat(double rows, Instant now);
   void note_clear(double rows);
+  // After a few flat tops of a million rows in a row, or those of its wider family, no more abridged slices are made.
+  // That lasts until a whole tally of so many is_steep().
+  bool is_flat_throughout() const;
+  void note_large_top(bool is_flat) { flat_large_tops_ = is_flat ? std::clamp<int>(flat_large_tops_, 0, 100) + 1 : 0; }
+  void note_steep() { note_large_top(false); }
 
   // The leaders of one of its largest slices, of a partition or of the sheets. New slices list them too, since under a
   // rare filter a winner is not among the best of every block. May be null.
@@ -146,6 +151,7 @@ class Family {
   std::atomic<int> overruns_ = 0;
   std::atomic<std::uint64_t> last_visit_ = 0;
   std::atomic<double> visits_apart_ = 2 * kMostVisitsApart;
+  std::atomic<int> flat_large_tops_ = -1;  // Before the first.
   std::atomic<bool> has_small_leaves_ = true;
   std::atomic<bool> is_on_the_menu_ = false;
   Grain grain_{is_.id % 2 == 1};

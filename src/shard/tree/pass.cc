@@ -60,6 +60,7 @@ void advance(Walk& walk, const Loop& loop, Duration& left) {
     left -= std::max<Duration>(loop.now() - began, kLeastStep);
   };
   walk.next = nullptr;
+  if (walk.errand.family->is_flat_throughout()) walk.progress.state = done;
   if (walk.progress.state == starting && left > 0us) {
     timed([&] { walk.tree.missing_rows(walk.errand.window); });
     walk.progress.state = going;

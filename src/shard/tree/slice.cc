@@ -151,6 +151,17 @@ Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> r
           rewrite(views, [&](const abi::TallyView& tally) { return contenders[&tally - views.data()]; })};
 }
 
+bool is_steep(const Slice& slice, const Form& form) {
+  // With the exponent 0.8 it would be 19, and it is about 50 if large single values lead.
+  constexpr int kSteepPercent = 30;
+  const auto views = views_of(slice.tallies);
+  for (std::size_t at = 0; at < views.size(); ++at) {
+    const std::uint32_t winners = form.listed[at] / kKeysForAWinner;
+    if (slice.floor(at) != 0 && !is_clear(views[at], slice.floor(at), winners, kSteepPercent)) return false;
+  }
+  return true;
+}
+
 Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,
                                                    std::span<const abi::Rank> ranks, const abi::Budget& budget,
                                                    bool counted) {

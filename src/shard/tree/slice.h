@@ -94,6 +94,8 @@ struct Verdict {
 };
 
 Verdict judge(const Slice& slice, const Form& form, std::span<const abi::Rank> ranks, Proof proof);
+// Whether the leaders of its tops, which were cut from whole tallies, stand out as they do under Zipf's law.
+bool is_steep(const Slice& slice, const Form& form);
 
 // The exact keys of a slice as a stage's partial, and what that leaves out. The caller adds Abridgement::whole.
 Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const Form& form,

@@ -10,6 +10,7 @@
 #include "rows/column/kernels.h"
 #include "shard/run/adder.h"
 #include "shard/tree/shortlist.h"
+#include "shard/tree/whole_sum.h"
 
 namespace th::slices {
 namespace {
@@ -192,6 +193,7 @@ Result<> Total::add(const Emitted& emitted) {
 }
 
 Result<> Total::add(const Slice& slice) {
+  if (WholeSum::is_dense(slice)) return add(WholeSum::spelled(slice));
   std::vector<abi::TallyView>& views = scratch_views();
   TH_TRY(read_slice(slice, form_, views));
   for (std::size_t at = 0; at < tallies_.size(); ++at) {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "shard/tree/ladder.h"
+#include "shard/tree/whole_sum.h"
 
 namespace th::slices {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kShareOfADeadRow = 1.0 / 256;
 constexpr double kShareOfARecord = 1.0 / 16;
 // It also costs as much as adding and cutting this much of a slice.
 constexpr double kBytesOfADeadRow = 8_KiB;
+// At most. The newest blocks are parts of their own, and would take as much memory as all the others.
+constexpr double kGrainOverABulkyAtom = 12;
 
 // A ladder is made again once this many rows of its block have died, and is not used with four times as many.
 constexpr double kDeadRowsOfAStaleLadder = 3;
@@ -45,6 +48,24 @@ TreeSum::TreeSum(Work& work, Family& family, PartitionId partition, const rows::
 
 SliceStore::Key TreeSum::key_of(const Part& part, rows::Run leaf) const {
   return SliceStore::Key::in_tree(family_.id(), partition_, part.name, leaf.size() < part.rows ? leaf : rows::Run());
+}
+
+// A bulky slice is about as large whatever its rows. So only atoms have one, and not the smallest.
+Outline::Cover TreeSum::cover_of(Range window) const {
+  Outline::Cover cover = outline_->cover(window, grain_rows_);
+  if (!family_.grain().is_bulky()) return cover;
+  for (auto rest = std::exchange(cover.inside, {}); !rest.empty();) {
+    const Part* part = rest.back();
+    rest.pop_back();
+    if (part->is_atom(grain_rows_)) {
+      const bool is_small = static_cast<double>(part->rows) < grain_rows_ / kGrainOverABulkyAtom;
+      is_small ? cover.cut.push_back(part) : cover.inside.push_back(part);
+    } else {
+      for (const std::uint32_t child : part->children) rest.push_back(&parts()[child]);
+    }
+  }
+  std::ranges::sort(cover.inside, std::greater(), [](const Part* part) { return std::pair(part->orders.max, part); });
+  return cover;
 }
 
 bool TreeSum::serves(const Shared& kept, const Part& part) const {
@@ -103,7 +124,7 @@ bool TreeSum::load() {
 }
 
 double TreeSum::missing_rows(Range window) {
-  const Outline::Cover cover = outline_->cover(window, grain_rows_);
+  const Outline::Cover cover = cover_of(window);
   absl::InlinedVector<SliceStore::Key, 24> keys;
   for (const Part* part : cover.inside) keys.push_back(key_of(*part));
   shelf_.store.prefetch(keys);
@@ -126,7 +147,7 @@ double TreeSum::coming_rows(Range window) const {
   const Range being_built = family_.being_built();
   if (!being_built.overlaps(window)) return 0;
   double rows = 0;
-  for (const Part* block : outline_->cover(window, grain_rows_).cut) {
+  for (const Part* block : cover_of(window).cut) {
     if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
         !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) &&
         !shelf_.files.has(family_, partition_, *block))
@@ -150,7 +171,7 @@ double TreeSum::missing_rows(const Part& part) const {
 }
 
 const TreeSum::Part* TreeSum::next_missing(Range window) {
-  for (const Part* part : outline_->cover(window, grain_rows_).inside) {
+  for (const Part* part : cover_of(window).inside) {
     if (const Part* missing = next_missing(*part)) return missing;
   }
   return nullptr;
@@ -167,7 +188,7 @@ const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
 }
 
 Result<> TreeSum::add(Range window, Using slices, Terms& terms) {
-  const Outline::Cover cover = outline_->cover(window, grain_rows_);
+  const Outline::Cover cover = cover_of(window);
   for (const Part* part : cover.inside)
     TH_TRY(slices == Using::whole_ones ? add_whole(*part, terms) : add_part(*part, terms));
   // So many of all rows would be subtracted that they would often hold an extreme.
@@ -349,6 +370,8 @@ Result<Shared> TreeSum::slice_of(const Part& part) {
 
 Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run) {
   if (serves(old, part)) return old;
+  const bool packs = family_.grain().is_bulky() && WholeSum::suits(family_.form());
+  if (Shared packed = packs ? TH_TRY(packed_slice_of(old, part)) : nullptr) return packed;
   const bool is_leaf = key.kind == SliceStore::Kind::leaf;
   const std::uint64_t rows = is_leaf ? run.size() : part.rows;
   if (can_patch(old, part)) {
@@ -385,6 +408,31 @@ std::vector<Commission> TreeSum::make_part(const Part& part, std::span<TreeSum* 
   for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_, tree->use_of(part)});
   slices::make_part(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, part, commissions);
   return commissions;
+}
+
+// Null if it takes a Total.
+Result<Shared> TreeSum::packed_slice_of(const Shared& old, const Part& part) {
+  Terms terms;
+  if (can_patch(old, part)) {
+    terms = changes_since(old, part, {0, static_cast<std::uint32_t>(part.rows)});
+  } else {
+    TH_TRY(add_within(part, terms));
+  }
+  WholeSum sum(work_, family_.form());
+  if (!TH_TRY(sum.add_up(terms))) return nullptr;
+  Kept kept{sum.packed(), part.stamp, part.dead};
+  family_.note_slice(partition_, kept.slice);
+  return shelf_.store.put(key_of(part), std::move(kept), static_cast<double>(part.rows), use_);
+}
+
+// It takes the slices of a finer grain out of the store.
+Result<> TreeSum::add_within(const Part& part, Terms& terms) {
+  if (part.is_block()) add_rows(part, {0, static_cast<std::uint32_t>(part.rows)}, terms);
+  for (const std::uint32_t child : part.children) {
+    TH_TRY(is_at_hand(parts()[child]) ? add_part(parts()[child], terms) : add_within(parts()[child], terms));
+    shelf_.store.drop(key_of(parts()[child]));
+  }
+  return {};
 }
 
 // The slice may be of a later version than this one, and then lacks rows.

@@ -46,6 +46,7 @@ class TreeSum {
   // In memory, or else on the disk.
   Shared find(const Part& part, rows::Run leaf = {}) const;
   SliceStore::Use use_of(const Part& part) const;
+  Outline::Cover cover_of(Range window) const;
   Reading reading_of(const Part& block, rows::Run run) const;
   bool serves(const Shared& kept, const Part& part) const;
   bool can_patch(const Shared& kept, const Part& part) const;
@@ -65,6 +66,8 @@ class TreeSum {
   void add_rows(const Part& block, rows::Run run, Terms& terms) const;
   void add_beside(const Part& block, rows::Run sliced, rows::Run run, Terms& terms) const;
   Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run);
+  Result<Shared> packed_slice_of(const Shared& old, const Part& part);
+  Result<> add_within(const Part& part, Terms& terms);
   Terms changes_since(const Shared& old, const Part& part, rows::Run run) const;
   Shared keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total);
 

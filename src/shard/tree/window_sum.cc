@@ -4,6 +4,7 @@
 #include "base/ensure.h"
 #include "base/planted.h"
 #include "shard/tree/tree_sum.h"
+#include "shard/tree/whole_sum.h"
 
 namespace th::slices {
 namespace {
@@ -111,7 +112,7 @@ Result<Shared> WindowSum::add_afresh() {
   const Using slices = is_short ? Using::no_leaves : Using::all;
   if (form_.abridges_any && setup_.family->is_flat(rows, shelf_.env.loop.now())) {
     TH_PROBE("slices.known_to_be_flat");
-    return settle_whole(*TH_TRY(whole_total()));
+    return settle_whole(*TH_TRY(whole_total(Needs::leaders)));
   }
   for (int look_ups = 0; look_ups <= kMostLookUps; ++look_ups) {
     Plan parts = TH_TRY(plan(setup_.family, slices));
@@ -132,6 +133,8 @@ Result<Shared> WindowSum::add_afresh() {
     if (visited_ && !is_short && sum.abridged()) {
       verdict.kind == Verdict::Kind::flat ? setup_.family->note_flat(rows, shelf_.env.loop.now())
                                           : setup_.family->note_clear(rows);
+      if (static_cast<double>(sum.rows) >= shelf_.sizes.turn)
+        setup_.family->note_large_top(verdict.kind == Verdict::Kind::flat);
     }
     if (verdict.kind == Verdict::Kind::clear) return keep(std::move(sum));
     if (verdict.kind == Verdict::Kind::flat) break;
@@ -142,37 +145,62 @@ Result<Shared> WindowSum::add_afresh() {
     wanted_.emplace_back(verdict.contenders);
   }
   TH_PROBE("slices.bounds_too_loose");
-  return settle_whole(*TH_TRY(whole_total()));
+  return settle_whole(*TH_TRY(whole_total(Needs::leaders)));
 }
 
 Result<Shared> WindowSum::whole() {
   if (takes_sheets_) sheets_.note_too_loose(window_);
-  const std::unique_ptr<Total> total = TH_TRY(whole_total());
+  const std::unique_ptr<Total> total = TH_TRY(whole_total(Needs::all_keys));
   if (window_.overlaps(moment_.orders())) sheets_.learn_from(keep(total->abridged())->slice);
   return unkept(total->unabridged());
 }
 
-Result<std::unique_ptr<Total>> WindowSum::whole_total() {
+Result<std::unique_ptr<Total>> WindowSum::whole_total(Needs needs) {
   wanted_.clear();
-  Plan parts = TH_TRY(plan(setup_.family, Using::whole_ones));
   // Whole slices are large, and so have a coarse grain.
   const double edge_rows = shelf_.sizes.turn / 2 * static_cast<double>(moment_.members().size());
-  if (parts.unsliced_rows <= std::min(shelf_.sizes.turn + edge_rows, shelf_.sizes.most_read))
-    return add_up(std::move(parts), setup_.family, Using::whole_ones);
+  const bool is_flat = setup_.family->is_flat_throughout();
+  const double most_rows = std::min(shelf_.sizes.turn + (is_flat ? 0 : edge_rows), shelf_.sizes.most_read);
+  if (!is_flat || moment_.guess_rows(window_) <= most_rows) {
+    Plan parts = TH_TRY(plan(setup_.family, Using::whole_ones));
+    if (parts.unsliced_rows <= most_rows)
+      return add_up_whole(std::move(parts), setup_.family, Using::whole_ones, needs);
+  }
   const std::shared_ptr<Family> twin = setup_.family->whole();
   if (twin->grain().rows() == 0) twin->grain().set(shelf_.sizes.turn);
   twin->count_orders();
   if (twin->rests(shelf_.env.loop.now())) return not_by_slices();
-  return add_up(TH_TRY(plan(twin, Using::no_leaves)), twin, Using::no_leaves);
+  return add_up_whole(TH_TRY(plan(twin, Using::no_leaves)), twin, Using::no_leaves, needs);
+}
+
+Result<std::unique_ptr<Total>> WindowSum::add_up_whole(Plan plan, const std::shared_ptr<Family>& family, Using slices,
+                                                       Needs needs) {
+  if (rows_.empty() && form_.abridges_any && WholeSum::suits(form_)) {
+    Terms all = plan.of_sheets;
+    for (const Terms& terms : plan.of_members) all.append(terms);
+    if (WholeSum sum(work_, form_); TH_TRY(sum.add_up(all))) {
+      const Slice leaders = needs == Needs::leaders ? sum.leaders(form_.listed[0]) : Slice();
+      auto total = std::make_unique<Total>(form_, work_.budget());
+      TH_TRY(total->add(needs == Needs::leaders && proves_itself(leaders) ? leaders : sum.whole()));
+      return total;
+    }
+  }
+  std::unique_ptr<Total> total = TH_TRY(add_up(std::move(plan), family, slices));
+  TH_ENSURE(total->is_whole(), "whole slices add up to whole tallies");
+  return total;
+}
+
+bool WindowSum::proves_itself(const Slice& leaders) const {
+  const Proof proof = setup_.proof == Proof::alone ? Proof::alone : Proof::among_hosts;
+  return judge(leaders, form_, setup_.ranks, proof).kind == Verdict::Kind::clear;
 }
 
 Result<Shared> WindowSum::settle_whole(Total& total) {
-  TH_ENSURE(total.is_whole(), "whole slices add up to whole tallies");
   Slice leaders = total.abridged();
-  if (judge(leaders, form_, setup_.ranks, setup_.proof == Proof::alone ? Proof::alone : Proof::among_hosts).kind !=
-      Verdict::Kind::clear)
-    return unkept(total.unabridged());
-  return keep(std::move(leaders));
+  if (setup_.family->is_flat_throughout() && static_cast<double>(leaders.rows) >= shelf_.sizes.turn &&
+      is_steep(leaders, form_))
+    setup_.family->note_steep();
+  return proves_itself(leaders) ? keep(std::move(leaders)) : unkept(total.unabridged());
 }
 
 Shared WindowSum::keep(Slice slice) {

@@ -61,7 +61,12 @@ class WindowSum {
   Result<Plan> plan(const std::shared_ptr<Family>& family, Using slices);
   Result<std::unique_ptr<Total>> add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices);
   Result<Shared> settle_whole(Total& total);
-  Result<std::unique_ptr<Total>> whole_total();
+  // It may have only the leaders if those suffice, and are clear.
+  enum class Needs : std::uint8_t { leaders, all_keys };
+  Result<std::unique_ptr<Total>> whole_total(Needs needs);
+  Result<std::unique_ptr<Total>> add_up_whole(Plan plan, const std::shared_ptr<Family>& family, Using slices,
+                                              Needs needs);
+  bool proves_itself(const Slice& leaders) const;
   // Each call goes through all the keys of its sum, so that lists as few as a leaf, unless sheets learn from it.
   Cut cut() const { return {.is_brief = !takes_sheets_}; }
   bool is_clear(const Slice& slice) const;
