@@ -3,15 +3,19 @@
 #include <array>
 
 #include "base/codec.h"
+#include "query/query.h"
 
 namespace th {
 namespace {
 
 constexpr std::uint64_t kEntryBytes = 64;
 
+// A route keeps its forecasts through a deploy, or all its tops would need more rounds at once. One that does not fit
+// the new version is of no use, and does no harm.
 std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
-  return checksum({reinterpret_cast<const char*>(scope.version->native.data()), sizeof(Digest)},
-                  std::uint64_t{scope.route} << 32 | plan.stage);
+  const std::uint64_t stage_of_route = scope.flow.value << 32 | plan.stage;
+  const Digest query = query::is_query(scope.version->native) ? scope.version->native : Digest();
+  return checksum({reinterpret_cast<const char*>(query.data()), sizeof(Digest)}, stage_of_route);
 }
 
 // The narrowest comes first.

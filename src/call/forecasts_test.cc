@@ -30,6 +30,8 @@ TEST_F(ForecastsTest, APlanGetsTheLatestForecastOfThePlansMostLikeIt) {
   EXPECT_EQ(forecasts_.find(scope_, plan(99, 1, "k=7")), "one, five");
   EXPECT_EQ(forecasts_.find(scope_, plan(99, 3)), "two");
   version_.native[0] = 1;
+  EXPECT_EQ(forecasts_.find(scope_, plan(0, 1)), "one") << "after a deploy";
+  scope_.flow = flow_of(PrincipalId(), "other", 0);
   EXPECT_EQ(forecasts_.find(scope_, plan(0, 1)), "");
 }
 
