@@ -12,6 +12,7 @@ namespace th {
 namespace {
 
 using Nodes = std::vector<NodeId>;
+using Hefts = std::vector<double>;
 
 // Of hand-overs. Each link can reach several more hosts, so this only bounds the search's depth.
 constexpr unsigned kLongestChain = 32;
@@ -23,9 +24,26 @@ constexpr double kNearEnough = 0.03;
 constexpr std::size_t kHostsPerStandby = 5;
 constexpr double kStandbyWorth = 0.15;
 
+// Each partition's weight, in shares of a host. Empty if hosts have too few partitions for any to stand out.
+// Kept sums make a large partition cheap while all is well. But a new filter, a deploy or a failover costs by the rows,
+// so those count too, where enough hosts are left for the others.
+Hefts hefts_of(const Nodes& leaders, const Loads& loads) {
+  if (loads.weights.size() <= 2 * leaders.size()) return {};
+  Hefts hefts(loads.weights.size());
+  const auto raise_to = [&](const std::vector<double>& amounts) {
+    const double total = std::reduce(amounts.begin(), amounts.end());
+    for (std::size_t at = 0; at < amounts.size() && total > 0; ++at)
+      hefts[at] = std::max(hefts[at], amounts[at] * static_cast<double>(leaders.size()) / total);
+  };
+  raise_to(loads.weights);
+  if (leaders.size() >= kHostsPerStandby) raise_to(loads.covered_rows);
+  return hefts;
+}
+
 class Leveler {
  public:
-  Leveler(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads)
+  Leveler(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
+          const Hefts& hefts)
       : partitions_(partitions), weights_(loads.weights), candidates_(partitions.size()), leader_(partitions.size()) {
     std::map<NodeId, Host*> by_id;
     hosts_.reserve(leaders.size());
@@ -33,9 +51,17 @@ class Leveler {
     for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
       if (!by_id.contains(partitions[partition].front())) continue;
       for (const NodeId member : partitions[partition]) {
+        if (member != partitions[partition].front() && loads.is_cold(partition, member)) continue;
         if (const auto host = by_id.find(member); host != by_id.end()) candidates_[partition].push_back(host->second);
       }
       assign(partition, *candidates_[partition].front());
+    }
+    for (std::size_t partition = 0; partition < hefts.size(); ++partition) {
+      Host* const host = leader_[partition];
+      if (hefts[partition] <= 1 || host == nullptr) continue;
+      heavy_.push_back(partition);
+      // Its hand-over is the dearest of all.
+      if (host->led.size() == 1 && host->load() < most()) candidates_[partition] = {host};
     }
   }
 
@@ -71,6 +97,11 @@ class Leveler {
   };
 
   double most() const { return std::ranges::max_element(hosts_, {}, &Host::load)->load(); }
+
+  // A heavy partition bounds the cluster, and no later hand-over can relieve it. So its host keeps what room it has.
+  bool takes_more(const Host& host) const {
+    return std::ranges::none_of(heavy_, [&](std::size_t partition) { return leader_[partition] == &host; });
+  }
 
   double fair_load() const {
     double total = 0;
@@ -174,7 +205,7 @@ class Leveler {
     if (links == 1) return false;
     for (const auto& [weight, partition] : std::vector(host.led.begin(), host.led.end())) {
       for (Host* taker : candidates_[partition]) {
-        if (weight == 0 || taker->seen_in == search_ || taker->load_of(weight) > limit) continue;
+        if (weight == 0 || taker->seen_in == search_ || taker->load_of(weight) > limit || !takes_more(*taker)) continue;
         taker->seen_in = search_;
         const std::size_t before = trail_.size();
         hand_over(partition, *taker);
@@ -196,6 +227,7 @@ class Leveler {
     std::pair<std::size_t, Host*> best;
     for (const auto& [weight, partition] : host.led) {
       for (Host* taker : candidates_[partition]) {
+        if (!takes_more(*taker)) continue;
         const std::pair cost(std::abs(weight - enough), taker->load_with(weight));
         if (weight == 0 || taker == &host || cost.second > limit || (best_cost && cost >= *best_cost)) continue;
         best_cost = cost;
@@ -214,6 +246,7 @@ class Leveler {
   std::vector<std::pair<std::size_t, Host*>> trail_;  // The present search's hand-overs, with who gave.
   std::uint64_t search_ = 0;
   double goal_ = 0;
+  std::vector<std::size_t> heavy_;
 };
 
 std::map<NodeId, double> led_weights(std::span<const Nodes> partitions, const Loads& loads) {
@@ -225,17 +258,16 @@ std::map<NodeId, double> led_weights(std::span<const Nodes> partitions, const Lo
 // A follower for each partition that outweighs a host's share, the heaviest first. Those that lead least have to change
 // least. `leveled` has the leaders that would be best without any.
 Nodes choose_standbys(std::span<const Nodes> partitions, std::span<const Nodes> leveled, const Nodes& leaders,
-                      const Loads& loads) {
-  const double share = std::reduce(loads.weights.begin(), loads.weights.end()) / static_cast<double>(leaders.size());
+                      const Loads& loads, const Hefts& hefts) {
   std::multimap<double, std::size_t, std::greater<>> heavy;
   std::map<NodeId, double> led = led_weights(partitions, loads);
   const auto stands_by = [&](NodeId id) { return !led.contains(id) && contains(leaders, id); };
   Nodes taken;
-  for (std::size_t at = 0; at < partitions.size() && partitions.size() > 2 * leaders.size(); ++at) {
+  for (std::size_t at = 0; at < hefts.size(); ++at) {
     const bool has_one =
         led[partitions[at].front()] == loads.weights[at] && std::ranges::any_of(partitions[at], stands_by);
-    if (loads.weights[at] <= (has_one ? share / 2 : share)) continue;
-    heavy.emplace(loads.weights[at], at);
+    if (hefts[at] <= (has_one ? 0.5 : 1)) continue;
+    heavy.emplace(hefts[at], at);
     taken.push_back(leveled[at].front());
   }
   std::erase_if(taken, [&](NodeId id) { return !led.contains(id); });
@@ -249,15 +281,20 @@ Nodes choose_standbys(std::span<const Nodes> partitions, std::span<const Nodes> 
   return standbys;
 }
 
-// Gives what the standbys lead to the least loaded of the `others`. Returns whether all of it could go.
-bool clear_standbys(std::span<Nodes> partitions, const Nodes& standbys, const Nodes& others, const Loads& loads) {
+// Gives what the standbys lead to the least loaded of the `takers`. Returns whether all of it could go.
+bool clear_standbys(std::span<Nodes> partitions, const Nodes& standbys, Nodes takers, const Loads& loads,
+                    const Hefts& hefts) {
   std::map<NodeId, double> led = led_weights(partitions, loads);
+  for (std::size_t at = 0; at < hefts.size(); ++at) {
+    if (hefts[at] > 1) std::erase(takers, partitions[at].front());
+  }
   for (std::size_t at = 0; at < partitions.size(); ++at) {
     Nodes& members = partitions[at];
     if (!contains(standbys, members.front())) continue;
+    const auto is_unfit = [&](NodeId id) { return !contains(takers, id) || loads.is_cold(at, id); };
     const auto taker =
-        std::ranges::min_element(members, {}, [&](NodeId id) { return std::pair(!contains(others, id), led[id]); });
-    if (!contains(others, *taker)) return false;
+        std::ranges::min_element(members, {}, [&](NodeId id) { return std::pair(is_unfit(id), led[id]); });
+    if (is_unfit(*taker)) return false;
     led[*taker] += loads.weights[at];
     std::iter_swap(members.begin(), taker);
   }
@@ -274,16 +311,17 @@ HostCost Loads::of(NodeId host) const {
 Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
                       Leveling leveling) {
   const std::vector<Nodes> before(partitions.begin(), partitions.end());
-  Leveled leveled = Leveler(partitions, leaders, loads).run(leveling);
+  const Hefts hefts = hefts_of(leaders, loads);
+  Leveled leveled = Leveler(partitions, leaders, loads, hefts).run(leveling);
   if (leaders.empty()) return leveled;
-  for (Nodes standbys = choose_standbys(before, partitions, leaders, loads); !standbys.empty();
+  for (Nodes standbys = choose_standbys(before, partitions, leaders, loads, hefts); !standbys.empty();
        standbys.resize(standbys.size() / 2)) {
     Nodes others = leaders;
     std::erase_if(others, [&](NodeId id) { return contains(standbys, id); });
     std::vector<Nodes> trial = before;
-    if (!clear_standbys(trial, standbys, others, loads)) continue;
+    if (!clear_standbys(trial, standbys, others, loads, hefts)) continue;
     const bool is_new = led_weights(before, loads).contains(standbys.front());
-    const double most = Leveler(trial, others, loads).run(leveling).most_after;
+    const double most = Leveler(trial, others, loads, hefts).run(leveling).most_after;
     if (most > (1 + (is_new ? 1 : 3) * kStandbyWorth) * leveled.most_after) continue;
     std::ranges::move(trial, partitions.begin());
     leveled.most_after = most;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,9 +18,14 @@ struct HostCost {
 struct Loads {
   std::vector<double> weights;  // By PartitionId.
   std::map<NodeId, HostCost> hosts;
-  HostCost typical;  // For hosts that are not listed.
+  HostCost typical;                  // For hosts that are not listed.
+  std::vector<double> covered_rows;  // By PartitionId: its share of the rows that calls ask about. May be empty.
+  std::set<std::pair<PartitionId, NodeId>> cold;  // Replicas that are not to become leaders.
 
   HostCost of(NodeId host) const;
+  bool is_cold(std::size_t partition, NodeId host) const {
+    return cold.contains({PartitionId(static_cast<std::uint32_t>(partition)), host});
+  }
 };
 
 // How far to level. Hosts near a fair share, or within this bound, are left alone, since every hand-over costs a cold
@@ -41,8 +47,9 @@ struct Leveled {
 // or give up anything. A host that takes a partition may pass others on in turn: if A leads {11, 1} and the 1 can go
 // only to B, which is full, B hands one of its own to C.
 //
-// A partition that outweighs a host's share would sink a successor that has work of its own. So one of its followers
-// becomes a *standby*, which leads nothing, if that costs the others little. journal/standbys.md has the figures.
+// The host of a partition that outweighs a host's share takes no other. Such a partition would sink a successor that
+// has work of its own. So one of its followers becomes a *standby*, which leads nothing, if that costs the others
+// little. journal/standbys.md has the figures.
 Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
                       Leveling leveling);
 

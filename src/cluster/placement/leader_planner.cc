@@ -28,6 +28,8 @@ constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
 constexpr unsigned kMostColdWindows =
     75;  // Cold caches say nothing of the load to come, unless they stay so for 5 min.
+// A busy host took nine minutes for the slices of the year that it follows. Longer than this, waiting is of no use.
+constexpr unsigned kMostWindowsToWarm = 3 * kMostColdWindows;
 // After a move, the next must gain this much more, or the leaders would chase the machines' wandering. Made-up hosts
 // did that with 0.18. Among 52 virtual machines, a move for 35% only cost calls, and one for 46% was needed.
 constexpr double kExtraGain = 0.3;
@@ -72,11 +74,19 @@ bool LeaderPlanner::note_sizes(const Catalog& catalog, const Samples& samples) {
   return std::exchange(leaders_, leaders) != leaders;
 }
 
+void LeaderPlanner::note_cold(const Samples& samples) {
+  auto before = std::exchange(cold_windows_, {});
+  for (const auto& [node, host] : samples) {
+    for (const PartitionId id : host.cold) cold_windows_[{id, node}] = before[{id, node}] + 1;
+  }
+}
+
 std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const Catalog>& catalog,
                                                    const Samples& samples, const std::vector<NodeId>& slow,
                                                    Instant now) {
   // A window with a change of leaders has only part of their work, and that on cold caches.
   const bool leaders_changed = note_sizes(*catalog, samples);
+  note_cold(samples);
   std::vector<NodeId> able;
   for (const auto& [node, host] : samples) {
     if (!contains(slow, node)) able.push_back(node);
@@ -85,9 +95,10 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
   calm_windows_ = leaders_changed || nodes_changed || !catalog->moving.empty() ? 0 : calm_windows_ + 1;
   if (calm_windows_ == 0) return std::nullopt;
   const double least_load = static_cast<double>(limits_->balance_above_percent) / 100;
-  const bool is_cold = std::ranges::any_of(samples | std::views::values, &HostSample::is_cold);
-  cold_windows_ = is_cold ? cold_windows_ + 1 : 0;
-  const bool is_telling = !is_cold || cold_windows_ > kMostColdWindows;
+  const auto leads = [&](const auto& replica) { return samples.at(replica.second).led.contains(replica.first); };
+  windows_with_cold_leaders_ =
+      std::ranges::any_of(cold_windows_ | std::views::keys, leads) ? windows_with_cold_leaders_ + 1 : 0;
+  const bool is_telling = windows_with_cold_leaders_ == 0 || windows_with_cold_leaders_ > kMostColdWindows;
   const bool learnt = is_telling && model_.observe(samples, catalog->partitions, least_load);
   windows_learnt_ += learnt ? 1 : 0;
   if (measured() ? !learnt || windows_learnt_ < next_review_at_ : learnt || !rows_changed_) return std::nullopt;
@@ -103,8 +114,11 @@ std::optional<LeaderReview> LeaderPlanner::observe(const std::shared_ptr<const C
     review.held[id] = leaders_[id.value];
     std::erase(able, preferred);  // It looks idle, but has its own partitions coming.
   }
+  for (const auto& [replica, windows] : cold_windows_) {
+    if (windows <= kMostWindowsToWarm) review.loads.cold.insert(replica);
+  }
   review.able = std::move(able);
-  rows_changed_ = false;
+  rows_changed_ &= !review.loads.cold.empty();
   return review;
 }
 

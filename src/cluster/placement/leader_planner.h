@@ -38,6 +38,7 @@ class LeaderPlanner {
 
  private:
   bool note_sizes(const Catalog& catalog, const Samples& samples);
+  void note_cold(const Samples& samples);
   bool measured() const;
 
   const Limits* limits_;
@@ -47,8 +48,9 @@ class LeaderPlanner {
   std::vector<NodeId> leaders_;
   std::vector<NodeId> able_;
   Instant moved_at_;
-  unsigned calm_windows_ = 0;  // Since a leader or an able node last changed.
-  unsigned cold_windows_ = 0;  // In a row.
+  unsigned calm_windows_ = 0;                                        // Since a leader or an able node last changed.
+  std::map<std::pair<PartitionId, NodeId>, unsigned> cold_windows_;  // Of each cold replica, in a row.
+  unsigned windows_with_cold_leaders_ = 0;                           // In a row.
   unsigned windows_learnt_ = 0;
   unsigned next_review_at_ = 0;  // Of `windows_learnt_`.
   bool rows_changed_ = false;    // Since the last guess.

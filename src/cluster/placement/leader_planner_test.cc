@@ -37,6 +37,7 @@ class Plant {
   double stored = 0;
   NodeId down;
   NodeId cold;
+  bool followers_are_cold = false;
   bool down_answers = false;
   // As on virtual machines: speeds wander, hosts take turns as relays, part of an order's cost is the same for any
   // number of partitions, and a host whose partitions have changed is slow for a while.
@@ -93,7 +94,6 @@ class Plant {
     for (const auto& [id, factor] : slowness) {
       if (id == down && !down_answers) continue;
       samples[id] = {limits_.load_window.count(), 1, std::lround(0.1 * noise() * span_us)};
-      samples[id].is_cold = id == cold;
       moods[id] = noise();
       if (!restless) continue;
       // It forgets its past in about a minute, and is mostly within 20% of the host's usual speed.
@@ -105,6 +105,9 @@ class Plant {
     for (PartitionId id; id.value < rows.size(); id = id.next()) {
       HostSample& host = samples.at(leader(id.value));
       PartitionSample& led = host.led[id];
+      for (const NodeId member : catalog.placement[group_of(id).value]) {
+        if (member == cold || (followers_are_cold && member != leader(id.value))) samples.at(member).cold.push_back(id);
+      }
       led.runs = std::lround(1e4 * busy);
       led.rows = std::lround(1e7 * busy * rows[id.value]);
       led.run_us = std::lround(share_of(id.value) * moods[leader(id.value)] * noise() * span_us);
@@ -260,6 +263,34 @@ TEST(PlanningLeaders, IgnoresAHostThatIsSlowForItsColdCachesUnlessThatLasts) {
   plant.slowness[plant.cold = NodeId(5)] = 3;
   EXPECT_EQ(plant.run(4min), 0);
   EXPECT_GT(plant.run(2min), 0);
+}
+
+TEST(PlanningLeaders, MovesNoLeaderToAColdReplica) {
+  Plant plant(12, 1200, 0);
+  plant.slowness[NodeId(5)] = 3;
+  plant.followers_are_cold = true;
+  EXPECT_EQ(plant.run(10min), 0);
+  plant.followers_are_cold = false;
+  EXPECT_GT(plant.run(8s), 0);
+}
+
+TEST(PlanningLeaders, AGiantPartitionKeepsItsHostThoughKeptSumsMakeItCheap) {
+  for (const std::uint32_t nodes : {48, 50, 51, 54, 57, 60}) {
+    Plant plant(nodes, 4 * nodes, 10);
+    plant.busy = 0;
+    plant.run(8s);
+    plant.stored = 1e5;
+    plant.run(8s);
+    const NodeId host = plant.leader(plant.hottest());
+    ASSERT_EQ(plant.led_by(host), 1);
+    plant.busy = 0.3;
+    plant.restless = true;
+    plant.vary_speeds();
+    plant.dearness[plant.hottest()] = 0.2;
+    plant.run(20min);
+    EXPECT_EQ(plant.leader(plant.hottest()), host) << nodes;
+    EXPECT_EQ(plant.led_by(host), 1) << nodes;
+  }
 }
 
 TEST(PlanningLeaders, WaitsOutARestartButRelievesTheStandInsOfANodeThatStaysAway) {

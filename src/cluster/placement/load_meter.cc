@@ -30,7 +30,7 @@ cluster::HostSample LoadMeter::take() {
   cluster::HostSample sample{.span_us = span.count(),
                              .cores = env_.executor.width(Pool::scan),
                              .loop_us = std::max(span - since(rested_, env_.loop.rested()), 0us).count(),
-                             .scan_us = since(scanned_, scan_busy_()).count()};
+                             .scan_us = std::max(since(scanned_, scan_busy_() - upkeep_()), 0us).count()};
   for (const GroupId group : replicas_.groups()) {
     if (kind_of(group) != GroupKind::partition || !replicas_.leads(group)) continue;
     const PartitionId id = partition_of(group);

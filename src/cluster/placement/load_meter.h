@@ -14,6 +14,8 @@ class LoadMeter {
 
   // `busy` gives the time for which the scan workers have had work, summed over them.
   void watch(Fn<Duration()> busy) { scan_busy_ = std::move(busy); }
+  // The part of it that no call has caused. It stays with the replicas, whoever leads them, so samples leave it out.
+  void watch_upkeep(Fn<Duration()> upkeep) { upkeep_ = std::move(upkeep); }
   // A function ran over the partition.
   void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us);
   // All that was recorded for it.
@@ -29,6 +31,7 @@ class LoadMeter {
   Env& env_;
   Replicas& replicas_;
   Fn<Duration()> scan_busy_ = [] { return Duration{}; };
+  Fn<Duration()> upkeep_ = [] { return Duration{}; };
   std::vector<cluster::PartitionSample> partitions_;  // By PartitionId.
   std::vector<std::uint64_t> taken_run_us_;           // By PartitionId.
   Instant taken_at_;

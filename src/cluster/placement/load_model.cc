@@ -71,6 +71,10 @@ class Tariff {
     return ((1 - by_rows_) * real(led.runs) / runs_ + by_rows) / span_of(host);
   }
 
+  double share_of_rows(const PartitionSample& led, const HostSample& host) const {
+    return led.rows > 0 ? real(led.rows) / rows_ / span_of(host) : 0;
+  }
+
  private:
   static void each(const Samples& samples, auto visit) {
     for (const auto& [node, host] : samples) {
@@ -149,7 +153,9 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
   for (const auto& [node, host] : samples) {
     std::map<PartitionId, double> counted;
     for (const auto& [id, led] : host.led) {
-      if (id.value < partitions) counted[id] = tariff.work_of(led, host);
+      if (id.value >= partitions) continue;
+      counted[id] = tariff.work_of(led, host);
+      partitions_[id.value].covered_rows.add(tariff.share_of_rows(led, host));
     }
     const double work = weigh(host, counted);
     if (work == 0 || host.scan_us <= 0) continue;
@@ -182,7 +188,10 @@ bool LoadModel::observe(const Samples& samples, std::size_t partitions, double l
 
 Loads LoadModel::loads() const {
   Loads loads{.typical = typical_};
-  for (const Partition& partition : partitions_) loads.weights.push_back(partition.weight.get_or(0));
+  for (const Partition& partition : partitions_) {
+    loads.weights.push_back(partition.weight.get_or(0));
+    loads.covered_rows.push_back(partition.covered_rows.get_or(0));
+  }
   for (const auto& [node, host] : hosts_) {
     loads.hosts[node] = {std::max(0.0, typical_.base + host.extra_base.get() * typical_.slowness),
                          host.slowness.get_or(1) * typical_.slowness};

@@ -54,6 +54,7 @@ class LoadModel {
   struct Partition {
     Level dearness;
     Level weight;  // About its share of the cluster's work.
+    Level covered_rows;
   };
 
   double weigh(const HostSample& host, const std::map<PartitionId, double>& counted);

@@ -121,8 +121,11 @@ Beat Steward::hear(const News& news) {
   beat.warming = reclaimer_.prepare(bulletin_->to_lead);
   if (!bulletin_->wants_samples) return beat;
   HostSample& sample = beat.sample.emplace(meter_.take());
-  for (Cache& cache : caches_)
-    sample.is_cold |= !std::ranges::all_of(sample.led | std::views::keys, std::ref(cache.is_warm));
+  for (const GroupId group : context_.replicas.groups()) {
+    const auto is_warm = [group](Cache& cache) { return cache.is_warm(partition_of(group)); };
+    if (kind_of(group) == GroupKind::partition && !std::ranges::all_of(caches_, is_warm))
+      sample.cold.push_back(partition_of(group));
+  }
   return beat;
 }
 

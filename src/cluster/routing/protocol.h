@@ -117,9 +117,9 @@ struct HostSample {
   std::int64_t span_us = 0;
   std::uint32_t cores = 0;
   std::int64_t loop_us = 0;  // For which the loop was busy.
-  std::int64_t scan_us = 0;  // For which the scan workers had work, summed over them.
+  std::int64_t scan_us = 0;  // For which the scan workers had work of calls, summed over them.
   std::map<PartitionId, PartitionSample> led;
-  bool is_cold = false;  // It has yet to make or load the slices of something that it leads.
+  std::vector<PartitionId> cold;  // Its replicas, led or followed, whose caches have yet to be filled.
 };
 
 // One node's answer to a sweep.

@@ -58,6 +58,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch([this] { return scheduler_.busy(); });
+  meter_.watch_upkeep([this] { return scheduler_.upkeep(); });
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 

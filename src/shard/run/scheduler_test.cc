@@ -46,6 +46,18 @@ TEST_F(SchedulerTest, RunsNewWorkInOrderAndStartedWorkBesideIt) {
   EXPECT_EQ(scheduler_.idle_workers(), 1U);
 }
 
+TEST_F(SchedulerTest, CountsUpkeepApart) {
+  submit(flow_, back, 'a', 10ms);
+  world_.run_for(1s);
+  EXPECT_EQ(scheduler_.upkeep(), 0us);
+  for (const Scheduler::Place place : {back, dear}) {
+    submit(FlowId(UINT64_MAX), place, 'u', 100ms);
+    world_.run_for(1s);
+  }
+  EXPECT_NEAR(scheduler_.upkeep() / 1.0ms, 200, 5);
+  EXPECT_NEAR(scheduler_.busy() / 1.0ms, 210, 5);
+}
+
 TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {
   submit(flow_, back, 'D', 2s);
   submit(flow_, back, 'a');
