@@ -1,5 +1,7 @@
 #include "api/problem.h"
 
+#include <algorithm>
+
 #include "api/json.h"
 
 namespace th {
@@ -60,6 +62,8 @@ HttpResponse problem(const Error& error) { return problem(error, status_of(error
 // Written without a Json object, which took half of the loop's time for a refused call.
 HttpResponse problem(const Error& error, unsigned status) {
   const auto quote = [](const std::string& text) {
+    const auto is_plain = [](char each) { return each >= ' ' && each <= '~' && each != '"' && each != '\\'; };
+    if (std::ranges::all_of(text, is_plain)) return fmt::format("\"{}\"", text);
     return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
   };
   HttpResponse response{

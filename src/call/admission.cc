@@ -16,6 +16,8 @@ constexpr Duration kShortWait = 80ms;
 // While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
 // second, and the start of a storm and the machines' own swings take up to a quarter.
 constexpr int kCuttingSlowness = 32;
+// Clients that retry at once also repeat calls that take long, and have less time left than their repeats say.
+constexpr int kCuttingSlownessInAStorm = 2;
 // A window and a few filters take half of this.
 constexpr std::size_t kMostShortArgumentBytes = 384;
 
@@ -94,7 +96,8 @@ bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) 
   const Duration age = now - flow.line_since;
   if (age < kShortWait) return true;
   const Duration spare = deadline - now - flow.window.time_to_allow();
-  const Duration cut = std::max(age - (deadline - now), 0us) / kCuttingSlowness;
+  const Duration cut = is_lately(flow.retried_early_at) ? age / kCuttingSlownessInAStorm
+                                                        : std::max(age - (deadline - now), 0us) / kCuttingSlowness;
   return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, kShortWait));
 }
 

@@ -19,6 +19,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     double on_time = 0;
     double refused = 0;
     double refused_late = 0;  // After more than 100 ms.
+    Duration slowest{};
   };
 
   AdmissionTest() { review(); }
@@ -45,6 +46,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   std::map<PrincipalId, Tally> tallies_;
   std::uint64_t straggling_percent_ = 0;  // These calls wait for `straggle_` more, outside the queue.
   Duration straggle_{};
+  bool retries_early_ = false;
 
  private:
   struct Call {
@@ -68,6 +70,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   void follow(Admission::Number number, Admission::Verdict verdict) {
     const Call call = calls_[number];
     if (verdict == Admission::Verdict::refuse) {
+      if (retries_early_) admission_.note_early_retry(call.key());
       ++tallies_[call.principal].refused;
       tallies_[call.principal].refused_late += world_.elapsed() - call.due > 100ms ? 1 : 0;
     }
@@ -85,6 +88,8 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     }
     world_.after(takes, [this, call, number, work] {
       tallies_[call.principal].on_time += world_.elapsed() - call.due <= kDeadline ? 1 : 0;
+      Duration& slowest = tallies_[call.principal].slowest;
+      slowest = std::max(slowest, world_.elapsed() - call.due);
       admission_.leave(call.key(), number, {Window::Ending::Kind::finished, work, true});
     });
   }
@@ -137,6 +142,15 @@ TEST_P(AdmissionTest, AnOverloadKeepsTheGoodputAndIsRefusedQuicklyUntilItEnds) {
     run(capacity_ / 3, 500ms);
     EXPECT_EQ(run(capacity_ / 3, 1s).refused, 0);
   }
+}
+
+TEST_P(AdmissionTest, AStormOfRetriesLosesItsLineWithinASecond) {
+  retries_early_ = true;
+  run(capacity_ / 3, 2s);
+  run(3 * capacity_, 1500ms);
+  const Tally storm = run(3 * capacity_, 2s);
+  EXPECT_GT(storm.on_time, 0.97 * 2 * capacity_);
+  EXPECT_LT(storm.slowest / 1ms, 400);
 }
 
 TEST_P(AdmissionTest, ASpikeWaitsItsTurn) {

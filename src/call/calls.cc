@@ -120,16 +120,11 @@ void Calls::admit(Admission::Key key, Arrival&& arrival) {
 void Calls::hold(Admission::Key key, Arrival arrival) {
   admission_.note_early_retry(key);
   early_retries_counter_.Increment();
-  const std::size_t open = pending_.size() + held_count_;
-  if (open >= env_.limits.http_connections) {
+  if (pending_.size() + held_count_ >= env_.limits.http_connections) {
     return arrival.done(unstarted({}, EarlyRetries::refusal(), std::move(arrival.route)));
   }
   TH_PROBE("early_retry_held");
   const Instant now = env_.loop.now();
-  // Held calls keep their connections, so the last quarter of those must turn over for new calls and writes.
-  if (4 * open >= 3 * env_.limits.http_connections) {
-    arrival.deadline = std::min(arrival.deadline, now + env_.limits.call_wait_target);
-  }
   const Number number = ++last_number_;
   arrival.timer = env_.loop.start_timer(std::min(arrival.deadline - now, EarlyRetries::kRetryAfter),
                                         [this, key, number] { end_hold(key, number); });

@@ -82,7 +82,7 @@ TEST_P(EarlyRetry, IsNotHeldIfItWaitedForRetryAfter) {
   EXPECT_EQ(forwarded, 2);
 }
 
-TEST_P(EarlyRetry, IsHeldBrieflyOnTheLastQuarterOfTheConnectionsAndNotAtAllBeyond) {
+TEST_P(EarlyRetry, IsHeldOnAllConnectionsThatMayStayAndNotAtAllBeyond) {
   world.limits().http_connections = 8;
   std::vector<Expected> retries(10);
   for (Expected& retry : retries) retry = send(refused, kEntry);
@@ -91,7 +91,7 @@ TEST_P(EarlyRetry, IsHeldBrieflyOnTheLastQuarterOfTheConnectionsAndNotAtAllBeyon
   EXPECT_EQ(held(), 8);
   ASSERT_THAT(await(send(stage.callers.prepare({}), kEntry)).body, HasSubstr("overloaded"));
   world.run_for(world.limits().call_wait_target - 40ms);
-  EXPECT_EQ(held(), 6);
+  EXPECT_EQ(held(), 8);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EarlyRetry, kScriptSeeds);

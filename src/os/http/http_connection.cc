@@ -28,7 +28,7 @@ HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota
       answer_share_(home.answer_bytes),
       timer_(home.loop) {}
 
-void HttpConnection::start(bool welcome) {
+void HttpConnection::start(Welcome welcome) {
   welcome_ = welcome;
   home_.open.insert(shared_from_this());
   stream_->attach(home_.loop, *this, Stream::Priority::paced);
@@ -38,7 +38,18 @@ void HttpConnection::start(bool welcome) {
 
 void HttpConnection::await_request() {
   state_ = State::idle;
-  timer_.start(welcome_ ? home_.limits.http_idle_timeout : home_.limits.slow_client_grace, [this] { close(); });
+  watch_idleness(welcome_ == Welcome::to_stay ? home_.limits.http_idle_timeout : home_.limits.slow_client_grace);
+}
+
+// The pools that a storm has filled must not keep others out for long after it.
+void HttpConnection::watch_idleness(Duration left) {
+  const Duration step = std::min(left, home_.limits.slow_client_grace);
+  timer_.start(step, [this, rest = left - step] {
+    const std::uint64_t seats = home_.limits.http_connections;
+    if (rest > 0us && home_.seats.used() <= seats - seats / 8) return watch_idleness(rest);
+    seat_.release();  // At once, or all that are due in this turn would go.
+    close();
+  });
 }
 
 // ---- Reading
@@ -96,7 +107,7 @@ Result<std::size_t> HttpConnection::read_request(std::string_view bytes) {
     used = TH_TRY(parser_->feed(bytes));
     head_only_ = parser_->request().method == "HEAD";
     if (!parser_->has_head()) return used;
-    if (!welcome_) {
+    if (welcome_ == Welcome::none) {
       return fail(Code::unavailable, "overloaded", "this node has {} connections", home_.limits.http_connections);
     }
     const auto declared = parser_->declared_body_bytes();
@@ -198,7 +209,7 @@ void HttpConnection::dispatch() {
     return refuse({Code::deadline, "waited", "the client hung up while the request lay unread, so nothing was done"});
   state_ = State::waiting;
   timer_.cancel();
-  keep_alive_ = parser_->keep_alive();
+  keep_alive_ = parser_->keep_alive() && welcome_ == Welcome::to_stay;
   HttpRequest request = std::move(parser_->request());
   const Instant now = home_.loop.now();
   home_.loop.paced().pause_until(home_.intake.enter(now));

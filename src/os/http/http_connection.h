@@ -23,6 +23,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     const Limits& limits;
     Metrics& metrics;
     Intake& intake;
+    const Quota& seats;
     Quota& body_bytes;
     Quota& answer_bytes;
     Quota& unsent_answers;
@@ -32,8 +33,8 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
 
   HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat);
 
-  // A connection that is not `welcome` has its first request refused.
-  void start(bool welcome);
+  enum class Welcome : std::uint8_t { to_stay, for_one_request, none };
+  void start(Welcome welcome);
 
  private:
   enum class State : std::uint8_t {
@@ -63,6 +64,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   void responded();
   void resume_reading();
   void await_request();
+  void watch_idleness(Duration left);
   void watch_rate(std::uint64_t moved_before_bytes);
   std::uint64_t moved_bytes() const;
   void close();
@@ -75,7 +77,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   std::optional<Quota::Share> unsent_;
   Timer timer_;
   State state_ = State::idle;
-  bool welcome_ = true;
+  Welcome welcome_ = Welcome::to_stay;
   bool input_held_ = false;  // Bytes have arrived that must wait for the handler.
   bool input_ended_ = false;
   bool pipelined_ = false;  // The current request came before the last was answered.

@@ -3,9 +3,10 @@
 namespace th {
 namespace {
 
-// Beyond the limit, this many connections at a time are told why they are refused. The rest are just closed.
+// Beyond the limit, this many connections at a time get one request served, so that a storm shuts out neither health
+// checks nor writes. As many more are told why they are refused, and the rest are just closed.
 // The limit has been fitted to the descriptors that the process may have, so this follows it.
-std::uint64_t most_refused_connections(const Limits& limits) {
+std::uint64_t most_extra_connections(const Limits& limits) {
   return std::clamp<std::uint64_t>(limits.http_connections / 8, 16, 256);
 }
 
@@ -38,6 +39,7 @@ void HttpServer::start(HttpHandler& handler) {
                       limits_,
                       metrics_,
                       intake_,
+                      connections_,
                       body_bytes_,
                       answer_bytes_,
                       unsent_answers_,
@@ -56,8 +58,12 @@ void HttpServer::finish_answers(Instant deadline, Task done) {
 
 void HttpServer::accept(Descriptor socket) {
   Quota::Share seat(connections_);
-  const bool welcome = seat.grow_to(1, limits_.http_connections);
-  if (!welcome && !seat.grow_to(1, limits_.http_connections + most_refused_connections(limits_))) return;
+  const auto fits = [&](unsigned extras) {
+    return seat.grow_to(1, limits_.http_connections + extras * most_extra_connections(limits_));
+  };
+  using enum HttpConnection::Welcome;
+  const HttpConnection::Welcome welcome = fits(0) ? to_stay : fits(1) ? for_one_request : none;
+  if (welcome == none && !fits(2)) return;
   HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
   auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
     from.hand_to(home.loop, [&home, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {
@@ -71,7 +77,7 @@ void HttpServer::accept(Descriptor socket) {
   }
 
   TlsDoor& door = doors_[accepted_ % doors_.size()];
-  const Duration patience = welcome ? limits_.http_idle_timeout : limits_.slow_client_grace;
+  const Duration patience = welcome == to_stay ? limits_.http_idle_timeout : limits_.slow_client_grace;
   io_.main().hand_to(door.loop(), [&door, patience, socket = std::move(socket), serve = std::move(serve)]() mutable {
     door.admit(std::move(socket), patience, std::bind_front(std::move(serve), std::ref(door.loop())));
   });

@@ -86,6 +86,7 @@ class Http : public testing::TestWithParam<unsigned> {
   bool reaches(const std::string& series) {
     return test::eventually([&] { return metrics_.text().contains("tallyhost_" + series + "\n"); });
   }
+  double open_connections() { return metrics_.gauge("http_connections", "").Value(); }
 
   Limits limits;
   test::TempFolder folder;
@@ -242,16 +243,31 @@ TEST_P(Http, SlowAndIdleClientsLoseTheirConnections) {
   EXPECT_TRUE(reaches("http_connections 0") && reaches("http_body_bytes 0"));
 }
 
-TEST_P(Http, ConnectionsBeyondTheLimitAreRefusedUntilOneEnds) {
+TEST_P(Http, ConnectionsBeyondTheLimitGetOneAnswerAndFurtherOnesAreRefusedUntilOneEnds) {
+  limits.slow_client_grace = 1h;
   limits.http_connections = 1;
   start();
   {
     const RawSocket first(port);
+    EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), AllOf(EndsWith("[/]"), HasSubstr("Connection: close")));
+    ASSERT_TRUE(reaches("http_connections 1"));
+    std::deque<RawSocket> extras;
+    while (extras.size() < 16) extras.emplace_back(port);
     EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"),
                 AllOf(problem(503, "overloaded"), HasSubstr("Retry-After: 1")));
   }
   ASSERT_TRUE(reaches("http_connections 0"));
   EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/]"));
+}
+
+TEST_P(Http, IdleConnectionsLeaveAnEighthOfTheSeatsFree) {
+  limits.http_connections = 16;
+  limits.slow_client_grace = 50ms;
+  start();
+  std::deque<RawSocket> idle;
+  while (idle.size() < 16) idle.emplace_back(port);
+  exchange("");  // The others have been accepted by now.
+  EXPECT_TRUE(test::eventually([&] { return open_connections() <= 14; }));
 }
 
 TEST_P(Http, LargeBodiesShareABoundThatLeavesRoomForCalls) {
