@@ -133,21 +133,22 @@ void Execution::look_up(std::shared_ptr<const ResultStore> results, Error if_non
 
 void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> work, Fn<void(Handled)> then) {
   const bool dear = place == Scheduler::Place::dear;
-  auto ran =
-      guarded([this, place, dear, then = std::move(then)](auto same_work, Handled handled, Duration took) mutable {
-        if (!dear && !handled.next && deserves_more(handled.next.error())) {
-          parts_.guests.note_stopped(scope_.flow, place);
-          return run_guest(Scheduler::Place::dear, std::move(same_work), std::move(then));
-        }
-        outcome_.timing.work_us += static_cast<std::uint32_t>(took.count());
-        then(std::move(handled));
-      });
+  auto ran = guarded([this, place, dear, then = std::move(then)](auto same_work, Handled handled) mutable {
+    if (!dear && !handled.next && deserves_more(handled.next.error())) {
+      parts_.guests.note_stopped(scope_.flow, place);
+      return run_guest(Scheduler::Place::dear, std::move(same_work), std::move(then));
+    }
+    outcome_.timing.work_us += static_cast<std::uint32_t>(handled.took.count());
+    then(std::move(handled));
+  });
   parts_.guests.submit(scope_.flow, {}, place, [this, dear, work = std::move(work), ran = std::move(ran)]() mutable {
     Loop& loop = env_.loop;
     const Instant start = loop.now();
     Handled handled = work(dear ? allowance() : allowance().cut_to(Scheduler::kLongTask));
-    loop.post([work = std::move(work), handled = std::move(handled), took = loop.now() - start,
-               ran = std::move(ran)]() mutable { ran(std::move(work), std::move(handled), took); });
+    handled.took = loop.now() - start;
+    loop.post([work = std::move(work), handled = std::move(handled), ran = std::move(ran)]() mutable {
+      ran(std::move(work), std::move(handled));
+    });
   });
 }
 
@@ -188,12 +189,13 @@ void Execution::scatter(Scatter::Grouping grouping) {
 
 void Execution::gather() {
   outcome_.timing.scan_us += lap();
-  gather_ = std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, setup_.deadline,
-                                     [this](Result<Combiner::Finished> finished) {
-                                       if (!finished) return on_plan_failed(std::move(finished).error());
-                                       parts_.forecasts.remember(scope_, plan_, finished->forecast);
-                                       reduce(std::move(finished->partial));
-                                     });
+  gather_ =
+      std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, setup_.deadline,
+                               std::bind_front(&Execution::merge, this), [this](Result<Combiner::Finished> finished) {
+                                 if (!finished) return on_plan_failed(std::move(finished).error());
+                                 parts_.forecasts.remember(scope_, plan_, finished->forecast);
+                                 reduce(std::move(finished->partial));
+                               });
 }
 
 // The size of the replies depends on the forecast, on retries and on who leads what. None of those may put a call over
@@ -230,9 +232,59 @@ void Execution::on_plan_failed(Error error) {
   refuse({Code::unavailable, "no_leader", "while other nodes stand in for its leaders, " + error.detail});
 }
 
+// The merge that ends a plan goes on with the reducer, unless that is known to be dear. Passing through the loop in
+// between would cost more than most reducers do.
+void Execution::merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step> then) {
+  using enum Scheduler::Place;
+  if (parts_.guests.likely_place(scope_.flow, front) == dear)
+    return offload(env_, Pool::request, std::move(compute), std::move(then));
+  auto merged = guarded([this, then = std::move(then)](auto step, std::optional<Handled> reduced) mutable {
+    reduced_ = std::move(reduced);
+    then(std::move(step));
+  });
+  auto work = [this, stage = plan_.stage, input = abi::Reduction{plan_.state}, compute = std::move(compute),
+               merged = std::move(merged)]() mutable {
+    Loop& loop = env_.loop;
+    Result<Combiner::Step> step = compute();
+    std::optional<Handled> reduced;
+    if (auto* const finished = step ? std::get_if<Combiner::Finished>(&*step) : nullptr) {
+      const Instant start = loop.now();
+      input.partial.swap(finished->partial);
+      reduced = Handled{.next = bind(scope_.program->reduce(stage, input, allowance().cut_to(Scheduler::kLongTask)))};
+      input.partial.swap(finished->partial);
+      reduced->took = loop.now() - start;
+    }
+    loop.post([step = std::move(step), reduced = std::move(reduced), merged = std::move(merged)]() mutable {
+      merged(std::move(step), std::move(reduced));
+    });
+  };
+  parts_.guests.submit(scope_.flow, {}, front, std::move(work));
+}
+
 void Execution::reduce(Bytes partial) {
+  std::optional<Handled> reduced = std::exchange(reduced_, {});
+  account_for_plan(reduced ? reduced->took : 0us);
+  doing_ = "running the reducer";
+  gather_.reset();
+  scatter_.reset();
+  if (reduced && (reduced->next || !deserves_more(reduced->next.error()))) return follow(std::move(reduced->next));
+  if (reduced) parts_.guests.note_stopped(scope_.flow, Scheduler::Place::front);
+  auto work = [this, stage = plan_.stage,
+               input = abi::Reduction{std::move(plan_.state), std::move(partial)}](const Allowance& allowed) {
+    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed))};
+  };
+  run_guest(Scheduler::Place::dear, std::move(work), [this](Handled again) {
+    outcome_.timing.reduce_us += lap();
+    follow(std::move(again.next));
+  });
+}
+
+void Execution::account_for_plan(Duration reducing) {
   CallTiming& timing = outcome_.timing;
-  const std::uint32_t merge_us = lap();
+  const std::uint32_t both_us = lap();
+  const std::uint32_t reduce_us = std::min(both_us, static_cast<std::uint32_t>(reducing.count()));
+  const std::uint32_t merge_us = both_us - reduce_us;
+  timing.reduce_us += reduce_us;
   timing.merge_us += merge_us;
   std::uint32_t worked_us = 0;
   timing.last_host = scatter_->last_host();
@@ -253,18 +305,7 @@ void Execution::reduce(Bytes partial) {
                           detail.run_us, plans_ - 1, detail.served, detail.read_rows});
     }
   }
-  timing.work_us += worked_us + merge_us;
-  doing_ = "running the reducer";
-  auto work = [this, stage = plan_.stage,
-               input = abi::Reduction{std::move(plan_.state), std::move(partial)}](const Allowance& allowed) {
-    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed))};
-  };
-  run_guest(parts_.guests.likely_place(scope_.flow, Scheduler::Place::front), std::move(work), [this](Handled reduced) {
-    outcome_.timing.reduce_us += lap();
-    follow(std::move(reduced.next));
-  });
-  gather_.reset();
-  scatter_.reset();
+  timing.work_us += worked_us + both_us;
 }
 
 void Execution::answer(abi::Response response) {

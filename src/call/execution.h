@@ -60,6 +60,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
     PublishOutcome stored;  // What a look-up before the handler found.
     LogIndex looked_at;     // It saw at least the entries up to this one.
     Result<Next> next;
+    Duration took{};
   };
 
   void resolve(bool catalog_is_fresh);
@@ -74,7 +75,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void scatter(Scatter::Grouping grouping = Scatter::Grouping::stand_ins_apart);
   void gather();
   void on_plan_failed(Error error);
+  void merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step> then);
   void reduce(Bytes partial);
+  void account_for_plan(Duration reducing);
   void answer(abi::Response response);
   void store_piece(abi::Response response, Pieces stored);
   void publish(abi::Response response, std::optional<Pieces> pieces);
@@ -118,6 +121,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
+  std::optional<Handled> reduced_;  // By the task of the last merge.
   std::vector<PartitionReceipt> receipt_;
   MemoryAccount::Lease body_lease_;
 };

@@ -6,12 +6,13 @@
 namespace th {
 
 Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
-               Done<Combiner::Finished> done)
+               Offload offload, Done<Combiner::Finished> done)
     : env_(env),
       waves_(waves),
       scatter_(scatter),
       budget_(budget),
       deadline_(deadline),
+      offload_(std::move(offload)),
       done_(std::move(done)),
       work_(std::make_shared<Work>(this, Combiner(budget))) {
   parts_.reserve(scatter.parts().size());
@@ -36,11 +37,10 @@ Gather::~Gather() {
 }
 
 void Gather::step(Fn<Result<Combiner::Step>(Work&)> compute) {
-  offload(
-      env_, Pool::request, [work = work_, compute = std::move(compute)]() mutable { return compute(*work); },
-      [work = work_](Result<Combiner::Step> step) {
-        if (work->owner != nullptr) work->owner->on_step(std::move(step));
-      });
+  offload_([work = work_, compute = std::move(compute)]() mutable { return compute(*work); },
+           [work = work_](Result<Combiner::Step> step) {
+             if (work->owner != nullptr) work->owner->on_step(std::move(step));
+           });
 }
 
 void Gather::on_step(Result<Combiner::Step> step) {

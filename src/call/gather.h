@@ -12,9 +12,12 @@ namespace th {
 // again. Loop thread only.
 class Gather final : Waves::Asker {
  public:
+  // Runs the first on a worker, and hands its outcome to the second on the loop.
+  using Offload = Fn<void(Fn<Result<Combiner::Step>()>, Done<Combiner::Step>)>;
+
   // Calls `done` at most once, as the last thing that it does. The references outlive it.
   Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
-         Done<Combiner::Finished> done);
+         Offload offload, Done<Combiner::Finished> done);
   ~Gather() override;
 
   std::uint64_t network_bytes() const { return network_bytes_; }
@@ -51,6 +54,7 @@ class Gather final : Waves::Asker {
   Scatter& scatter_;
   const abi::Budget& budget_;
   const Instant deadline_;
+  Offload offload_;
   Done<Combiner::Finished> done_;
   std::shared_ptr<Work> work_;
   std::vector<std::uint32_t> parts_;  // For each of Work::reports, its part of the scatter.
