@@ -28,7 +28,7 @@ class Intake {
  private:
   // journal/cheap-gateway.md has what other values cost.
   static constexpr std::int64_t kFewRequests = 8;
-  static constexpr Duration kPauseForRequest = 80us;
+  static constexpr Duration kPauseForRequest = 120us;
 
   std::atomic<std::int64_t> unanswered_ = 0;
   std::atomic<Instant> next_beat_;

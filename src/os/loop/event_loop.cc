@@ -9,7 +9,7 @@
 namespace th {
 namespace {
 
-constexpr Duration kNap = 1ms;
+constexpr Duration kNap = 2ms;
 
 thread_local bool patient_thread = false;
 thread_local const EventLoop* current_loop = nullptr;

@@ -9,7 +9,7 @@ namespace th {
 // thread only.
 class PacedPoller final : Poller::Watcher {
  public:
-  static constexpr Duration kLongestPause = 3ms;
+  static constexpr Duration kLongestPause = 6ms;
 
   PacedPoller(Loop& loop, Poller& outer) : loop_(loop), outer_(outer), pause_(loop) { watch(true); }
 

@@ -13,8 +13,10 @@
 namespace th {
 namespace {
 
-// The handlers or merges of about forty calls, which is what one batch brings at 13,000 calls/s.
-constexpr Duration kRequestPatience = 1ms;
+// The handlers or reducers of about eighty calls, which is what one batch brings at 13,000 calls/s.
+constexpr Duration kRequestPatience = 2ms;
+// The results of such a batch. Two workers would only take turns in the store.
+constexpr Duration kApplyPatience = 1ms;
 // With one core, a second worker gains nothing until the kernel shares the core out, which takes about this long.
 constexpr Duration kLoneCorePatience = 2ms;
 
@@ -171,7 +173,7 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
         std::make_unique<WorkerPool>(loop, name, width(pool) + spare_threads, niceness, patience);
   };
   add(Pool::log, "log", 0, 0);
-  add(Pool::apply, "apply", 2, 0);
+  add(Pool::apply, "apply", 2, 0, kApplyPatience);
   add(Pool::storage, "storage", 2, 5);
   add(Pool::request, "request", 2, 7, kRequestPatience);
   add(Pool::scan, "scan", 2, 10, cores == 1 ? kLoneCorePatience : 0us);
