@@ -135,7 +135,7 @@ std::uint32_t host::next_chunk(std::uint32_t input, void* buffer, std::uint32_t 
 std::string test::run_partitions(const detail::StageCall& call, const std::vector<Partition>& partitions, Split split) {
   const abi::Budget budget = th::Limits{}.default_budget;
   const detail::StageEntry& stage = detail::Registered<detail::StageEntry>::at(call.stage);
-  instance = {.inputs = stage.describe().inputs, .partitions = &partitions, .chunk_rows = split.chunk_rows};
+  instance = {.inputs = stage.description().stage.inputs, .partitions = &partitions, .chunk_rows = split.chunk_rows};
   std::vector<th::Disclosure> hosts;
   for (std::size_t host = 0; host < split.hosts; ++host) {
     th::Partial partial;
@@ -143,7 +143,7 @@ std::string test::run_partitions(const detail::StageCall& call, const std::vecto
     for (instance.current = host; instance.current < partitions.size(); instance.current += split.hosts) {
       instance.output.clear();
       stage.start(call.args);
-      if (!stage.turns().empty()) instance.output = run_turns(stage, call, partitions[instance.current]);
+      if (!stage.description().turns.empty()) instance.output = run_turns(stage, call, partitions[instance.current]);
       partial.add(instance.output, budget).value();
     }
     const th::Disclosure whole = std::move(partial).disclose(th::kUndisclosed, budget).value();

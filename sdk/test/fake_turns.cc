@@ -215,11 +215,12 @@ void host::add_sparse(std::uint32_t measure, std::uint32_t slot, std::int32_t in
 
 std::string test::run_turns(const detail::StageEntry& stage, const detail::StageCall& call,
                             const Partition& partition) {
-  run = {.stage = stage.describe()};
+  const auto [described, turns] = stage.description();
+  run = {.stage = described};
   for (const abi::TallyLayout& layout : run.stage.tallies) {
     run.tallies.push_back(layout.scalar ? Entries{{Cell(0), {}}} : Entries());
   }
-  run.stage.shape == abi::Shape::row ? run_rows(stage.turns(), partition) : run_keys(stage.turns().at(0), partition);
+  run.stage.shape == abi::Shape::row ? run_rows(turns, partition) : run_keys(turns.at(0), partition);
 
   std::string bytes;
   abi::PartialWriter out(run.tallies.size(), [&bytes](std::string_view piece) { bytes += piece; });

@@ -319,7 +319,8 @@ struct TwoTables {
 };
 
 TEST(Row, OneForEachTableAddsToOnePartial) {
-  EXPECT_EQ(detail::StageAdapter<TwoTables>::describe().inputs.at(0).columns.at(0).name, "id");
+  EXPECT_EQ(detail::StageAdapter<TwoTables>::kRegistered.entry.description().stage.inputs.at(0).columns.at(0).name,
+            "id");
   EXPECT_EQ(outcome<TwoTables>({{{1, "a", 10}, {2, "b", 1}}, {{1, "retail"}, {3, "trade"}}}), R"({"1":36,"3":5})");
   EXPECT_THAT(outcome<TwoTables>({{{1, "wrong", 10}}, {}}), HasSubstr("TwoTables::row() is wrong: a LocalTop got"));
   EXPECT_THROW(answer<TwoTables>({{{{1, "a", 10}}, {}}}, {.factor = INT64_MAX}), Failed);

@@ -3,12 +3,23 @@
 // Columns and the filters made from them. Every column that a service uses is checked against its table at deploy.
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "tallyhost/instant.h"
 #include "tallyhost/values.h"
+
+// The usual copies, moves and destructor, but not inlined into each service: see service.h. The friend uses them, so
+// that the SDK's own object has them.
+#define TH_COMPILED_ONCE(T)                               \
+  [[gnu::noinline]] T(const T&) = default;                \
+  [[gnu::noinline]] T(T&&) noexcept = default;            \
+  [[gnu::noinline]] T& operator=(const T&) = default;     \
+  [[gnu::noinline]] T& operator=(T&&) noexcept = default; \
+  [[gnu::noinline]] ~T() = default;                       \
+  friend void th_compile_once(T& one) { one = T(T(one) = T(std::move(one))); }
 
 namespace tallyhost {
 namespace detail {
@@ -87,7 +98,7 @@ abi::Values to_values(const Range& range) {
     return std::vector<double>(range.begin(), range.end());
   } else {
     std::vector<std::int64_t> values(range.size());
-    std::ranges::transform(range, values.begin(), [](const auto& value) { return to_int(exactly<T>(value)); });
+    for (std::size_t i = 0; i < values.size(); ++i) values[i] = to_int(exactly<T>(range[i]));
     return values;
   }
 }
@@ -108,6 +119,13 @@ detail::IfGiven<T> if_given(std::optional<T> value) {
 
 // Conditions that a row must all pass. One made from an empty optional passes every row.
 struct [[nodiscard]] Filter {
+  TH_COMPILED_ONCE(Filter)
+  Filter() = default;
+  explicit Filter(const detail::ColumnEntry* without_value) : left_out(without_value) {}
+  [[gnu::noinline]] Filter(const detail::ColumnEntry& column, abi::Compare compare, abi::Values&& values) {
+    conditions.emplace_back(column.table, abi::Filter{std::string(column.name), compare, std::move(values)});
+  }
+
   std::vector<std::pair<std::string_view, abi::Filter>> conditions;  // Each with its table.
   const detail::ColumnEntry* left_out = nullptr;  // A column that got an empty optional without if_given().
 
@@ -148,26 +166,26 @@ struct Column {
         left_out_ = true;
         if (given) *this = Bound(*given);
       } else if constexpr (std::is_same_v<Given, Instant> && std::is_same_v<Value, Time>) {
-        values_.push_back(given.floor());
-        if (given != given.floor()) values_.push_back(given.ceil());
+        values_[count_++] = given.floor();
+        if (given != given.floor()) values_[count_++] = given.ceil();
       } else {
         static_assert(!std::floating_point<Given> || std::floating_point<Value>, "this column is not a float64");
         static_assert(std::is_convertible_v<Given, Operand>,
                       "compare a column with a value of its own type, such as a Time or Decimal<2>{1250} for 12.50");
-        values_.push_back(detail::exactly<Operand>(given));
+        values_[count_++] = detail::exactly<Operand>(given);
       }
     }
 
     Filter filter(abi::Compare compare) const {
       using enum abi::Compare;
-      if (values_.empty()) return {{}, left_out_ ? &kEntry : nullptr};
-      if (values_.size() == 1) return make(compare, values_);
-      if (compare == eq || compare == ne) return make(compare == eq ? in : not_null, {});
-      return make(compare, {compare == le || compare == gt ? values_.front() : values_.back()});
+      if (count_ == 0) return Filter(left_out_ ? &kEntry : nullptr);
+      if (count_ == 2 && (compare == eq || compare == ne)) return make(compare == eq ? in : not_null, {});
+      return make(compare, {&values_[compare == le || compare == gt ? 0 : count_ - 1], 1});
     }
 
    private:
-    std::vector<Operand> values_;  // None, the value itself, or the two between which it lies.
+    Operand values_[2]{};  // None, the value itself, or the two between which it lies.
+    std::size_t count_ = 0;
     bool left_out_ = false;
   };
 
@@ -179,7 +197,9 @@ struct Column {
   Filter operator>=(const Bound& value) const { return value.filter(abi::Compare::ge); }
   // From `from` up to, but without, `to`.
   Filter between(const Bound& from, const Bound& to) const { return *this >= from && *this < to; }
-  Filter in(const std::vector<Operand>& values) const { return make(abi::Compare::in, values); }
+  Filter in(const std::vector<Operand>& values) const {
+    return {entry(), abi::Compare::in, detail::to_values<Operand>(values)};
+  }
   template <std::convertible_to<Operand> Given>
   Filter in(const std::vector<Given>& values) const {
     std::vector<Operand> operands;
@@ -197,7 +217,7 @@ struct Column {
   }
   template <class List>
   Filter in(const std::optional<List>& values) const {
-    return values ? in(*values) : Filter{{}, &kEntry};
+    return values ? in(*values) : Filter(&kEntry);
   }
   template <class List>
   Filter in(const detail::IfGiven<List>& values) const {
@@ -210,8 +230,8 @@ struct Column {
   static const detail::ColumnEntry& entry() { return kRegistered.entry; }
 
  private:
-  static Filter make(abi::Compare compare, const std::vector<Operand>& values) {
-    return {{{kTable, {std::string(entry().name), compare, detail::to_values<Operand>(values)}}}};
+  static Filter make(abi::Compare compare, std::span<const Operand> values) {
+    return {entry(), compare, detail::to_values<Operand>(values)};
   }
 
   static inline const detail::Registered<detail::ColumnEntry> kRegistered{kEntry};

@@ -14,6 +14,10 @@ namespace detail {
 
 // A stage with its arguments, ready to go into a plan.
 struct StageCall {
+  TH_COMPILED_ONCE(StageCall)
+  [[gnu::noinline]] StageCall() {}
+  [[gnu::noinline]] void add_table(std::string_view table) { tables.push_back(table); }
+
   std::uint32_t stage = 0;
   std::vector<std::string_view> tables;  // Of its inputs.
   std::string args;
@@ -53,7 +57,8 @@ struct Unspent {
 // Which rows a stage runs on.
 class [[nodiscard]] Plan {
  public:
-  explicit Plan(Filter filter) : filter_(std::move(filter)) {}
+  TH_COMPILED_ONCE(Plan)
+  [[gnu::noinline]] explicit Plan(Filter filter) : filter_(std::move(filter)) {}
 
   // Reads only the rows of these partition keys, and visits only their partitions. After an earlier keys(), only the
   // keys of both lists. If the stage's tables call their partition columns differently, `columns` names them all.
@@ -62,7 +67,7 @@ class [[nodiscard]] Plan {
     static_assert((Columns::kPartition && ...), "keys are values of PartitionColumns");
     using Sent = std::conditional_t<detail::AnyTime<Key>, Time, Key>;
     select(detail::to_values<Sent>(list), detail::key_type<Sent>());
-    (key_columns_.push_back(Columns::kEntry.as_key()), ...);
+    (add_key_column(Columns::kEntry), ...);
     return std::move(*this);
   }
   template <class Key, std::size_t Most, class... Columns>
@@ -72,7 +77,7 @@ class [[nodiscard]] Plan {
 
   // Runs the stage once for each window, on the rows that also pass its filter, and all on one snapshot of each
   // partition. Windows may overlap. reduce() then takes a std::span<const Partial>, with one for each window.
-  Plan windows(std::vector<Filter> each) && {
+  [[gnu::noinline]] Plan windows(std::vector<Filter> each) && {
     if (each.empty() || each.size() > abi::kMaxWindows || !windows_.empty()) {
       fail("call windows() once, with 1 to 16 filters");
     }
@@ -86,7 +91,7 @@ class [[nodiscard]] Plan {
   // Runs another stage than the route's own. A reducer's plan must name one.
   template <class Stage>
   Plan run(const typename Stage::Args& args) && {
-    call_ = detail::call_stage<Stage>(args);
+    set_call(detail::call_stage<Stage>(args));
     return std::move(*this);
   }
 
@@ -120,6 +125,9 @@ class [[nodiscard]] Plan {
   }
 
  private:
+  [[gnu::noinline]] void set_call(detail::StageCall&& call) { call_ = std::move(call); }
+  [[gnu::noinline]] void add_key_column(const detail::ColumnEntry& column) { key_columns_.push_back(column.as_key()); }
+
   [[gnu::noinline]] abi::Window by_input(const Filter& filter) const {
     abi::Window filters(call_->tables.size());
     for (const auto& [table, condition] : filter.conditions) {

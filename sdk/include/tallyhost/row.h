@@ -37,15 +37,9 @@ class Row  // If the service has a Row of its own, rename that or write ::Row fo
     std::array<detail::TurnCell, sizeof...(Columns)> cells_;
   };
 
-  // The partition column changes places with the first, so that a LocalTop knows where to find it.
-  static abi::Input describe() {
-    abi::Input input = detail::InputOf<detail::InputKind::row, Columns...>::describe();
-    std::swap(input.columns[0], input.columns[kKeyPlace]);
-    return input;
-  }
-
  private:
   static constexpr std::array kIsKey{Columns.kPartition...};
+  // The manifest lists this column first, and the first in its place.
   static constexpr std::uint32_t kKeyPlace = std::ranges::max_element(kIsKey) - kIsKey.begin();
 
   explicit Row(const Cells& cells) : Cells(cells) {}

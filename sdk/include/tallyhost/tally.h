@@ -9,6 +9,20 @@
 #include "tallyhost/detail/keyed_values.h"
 
 namespace tallyhost {
+namespace detail {
+
+template <class Index>
+auto rows_by_key(const Index& index) {
+  std::vector<std::uint32_t> rows(index.size());
+  std::iota(rows.begin(), rows.end(), 0U);
+  // A fraction of the code of sort().
+  std::ranges::partial_sort(rows, rows.end(), [&](auto a, auto b) { return index.key(a) < index.key(b); });
+  return std::make_shared<const std::vector<std::uint32_t>>(std::move(rows));
+}
+[[gnu::noinline]] inline auto ascending_rows(const IntIndex<>& index) { return rows_by_key(index); }
+[[gnu::noinline]] inline auto ascending_rows(const BytesIndex<>& index) { return rows_by_key(index); }
+
+}  // namespace detail
 
 // Measures by key, like SQL's GROUP BY. It lists every key, in ascending order.
 template <class Key, class Value>
@@ -85,17 +99,6 @@ class Tally : protected detail::KeyedValues<Key, Value> {
  protected:
   using typename Base::Order;
 
-  // The first `most` rows by an order of rows.
-  template <class Before>
-  Order first_rows(std::size_t most, Before before) const {
-    std::vector<std::uint32_t> rows(size());
-    std::iota(rows.begin(), rows.end(), 0U);
-    most = std::min(most, rows.size());
-    std::ranges::partial_sort(rows, rows.begin() + static_cast<std::ptrdiff_t>(most), before);
-    rows.resize(most);
-    return std::make_shared<const std::vector<std::uint32_t>>(std::move(rows));
-  }
-
   Iterator begin_in(Order order) const { return {&readable(), 0, std::move(order)}; }
 
   std::vector<Key> keys_in(const Order& order) const {
@@ -117,9 +120,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   Order ascending() const {
     detail::check_readable(this);
     if (in_order_) return nullptr;
-    if (!ascending_ || ascending_->size() != size()) {
-      ascending_ = first_rows(SIZE_MAX, [this](auto a, auto b) { return this->index_.key(a) < this->index_.key(b); });
-    }
+    if (!ascending_ || ascending_->size() != size()) ascending_ = detail::ascending_rows(this->index_);
     return ascending_;
   }
 

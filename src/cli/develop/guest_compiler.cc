@@ -102,7 +102,7 @@ std::vector<std::string> prerequisites(std::string_view rule) {
   return files;
 }
 
-Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& more_flags, const fs::path& scratch) {
+Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& source_flags, const fs::path& scratch) {
   GuestCompiler compiler;
   compiler.sdk_ = sdk;
   compiler.header_->file = scratch / "sdk.pch";
@@ -115,7 +115,8 @@ Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& more
 
   const std::string lines = TH_TRY(read_local_file(sdk / "flags.txt"));
   const Words flags = absl::StrSplit(lines, '\n', absl::SkipEmpty());
-  compiler.compile_flags_ = compiler.link_flags_ = flags + more_flags;
+  compiler.compile_flags_ = compiler.link_flags_ = flags;
+  compiler.source_flags_ = source_flags;
   std::erase_if(compiler.compile_flags_,
                 [](const std::string& flag) { return flag.starts_with("-mexec-model") || flag.starts_with("-Wl,"); });
   return compiler;
@@ -186,7 +187,7 @@ Result<> GuestCompiler::compile_common_code(const fs::path& output) const {
 }
 
 Result<std::optional<BuildKey>> GuestCompiler::compile(const fs::path& source, const fs::path& output) const {
-  const Words input{source, hiding(source.parent_path())};
+  const Words input = Words{source, hiding(source.parent_path())} + source_flags_;
   return recall_or_make(BuildCache("objects"), input, source.parent_path(), output, [&] -> Result<Outcome> {
     Words header;
     if (starts_with_sdk(TH_TRY(read_local_file(source)))) {

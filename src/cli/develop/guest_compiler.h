@@ -17,7 +17,8 @@ class GuestCompiler {
  public:
   using Words = std::vector<std::string>;
 
-  static Result<GuestCompiler> open(const std::filesystem::path& sdk, const Words& more_flags,
+  // The `source_flags` are for compile() alone, so they must not change the meaning of the SDK's header.
+  static Result<GuestCompiler> open(const std::filesystem::path& sdk, const Words& source_flags,
                                     const std::filesystem::path& scratch);
 
   // Makes the object file, or recalls it and its warnings if the same text has been compiled before, in whatever
@@ -60,6 +61,7 @@ class GuestCompiler {
   std::string program_;
   std::string version_;
   Words compile_flags_;
+  Words source_flags_;
   Words link_flags_;
 };
 

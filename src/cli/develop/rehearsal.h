@@ -9,7 +9,7 @@
 namespace th::develop {
 
 // Runs one call of a service over sample tables, with the cluster's own planning, scans, sandbox and merges, and
-// describes each step on standard error. The service must have been built with TH_SHOW_PARTIALS.
+// describes each step on standard error. The service must have been built by build_for_test().
 class Rehearsal {
  public:
   // The tables outlive this object. `granted` is what the deploy check returned.

@@ -12,7 +12,8 @@ namespace th::develop {
 Result<std::shared_ptr<const Program>> build_for_test(const std::filesystem::path& folder) {
   const std::filesystem::path scratch = TH_TRY(make_scratch_folder());
   const absl::Cleanup remove = [&] { std::filesystem::remove_all(scratch); };
-  const GuestCompiler compiler = TH_TRY(GuestCompiler::open(TH_TRY(sdk_folder()), {"-DTH_SHOW_PARTIALS"}, scratch));
+  const GuestCompiler compiler =
+      TH_TRY(GuestCompiler::open(TH_TRY(sdk_folder()), {"--include=tallyhost/detail/shows_partials.h"}, scratch));
   TH_TRY(build_service(folder, scratch / "service.wasm", compiler, scratch));
   const std::string wasm = TH_TRY(read_local_file(scratch / "service.wasm"));
 

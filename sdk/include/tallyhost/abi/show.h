@@ -4,7 +4,7 @@
 
 namespace tallyhost::abi {
 
-// In a module built with TH_SHOW_PARTIALS, a Reduction with this state answers with the partial as JSON. Only
+// In a module built with detail/shows_partials.h, a Reduction with this state answers with the partial as JSON. Only
 // `tallyhost test` builds such modules. No encoded arguments equal it.
 inline constexpr std::string_view kShowPartial = "show";
 

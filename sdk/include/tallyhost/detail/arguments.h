@@ -2,9 +2,10 @@
 
 // Fills a route's Args from the path, the query and a JSON body, or says what is wrong with them.
 
-#include <bitset>
+#include <array>
 #include <cstdlib>
 #include <limits>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -37,14 +38,27 @@ template <class T>
 Verdict read_json(JsonReader& in, T& value);
 
 template <class T>
-Verdict read_integer(JsonReader& in, T& value, std::int64_t lowest, std::int64_t highest) {
-  const std::optional<std::int64_t> number = in.integer();
-  if (number && *number >= lowest && *number <= highest) [[likely]] {
-    value = static_cast<T>(*number);
-    return std::nullopt;
-  }
+Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX);
+
+[[gnu::noinline]] inline Verdict must_lie_within(std::int64_t lowest, std::int64_t highest) {
   if (lowest == INT64_MIN && highest == INT64_MAX) return must("be a 64-bit integer");
   return must("be an integer from " + std::to_string(lowest) + " to " + std::to_string(highest));
+}
+[[gnu::noinline]] inline Verdict must_have_at_most(std::size_t most) {
+  return must("have at most " + std::to_string(most) + " elements");
+}
+[[gnu::noinline]] inline Verdict in_element(std::size_t index, Complaint&& wrong) {
+  return std::move(wrong).within('[' + std::to_string(index) + ']');
+}
+
+template <class T>
+Verdict read_integer(JsonReader& in, T& value, std::int64_t lowest, std::int64_t highest) {
+  const std::optional<std::int64_t> number = in.integer();
+  if (!number || *number < lowest || *number > highest) [[unlikely]] {
+    return must_lie_within(lowest, highest);
+  }
+  value = static_cast<T>(*number);
+  return std::nullopt;
 }
 
 template <class T>
@@ -82,36 +96,69 @@ Verdict read_list(JsonReader& in, std::vector<T>& list, std::size_t most) {
   if (!in.take('[')) return must("be an array");
   if (in.take(']')) return std::nullopt;
   do {
-    if (list.size() == most) return must("have at most " + std::to_string(most) + " elements");
+    if (list.size() == most) return must_have_at_most(most);
     T element{};
     if (Verdict wrong = read_json(in, element)) [[unlikely]] {
-      return std::move(*wrong).within('[' + std::to_string(list.size()) + ']');
+      return in_element(list.size(), std::move(*wrong));
     }
     list.push_back(std::move(element));
   } while (in.take(','));
   return in.take(']') ? std::nullopt : malformed(in);
 }
 
+// A member of a struct, with the readers of its type.
+struct Field {
+  std::string_view name;
+  void* member = nullptr;
+  Verdict (*from_json)(JsonReader& in, void* member) = nullptr;
+  Verdict (*from_text)(std::string_view encoded, bool in_query, void* member) = nullptr;
+  bool required = false;
+  bool given = false;
+};
+
+template <class T>
+Verdict member_from_json(JsonReader& in, void* member) {
+  return read_json(in, *static_cast<T*>(member));
+}
+template <class T>
+Verdict member_from_text(std::string_view encoded, bool in_query, void* member) {
+  return read_text(encoded, in_query, *static_cast<T*>(member));
+}
+
+// Only the members of the Args themselves can come as text.
+template <bool TakesText, Record T>
+auto fields_of(T& record) {
+  std::array<Field, T::th_names().size()> fields;
+  each_field(record, [next = fields.data()]<class Member>(std::string_view name, Member& member) mutable {
+    *next = {name, std::addressof(member), member_from_json<Member>, nullptr, !Optional<Member> && !AnyKeys<Member>};
+    if constexpr (TakesText) next->from_text = member_from_text<Member>;
+    if constexpr (AnyInt<Member>) next->required = !member.has_value();
+    ++next;
+  });
+  return fields;
+}
+
 // Sets the members of one struct by name, each at most once.
-template <Record T>
 class RecordFiller {
  public:
-  explicit RecordFiller(T& record) : record_(record) {}
+  explicit RecordFiller(std::span<Field> fields) : fields_(fields) {}
 
-  // `read` takes the member and returns a Verdict.
+  [[gnu::noinline]] Verdict from_object(JsonReader& in) {
+    Verdict wrong = read_object(in);
+    return wrong ? wrong : check_complete();
+  }
+
+  // `pattern` is the route's path, whose {name} segments are arguments.
+  Verdict from_request(const Request& request, std::string_view pattern);
+
+ private:
+  // `read` takes the field and returns a Verdict.
   template <class Read>
   Verdict set(std::string_view name, Read read) {
-    if (std::ranges::find(kNames, name) == kNames.end())
+    const auto field = std::ranges::find(fields_, name, &Field::name);
+    if (field == fields_.end())
       return Complaint{std::string(name), "is not a known field. The fields are: " + all_names()};
-    Verdict wrong;
-    std::size_t index = 0;
-    each_field(record_, [&](std::string_view each, auto& member) {
-      if (each == name) {
-        wrong = given_[index] ? Complaint{"", "is given twice"} : read(member);
-        given_[index] = true;
-      }
-      ++index;
-    });
+    Verdict wrong = std::exchange(field->given, true) ? Complaint{"", "is given twice"} : read(*field);
     return wrong ? Verdict(std::move(*wrong).within(name)) : std::nullopt;
   }
 
@@ -121,33 +168,25 @@ class RecordFiller {
     do {
       const std::optional<std::string> name = in.string();
       if (!name || !in.take(':')) return malformed(in);
-      if (Verdict wrong = set(*name, [&](auto& member) { return read_json(in, member); })) return wrong;
+      if (Verdict wrong = set(*name, [&](Field& field) { return field.from_json(in, field.member); })) return wrong;
     } while (in.take(','));
     return in.take('}') ? std::nullopt : malformed(in);
   }
 
   Verdict check_complete() const {
-    Verdict wrong;
-    std::size_t index = 0;
-    each_field(record_, [&]<class Member>(std::string_view name, const Member& member) {
-      bool settled = given_[index++] || Optional<Member> || AnyKeys<Member>;
-      if constexpr (AnyInt<Member>) settled = member.has_value();
-      if (!settled && !wrong) wrong = Complaint{std::string(name), "is required"};
-    });
-    return wrong;
+    for (const Field& field : fields_) {
+      if (field.required && !field.given) return Complaint{std::string(field.name), "is required"};
+    }
+    return std::nullopt;
   }
 
- private:
-  static constexpr auto kNames = T::th_names();
-
-  static std::string all_names() {
+  std::string all_names() const {
     std::string all;
-    for (const std::string_view name : kNames) all.append(all.empty() ? "" : ", ").append(name);
+    for (const Field& field : fields_) all.append(all.empty() ? "" : ", ").append(field.name);
     return all.empty() ? "none" : all;
   }
 
-  T& record_;
-  std::bitset<kNames.size()> given_;
+  std::span<Field> fields_;
 };
 
 [[gnu::noinline]] inline Verdict accept_text(std::optional<std::string> text, std::string& value) {
@@ -200,9 +239,8 @@ Verdict read_composite(JsonReader& in, T& value) {
     return read_list(in, value, SIZE_MAX);
   } else {
     static_assert(Record<T>, "this type cannot be an argument: does it lack TH_FIELDS(...)?");
-    RecordFiller<T> filler(value);
-    Verdict wrong = filler.read_object(in);
-    return wrong ? wrong : filler.check_complete();
+    auto fields = fields_of<false>(value);
+    return RecordFiller(fields).from_object(in);
   }
 }
 
@@ -288,7 +326,7 @@ inline bool has_only_encoded_commas(std::string_view list) {
 
 // A value from a path or query, still percent-encoded.
 template <class T>
-Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t most = SIZE_MAX) {
+Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t most) {
   if constexpr (Optional<T>) {
     return read_text(encoded, in_query, value.emplace(), most);
   } else if constexpr (AnyKeys<T>) {
@@ -303,7 +341,7 @@ Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t
                        "plain comma at the end, for one string that holds a comma"};
     }
     for (value.clear(); !encoded.empty();) {
-      if (value.size() == most) return must("have at most " + std::to_string(most) + " elements");
+      if (value.size() == most) return must_have_at_most(most);
       typename T::value_type element{};
       if (Verdict wrong = read_text(take_element<decltype(element)>(encoded), in_query, element)) return wrong;
       value.push_back(std::move(element));
@@ -315,12 +353,9 @@ Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t
   }
 }
 
-// `pattern` is the route's path, whose {name} segments are arguments.
-template <class Args>
-Verdict read_arguments(const Request& request, std::string_view pattern, Args& args) {
-  RecordFiller<Args> filler(args);
+[[gnu::noinline]] inline Verdict RecordFiller::from_request(const Request& request, std::string_view pattern) {
   const auto parameter = [&](std::string_view name, std::string_view encoded, bool in_query) {
-    return filler.set(name, [&](auto& member) { return read_text(encoded, in_query, member); });
+    return set(name, [&](Field& field) { return field.from_text(encoded, in_query, field.member); });
   };
   for (std::string_view path = request.path; !pattern.empty();) {
     const std::string_view expected = take_until(pattern, '/');
@@ -337,10 +372,16 @@ Verdict read_arguments(const Request& request, std::string_view pattern, Args& a
   JsonReader body(request.body);
   body.take("\xef\xbb\xbf");
   if (!body.at_end()) {
-    if (Verdict wrong = filler.read_object(body)) return wrong;
+    if (Verdict wrong = read_object(body)) return wrong;
     if (!body.at_end()) return malformed(body);
   }
-  return filler.check_complete();
+  return check_complete();
+}
+
+template <class Args>
+Verdict read_arguments(const Request& request, std::string_view pattern, Args& args) {
+  auto fields = fields_of<true>(args);
+  return RecordFiller(fields).from_request(request, pattern);
 }
 
 }  // namespace tallyhost::detail

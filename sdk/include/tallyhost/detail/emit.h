@@ -69,6 +69,7 @@ class Sites {
     handle_shift = static_cast<std::uint32_t>(std::countr_zero(values_bytes));
     key_kinds.clear();
   }
+  [[gnu::noinline]] void add_tally(abi::KeyKind kind) { key_kinds.push_back(kind); }
 
   Site& at(const void* object) {
     const std::size_t step = (address_of(object) & ~kRemoteEntries) / kStepBytes;

@@ -19,10 +19,10 @@ inline abi::Manifest manifest() {
         {std::string(route.method), std::string(route.path), route.budget, std::string(route.stage)});
   }
   for (std::uint32_t i = 0; i < Registered<StageEntry>::count; ++i) {
-    const StageEntry& entry = Registered<StageEntry>::at(i);
-    abi::Stage& stage = manifest.stages.emplace_back(entry.describe());
+    Description described = Registered<StageEntry>::at(i).description();
+    abi::Stage& stage = manifest.stages.emplace_back(std::move(described.stage));
     // In WebAssembly, a pointer to a function is its index in the table.
-    for (const Turn turn : entry.turns()) {
+    for (const Turn turn : described.turns) {
       stage.functions.push_back(static_cast<std::uint32_t>(reinterpret_cast<std::uintptr_t>(turn)));
     }
   }

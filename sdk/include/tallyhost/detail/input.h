@@ -8,14 +8,12 @@
 #include <string>
 #include <string_view>
 
-#include "tallyhost/column.h"
+#include "tallyhost/detail/description.h"
 
 namespace tallyhost::detail {
 
 template <auto Column>
 using TypeOf = typename decltype(Column)::Type;
-
-enum class InputKind : std::uint8_t { row, group, rows, groups, lookup };
 
 template <class T>
 concept AnyInput = requires { T::kInputKind; };
@@ -31,15 +29,7 @@ struct InputOf {
   template <class Key>
   static constexpr bool kReadsKeyOfType = ((Columns.kPartition && std::is_same_v<TypeOf<Columns>, Key>) || ...);
 
-  static abi::Input describe() {
-    abi::Input input;
-    input.table = kTable;
-    input.columns = {Columns.entry().use()...};
-    input.grouped = Kind == InputKind::group || Kind == InputKind::groups;
-    input.looked_up = Kind == InputKind::lookup;
-    ((Columns.kPartition ? void(input.assumed_partition_columns.emplace_back(Columns.entry().name)) : void()), ...);
-    return input;
-  }
+  static void describe(Description& out) { out.add_input(Kind, {{&Columns.entry(), Columns.kPartition}...}); }
 };
 
 // For partition(): whether a value of that input's partition column belongs to the current partition.

@@ -67,7 +67,7 @@ class KeyedValues {
     index_.clear();
     entries_.clear();
     values_.clear();
-    recent_.clear();
+    recent_.reset();
   }
 
   // Rows in the order in which they are to be listed. Null stands for the order of insertion.
@@ -145,7 +145,7 @@ class KeyedValues {
   std::uint32_t row_of_parts(const Given& key, const Parts&... parts) {
     if constexpr ((AnyText<Parts> || ...) && ((AnyText<Parts> || Countable<Parts>) && ...)) {
       if (TurnHeap::current() != nullptr) return index_.insert(encode(key, scratch_));
-      if (recent_.empty()) recent_.resize(kRecentKeys);
+      if (!recent_) recent_ = std::make_unique<Recent[]>(kRecentKeys);
       const Ids ids{id_of<KeyParts>(parts)...};
       std::uint64_t hash = 0;
       for (const std::uint64_t id : ids) hash = (hash + id) * QuickHash::kOdd;
@@ -183,7 +183,7 @@ class KeyedValues {
     Ids ids{};
     std::uint32_t row = 0;
   };
-  std::vector<Recent> recent_;
+  std::unique_ptr<Recent[]> recent_;
   mutable StableVector<value_type> entries_;  // Those of the first rows, decoded when an iterator first needs them.
   mutable std::string scratch_;
 };

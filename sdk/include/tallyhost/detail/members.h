@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tallyhost/detail/columns.h"
+#include "tallyhost/detail/description.h"
 #include "tallyhost/detail/podium.h"
 #include "tallyhost/detail/shape.h"
 
@@ -40,10 +41,19 @@ template <class Member>
 concept Relabelled = requires { typename Member::LabelStage; };
 enum class Reading : std::uint8_t { to_reduce, to_show };
 
+struct MergedTallies {
+  [[gnu::noinline]] explicit MergedTallies(std::string_view bytes) : all(abi::PartialReader::read(bytes)) {
+    if (!all) fail("the merged partial is malformed");
+  }
+  [[gnu::noinline]] ~MergedTallies() {}
+
+  const std::optional<std::vector<abi::TallyView>> all;
+};
+
 template <Reading Purpose = Reading::to_reduce, class Partial>
 void read_partial(std::string_view bytes, Partial& partial, std::size_t window = 0) {
-  const auto tallies = abi::PartialReader::read(bytes);
-  if (!tallies) fail("the merged partial is malformed");
+  const MergedTallies merged(bytes);
+  const auto& tallies = merged.all;
   if (tallies->empty()) return;
   auto tally = tallies->begin();
   each_field(partial, [&]<class Member>(std::string_view name, Member& member) {
@@ -58,19 +68,16 @@ void read_partial(std::string_view bytes, Partial& partial, std::size_t window =
 }
 
 template <class Member>
-abi::TallyLayout layout_of(std::string_view name) {
+void describe_member(std::string_view name, Description& out) {
   using Measures = typename MeasuresOf<Member>::type;
-  abi::TallyLayout layout;
-  layout.name = name;
+  abi::TallyLayout& layout = out.add_tally(name);
   layout.scalar = !Keyed<Member>;
   if constexpr (Keyed<Member>) {
     layout.key_kind = Member::kKeyKind;
     layout.ranking = Member::kRanking;
   }
-  each_measure<Measures>([&](auto pick) {
-    layout.columns.push_back(std::remove_cvref_t<decltype(pick(std::declval<Measures&>()))>::kColumn);
-  });
-  return layout;
+  each_measure<Measures>(
+      [&](auto pick) { out.add_measure(std::remove_cvref_t<decltype(pick(std::declval<Measures&>()))>::kColumn); });
 }
 
 template <class Member>

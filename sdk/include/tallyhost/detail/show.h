@@ -9,6 +9,10 @@
 
 namespace tallyhost::detail {
 
+struct ShowsPartials;
+template <class Stage, class Switch = ShowsPartials>
+constexpr bool kShowsPartials = requires { sizeof(Switch); };
+
 template <class T>
 Json shown(const T& value);
 

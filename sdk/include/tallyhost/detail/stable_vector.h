@@ -4,10 +4,45 @@
 #include <bit>
 #include <cstddef>
 #include <memory>
+#include <new>
 #include <utility>
 #include <vector>
 
+#include "tallyhost/detail/host.h"
+
 namespace tallyhost::detail {
+
+// The memory of a StableVector. It knows no type, so it is compiled once: see service.h.
+class StableBlocks {
+ public:
+  StableBlocks() = default;
+  StableBlocks(const StableBlocks&) = delete;
+  StableBlocks& operator=(const StableBlocks&) = delete;
+  [[gnu::noinline]] ~StableBlocks() {
+    for (const auto& [first, alignment] : runs_) ::operator delete(first, alignment);
+  }
+
+  std::size_t size() const { return blocks_.size(); }
+  void* const* data() const { return blocks_.data(); }
+
+  [[gnu::noinline]] void grow_to(std::size_t blocks, std::size_t block_bytes, std::align_val_t alignment) {
+    const std::size_t wanted = std::max(blocks - size(), size() / 2);
+    if (wanted > SIZE_MAX / block_bytes) fail("out of memory", abi::Failure::memory);
+    char* const first = static_cast<char*>(::operator new(wanted * block_bytes, alignment));
+    runs_.emplace_back(first, alignment);
+    blocks_.reserve(size() + wanted);
+    for (std::size_t i = 0; i < wanted; ++i) blocks_.push_back(first + i * block_bytes);
+  }
+
+  void swap(StableBlocks& other) noexcept {
+    blocks_.swap(other.blocks_);
+    runs_.swap(other.runs_);
+  }
+
+ private:
+  std::vector<void*> blocks_;
+  std::vector<std::pair<void*, std::align_val_t>> runs_;  // Each allocation.
+};
 
 // A vector whose elements never move, so a reference lasts until its element is removed, also when the vector is moved.
 // Unlike a std::deque, a short one is small: services keep a Map for each of many keys.
@@ -20,8 +55,8 @@ class StableVector {
  public:
   // Indexes the elements until the vector grows. A loop can keep it in a register.
   struct View {
-    T* const* blocks;
-    T& operator[](std::size_t i) const { return blocks[i / block_size()][i % block_size()]; }
+    void* const* blocks;
+    T& operator[](std::size_t i) const { return static_cast<T*>(blocks[i / block_size()])[i % block_size()]; }
   };
 
   StableVector() = default;
@@ -34,10 +69,7 @@ class StableVector {
     swap(other);
     return *this;
   }
-  ~StableVector() {
-    clear();
-    for (const auto& [first, count] : runs_) std::allocator<T>().deallocate(first, count);
-  }
+  ~StableVector() { clear(); }
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -59,7 +91,8 @@ class StableVector {
   }
   void reserve(std::size_t size) {
     if (size > blocks_.size() * block_size()) [[unlikely]] {
-      add_run(size);
+      blocks_.grow_to((size - 1) / block_size() + 1, block_size() * sizeof(T),
+                      std::align_val_t{std::max(alignof(T), alignof(std::max_align_t))});
     }
   }
   // Keeps the memory.
@@ -69,21 +102,11 @@ class StableVector {
 
   void swap(StableVector& other) noexcept {
     blocks_.swap(other.blocks_);
-    runs_.swap(other.runs_);
     std::swap(size_, other.size_);
   }
 
  private:
-  [[gnu::noinline]] void add_run(std::size_t size) {
-    const std::size_t wanted = std::max((size - 1) / block_size() + 1 - blocks_.size(), blocks_.size() / 2);
-    T* const first = std::allocator<T>().allocate(wanted * block_size());
-    runs_.emplace_back(first, wanted * block_size());
-    blocks_.reserve(blocks_.size() + wanted);
-    for (std::size_t i = 0; i < wanted; ++i) blocks_.push_back(first + i * block_size());
-  }
-
-  std::vector<T*> blocks_;
-  std::vector<std::pair<T*, std::size_t>> runs_;  // Each allocation, with its number of elements.
+  StableBlocks blocks_;
   std::size_t size_ = 0;
 };
 

@@ -15,8 +15,13 @@
 namespace tallyhost::detail {
 
 struct StageEntry {
-  abi::Stage (*describe)();
-  std::vector<Turn> (*turns)();
+  Description description() const {
+    Description all;
+    describe(all);
+    return all;
+  }
+
+  void (*describe)(Description& out);
   void (*start)(std::string_view args);  // Runs partition(), or prepares the turns.
   Decision (*reduce)(std::string_view state, std::string_view partial);
 };
@@ -65,20 +70,11 @@ struct StageAdapter {
   using Partial = typename Stage::Partial;
   static constexpr abi::Shape kShape = kShapeOf<Stage>;
 
-  static abi::Stage describe() {
-    abi::Stage stage;
-    stage.name = type_name<Stage>();
-    stage.shape = kShape;
-    [&]<class... Inputs>(Types<Inputs...>) { (stage.inputs.push_back(Inputs::describe()), ...); }(InputsOf<Stage>{});
-    for (abi::Input& input : stage.inputs) input.keys_ascend = kShape == abi::Shape::key && stage.inputs.size() > 1;
-    if constexpr (kShape != abi::Shape::partition) stage.tallies = RemotePartial<Partial>::layout();
-    if constexpr (requires { Stage::budget; }) stage.budget = Stage::budget;
-    return stage;
-  }
-
-  static std::vector<Turn> turns() {
-    if constexpr (kShape != abi::Shape::partition) return TurnStage<Stage>::turns();
-    return {};
+  static void describe(Description& out) {
+    [&]<class... Inputs>(Types<Inputs...>) { (Inputs::describe(out), ...); }(InputsOf<Stage>{});
+    out.set_shape(type_name<Stage>(), kShape);
+    if constexpr (kShape != abi::Shape::partition) TurnStage<Stage>::describe(out);
+    if constexpr (requires { Stage::budget; }) out.stage.budget = Stage::budget;
   }
 
   template <class Member>
@@ -92,7 +88,7 @@ struct StageAdapter {
   static StageCall call(const Args& args) {
     StageCall call;
     call.stage = kRegistered.index;
-    [&]<class... Inputs>(Types<Inputs...>) { call.tables = {Inputs::kTable...}; }(InputsOf<Stage>{});
+    [&]<class... Inputs>(Types<Inputs...>) { (call.add_table(Inputs::kTable), ...); }(InputsOf<Stage>{});
     put_sortable<ShippedArgs<Stage>>(call.args, shipped_args<Stage>(args), false);
     put_sortable<Args>(call.state, args);
     [&]<class... Members>(Types<Members...>) {
@@ -126,13 +122,13 @@ struct StageAdapter {
   }
 
   static Decision reduce(std::string_view state, std::string_view merged) {
-#ifdef TH_SHOW_PARTIALS
-    if (state == abi::kShowPartial) {
-      const auto partial = std::make_unique<Partial>();
-      read_partial<Reading::to_show>(merged, *partial);
-      return json(shown(*partial));
+    if constexpr (kShowsPartials<Stage>) {
+      if (state == abi::kShowPartial) {
+        const auto partial = std::make_unique<Partial>();
+        read_partial<Reading::to_show>(merged, *partial);
+        return json(shown(*partial));
+      }
     }
-#endif
     Args args{};
     get_sortable(state, args);
     const std::size_t windows = HasWindows<Stage> ? static_cast<std::uint8_t>(state.back()) : 1;
@@ -148,7 +144,7 @@ struct StageAdapter {
     }
   }
 
-  static inline const Registered<StageEntry> kRegistered{{describe, turns, start, reduce}};
+  static inline const Registered<StageEntry> kRegistered{{describe, start, reduce}};
 };
 
 template <class Stage>

@@ -12,8 +12,6 @@
 
 namespace tallyhost::detail {
 
-using Turn = void (*)();
-
 // Lets a function take its input by any kind of reference.
 template <class Input>
 [[gnu::always_inline]] inline Input& named(Input&& input [[clang::lifetimebound]]) {
@@ -27,10 +25,10 @@ class RemotePartial;
 template <class Partial, class... Members>
 class RemotePartial<Partial, Types<Members...>> {
  public:
-  static std::vector<abi::TallyLayout> layout() {
+  static void describe([[maybe_unused]] Description& out) {
     static constexpr auto kNames = Partial::th_names();
     [[maybe_unused]] auto name = kNames.begin();
-    return {layout_of<Members>(*name++)...};
+    (describe_member<Members>(*name++, out), ...);
   }
 
   static void fill_sites() {
@@ -43,11 +41,11 @@ class RemotePartial<Partial, Types<Members...>> {
         });
       };
       if constexpr (Keyed<Member>) {
-        sites.key_kinds.push_back(Member::kKeyKind);
+        sites.add_tally(Member::kKeyKind);
         sites.at(member.site()) = site;
         fill(remote<typename Member::Measures>(kRemoteEntries | site.value_offset));
       } else {
-        sites.key_kinds.push_back(abi::KeyKind::integer);
+        sites.add_tally(abi::KeyKind::integer);
         fill(member);
       }
     });
@@ -105,11 +103,12 @@ class TurnStage<Stage, Types<Functions...>, Types<Inputs...>> {
  public:
   using Out = RemotePartial<typename Stage::Partial>;
 
-  static std::vector<Turn> turns() {
+  static void describe(Description& out) {
+    Out::describe(out);
     if constexpr (kShapeOf<Stage> == abi::Shape::row) {
-      return {row<Functions, Inputs>...};
+      (out.add_turn(row<Functions, Inputs>), ...);
     } else {
-      return {key<Functions>...};
+      (out.add_turn(key<Functions>), ...);
     }
   }
 
