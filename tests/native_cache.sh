@@ -5,7 +5,17 @@ set -euo pipefail
 cache=${0%/*}
 [[ $PWD == *.work ]] || exec "$(readlink "$cache/real")" "$@"
 
-inputs=$(find . -type f | LC_ALL=C sort)
+# Other parts may be compiled beside this one, so an object counts only if the command reads it.
+inputs=$(find . -type f \( -name '*.[chs]' -o -name '*.inc' \) | LC_ALL=C sort)
+previous=
+for word; do
+  if [[ $previous == -o ]]; then
+    output=$word
+  elif [[ $word == *.o ]]; then
+    inputs+=$'\n'$word
+  fi
+  previous=$word
+done
 key=$({ printf '%s\0' "$@" && ulimit -v -t && xargs -d '\n' sha256sum <<<"$inputs"; } | sha256sum)
 kept=$cache/${key%% *}.tar.gz
 if [[ -f $kept ]] && gzip --test "$kept" 2>/dev/null; then
@@ -15,6 +25,6 @@ fi
 
 "$(readlink "$cache/real")" "$@"
 {
-  find . -type f | grep -vxF "$inputs" | tar --create --use-compress-program 'gzip -1' --file "$kept.$$" --files-from - &&
+  tar --create --use-compress-program 'gzip -1' --file "$kept.$$" "$output" &&
     mv "$kept.$$" "$kept"
 } 2>/dev/null || rm -f "$kept.$$"
