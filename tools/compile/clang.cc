@@ -24,9 +24,10 @@ constexpr std::string_view kCommonFlags =
     "-O2 -march=x86-64-v3 -std=gnu11 -w -fPIC -fvisibility=hidden -ffreestanding -nostdlibinc -I. "
     "-fno-strict-aliasing -fwrapv -ffp-contract=off -fno-math-errno -fno-finite-loops -fno-delete-null-pointer-checks "
     "-fno-optimize-sibling-calls -fno-omit-frame-pointer -fno-asynchronous-unwind-tables -fstack-clash-protection";
-// Blocks may nest as deeply as wabt reads them.
+// Blocks may nest as deeply as wabt reads them. With __SCE__, clang's immintrin.h declares only the instructions that
+// the target has, which saves a quarter of a second a file.
 constexpr std::string_view kGuestFlags =
-    "-fbracket-depth=20000 -finline-hint-functions -flto -Xclang -disable-llvm-passes";
+    "-fbracket-depth=20000 -D__SCE__ -finline-hint-functions -flto -Xclang -disable-llvm-passes";
 // A module has been optimised once already, so a few passes do nearly all that -O2 would, in half the time. Only the
 // linker can be given a list of passes, and it also generates code on several cores. Conditional moves stay as they
 // are, since guests use them for branches that rows make unpredictable.

@@ -144,6 +144,16 @@ TEST_F(CompileTest, CallsImportsAndFunctionsThroughTheTable) {
   EXPECT_EQ(run(wasm), "\7" + number(7));
 }
 
+TEST_F(CompileTest, FunctionsThatAreCompiledApartCallEachOtherAndAreNamedInTraps) {
+  compiler.spread_over(4);
+  constexpr std::string_view kChain = R"((table funcref (elem $divide))
+      (func $divide (param i64) (result i64) (i64.div_u (i64.const 42) (local.get 0)))
+      (func $middle (param i64) (result i64) (call_indirect (param i64) (result i64) (local.get 0) (i32.const 0))))";
+  EXPECT_EQ(run(service(kChain, "(i64.store (i32.const 0) (call $middle (i64.const 6)))")).value(), number(7));
+  EXPECT_THAT(run(service(kChain, "(i64.store (i32.const 0) (call $middle (i64.const 0)))")).error().detail,
+              HasSubstr("in divide, called from middle"));
+}
+
 TEST_F(CompileTest, GrowthPastTheModulesOwnMaximumFailsQuietly) {
   EXPECT_EQ(run(service("",
                         "(i32.store (i32.const 0) (memory.grow (i32.const 2)))"

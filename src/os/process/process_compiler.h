@@ -22,8 +22,8 @@ class ProcessCompiler final : public Compiler {
   Result<Bytes> compile(std::string_view wasm) override;
   // Makes running and later compiles fail at once. Call it before joining the threads that may be in compile().
   void stop() { stopped_ = true; }
-  // Off by default. Eight cores cut the wait to less than half, for a third more CPU and a compiler's memory each,
-  // which a node needs for its calls. Turn it on where a person waits. See journal/quick-tests.md.
+  // Off by default. Eight cores cut the wait to a third, for 40% more CPU and about 120 MiB each, so turn it on from
+  // four cores on. See journal/everyday.md.
   void spread_over(std::size_t cores) { cores_ = cores; }
 
  private:

@@ -118,6 +118,9 @@ class Runtime {
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
+    // A single compiler generates code on four threads too. Beyond those, half of the cores are left to calls.
+    if (config.cores >= 4 && config.memory_bytes >= 2_GiB)
+      compiler_.spread_over(std::clamp<std::size_t>(config.cores / 2, 4, 8));
     if (resources.credentials.tls) {
       certificate_ends_s_ = resources.credentials.tls->expires_at_s();
       metrics_
