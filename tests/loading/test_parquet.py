@@ -187,6 +187,20 @@ def test_a_damaged_page_is_refused(cluster, tmp_path):
     assert "column v: " in message and "CRC" in message
 
 
+def test_files_of_one_load_leave_nothing_behind_for_the_next(cluster, tmp_path):
+    """One process converts them all."""
+    kinds = [pa.int8(), pa.string(), pa.float64(), pa.decimal128(20, 0)]
+    for n in range(40):
+        columns = {"k": [1] * n, "id": range(100 * n, 100 * n + n), "v": pa.array([n] * n, "int64").cast(kinds[n % 4])}
+        pq.write_table(pa.table(dict(sorted(columns.items(), reverse=n % 3 == 0))), tmp_path / f"{n:02}.parquet")
+    table = create_with(cluster, v="int64")
+    bad = write(tmp_path / "20x.parquet", v=[b"\xff"])
+    assert "20x.parquet" in refusal(cluster, table, tmp_path)
+    bad.unlink()
+    cluster.cli("load", table, tmp_path)
+    assert values(cluster, table) == [n for n in range(40) for _ in range(n)]
+
+
 def test_wide_deltas_of_duckdb_load_exactly_or_are_refused_by_name(cluster, tmp_path):
     """DuckDB 1.5 takes the deltas of a 32-bit column in 64 bits, and Arrow refuses those that do not fit 32."""
     query = f"select 1 k, n id, (hash(n) >> 32)::uinteger v from range({ROWS}) rows(n)"

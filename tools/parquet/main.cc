@@ -1,4 +1,4 @@
-// Reads the Parquet file on standard input for `tallyhost load`. With `write` first, see writing.h.
+// Each job (jobs.h) reads the Parquet file on standard input for `tallyhost load`. With `write` first, see writing.h.
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
@@ -23,6 +23,7 @@
 #include <string>
 #include <vector>
 
+#include "jobs.h"
 #include "spelling.h"
 #include "writing.h"
 
@@ -229,15 +230,17 @@ arrow::Status run(std::span<char*> targets) {
 }  // namespace
 }  // namespace th::parquet_text
 
-int main(int count, char** arguments) {
-  try {
-    arrow::util::InitializeUTF8();
-    const arrow::Status status =
-        th::parquet_text::run(std::span(arguments, static_cast<std::size_t>(count)).subspan(1));
-    if (status.ok() && std::fflush(stdout) == 0) return 0;
-    std::fputs(status.message().c_str(), stderr);
-  } catch (const std::exception& error) {
-    std::fputs(error.what(), stderr);
-  }
-  return 1;
+int main() {
+  arrow::util::InitializeUTF8();
+  const auto run = [](std::span<char*> arguments) {
+    try {
+      const arrow::Status status = th::parquet_text::run(arguments);
+      if (status.ok()) return true;
+      std::fputs(status.message().c_str(), stderr);
+    } catch (const std::exception& error) {
+      std::fputs(error.what(), stderr);
+    }
+    return false;
+  };
+  return th::parquet_text::serve_jobs(run) ? 0 : 1;
 }

@@ -64,7 +64,7 @@ Result<> write_parquet(const Schema& schema, std::span<const PackedRows> parts, 
   if (!file) return system_failure("make", "a file in memory", errno);
   Pipe pipe = TH_TRY(Pipe::make());
   ParquetTool tool;
-  TH_TRY(tool.start(std::move(arguments), auto(std::move(pipe.reader)).get(), file.get()));
+  TH_TRY(tool.start(arguments, auto(std::move(pipe.reader)).get(), file.get()));
   const Result<> sent = send_parts(auto(std::move(pipe.writer)), schema, parts);
   if (const std::optional<std::string> complaint = tool.finish())
     return fail(Code::failed, "parquet", "a Parquet file cannot be written: {}", *complaint);

@@ -19,10 +19,10 @@ std::unexpected<Error> unreadable(std::string_view cause) {
 // The output of one run of the converter.
 class Converter final : public Stream {
  public:
-  static Result<std::unique_ptr<Converter>> start(int file, std::vector<std::string> arguments, double lines) {
+  static Result<std::unique_ptr<Converter>> start(int file, const std::vector<std::string>& arguments, double lines) {
     Pipe pipe = TH_TRY(Pipe::make());
     auto converter = std::make_unique<Converter>(std::move(pipe.reader), lines);
-    TH_TRY(converter->tool_.start(std::move(arguments), file, pipe.writer.get()));
+    TH_TRY(converter->tool_.start(arguments, file, pipe.writer.get()));
     return converter;
   }
 
@@ -74,7 +74,7 @@ Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOption
   }
   if (targets.empty()) return unreadable("it has no columns");
   targets.emplace_back(parquet.nan_is_null ? "nan-is-null" : parquet.nan_is_text ? "nan-is-text" : "nan-is-nan");
-  input.text = TH_TRY(Converter::start(descriptor, std::move(targets), rows));
+  input.text = TH_TRY(Converter::start(descriptor, targets, rows));
   return input;
 }
 
