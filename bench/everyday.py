@@ -198,13 +198,13 @@ def time_write(trial: Trial, name: str, size: int, columns: str, statement: str,
         file = trial.write_file(query, f"{on_conflict}-{first}.csv")
         values = trial.sql(query)
         rows = [dict(zip((column[0] for column in trial.duck.description), row, strict=True)) for row in values]
-        action = {
+        actions: dict[str, Callable[[], object]] = {
             "http": partial(trial.request, "POST", path, file.read_bytes(), "text/csv"),
             "command": partial(trial.run, *command, file),
             "python": partial(send, "payments", rows),
-        }[way]
+        }
         trial.settle()
-        trial.time(name, 1, **{way: action})
+        trial.time(name, 1, **{way: actions[way]})
         trial.time(name, peer=partial(trial.sql, statement.format(f"'{file}' changes")))
         file.unlink()
 

@@ -19,7 +19,7 @@
   [[gnu::noinline]] T& operator=(const T&) = default;     \
   [[gnu::noinline]] T& operator=(T&&) noexcept = default; \
   [[gnu::noinline]] ~T() = default;                       \
-  friend void th_compile_once(T& one) { one = T(T(one) = T(std::move(one))); }
+  friend void th_compile_once(T& one, T& other) { T{one} = T{std::move(other)}; }
 
 namespace tallyhost {
 namespace detail {
