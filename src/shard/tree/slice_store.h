@@ -56,6 +56,7 @@ class SliceStore {
     leaf,
     ladder,
     window,
+    whole_window,
     stack,
     block_of_sheet,
     run_of_sheet,

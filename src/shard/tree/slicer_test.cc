@@ -160,6 +160,30 @@ TEST(Slices, OneRepeatOfAnOrderIsEnough) {
   EXPECT_GT(repeats, 0);
 }
 
+TEST(Slices, AWholeTallyThatIsAskedForAgainIsMoved) {
+  const Bytes shuffle = encode(disclosure::Question(disclosure::Slice{.tallies = {{.position = 2}}}));
+  const std::uint64_t moves = probe_counter("slices.whole_moved");
+  for (std::uint64_t seed = 1; seed <= seeds_or(6) && !HasFailure(); ++seed) {
+    Host host(seed);
+    slice_by(host, 4096);
+    for (int step = 0; step < 50; ++step) {
+      change_rows(host, 0.5);
+      const Job job = Host::job_for(kTotals, fmt::format(R"("k":1,"from":{})", host.clock() - kSpan));
+      const auto whole = [&](const OrderRun::Outcome& outcome) {
+        const Bytes answer = outcome.disclosure.value().kept->answer(shuffle).value();
+        const abi::TallyView tally = read_tallies(answer).value()[0];
+        std::map<std::int64_t, std::int64_t> sums;
+        for (std::size_t row = 0; row < tally.size(); ++row)
+          sums[tally.keys.narrow(row)] = tally.columns[0].values.narrow(row);
+        return sums;
+      };
+      EXPECT_EQ(whole(host.expect_same_with_runner(job, host.versions())),
+                whole(host.run_plainly(job, host.versions())));
+    }
+  }
+  EXPECT_GT(probe_counter("slices.whole_moved"), moves + 20);
+}
+
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
   for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
   for (const char* probe : {"slices.recorded_by_row", "slices.block_shared"})

@@ -25,6 +25,8 @@ constexpr double kPassedOverOneIn = 4;
 constexpr double kBytesWorthAmending = 32;
 // The edges of a coarse family may be this many times what an order reads otherwise. Its window may be a year.
 constexpr double kMostLongerEdges = 7;
+// About 25,000 keys. Among more rows than those have, no single value wins.
+constexpr std::size_t kMostKeptWholeBytes = 256_KiB;
 
 auto not_by_slices() { return fail(Code::unavailable, "not_by_slices", "the window is not to be had from slices"); }
 
@@ -150,9 +152,21 @@ Result<Shared> WindowSum::add_afresh() {
 
 Result<Shared> WindowSum::whole() {
   if (takes_sheets_) sheets_.note_too_loose(window_);
+  const bool has_rows = window_.overlaps(moment_.orders());
+  // A key that wins by one host's rows is unlisted at the others, so each call of that window asks them for it.
+  WindowSum all_keys(work_, setup_);
+  all_keys.key_.kind = SliceStore::Kind::whole_window;
+  if (const Shared old = has_rows && setup_.scope.timeline ? all_keys.find_kept() : nullptr) {
+    if (Shared moved = TH_TRY(all_keys.move_kept(old, shelf_.sizes.turn))) {
+      TH_PROBE("slices.whole_moved");
+      return moved;
+    }
+  }
   const std::unique_ptr<Total> total = TH_TRY(whole_total(Needs::all_keys));
-  if (window_.overlaps(moment_.orders())) sheets_.learn_from(keep(total->abridged())->slice);
-  return unkept(total->unabridged());
+  if (has_rows) sheets_.learn_from(keep(total->abridged())->slice);
+  Slice whole = total->unabridged();
+  return has_rows && whole.tallies.size() <= kMostKeptWholeBytes ? all_keys.keep(std::move(whole))
+                                                                 : unkept(std::move(whole));
 }
 
 Result<std::unique_ptr<Total>> WindowSum::whole_total(Needs needs) {
@@ -261,14 +275,15 @@ Result<Shared> WindowSum::move_kept(const Shared& old, double most_changes) {
   if (terms.added.empty() && terms.removed.empty()) return is_clear(old->slice) ? old : nullptr;
 
   const double worth_amending_bytes = kBytesWorthAmending * terms.unsliced_rows + shelf_.sizes.leaf;
-  if (!form_.abridges_any && static_cast<double>(old->slice.tallies.size()) > worth_amending_bytes) {
+  const bool has_all_keys = !form_.abridges_any || key_.kind == SliceStore::Kind::whole_window;
+  if (has_all_keys && static_cast<double>(old->slice.tallies.size()) > worth_amending_bytes) {
     std::optional<Slice> amended = TH_TRY(work_.amend(old->slice, terms, form_));
     return amended ? keep(*std::move(amended)) : nullptr;
   }
   terms.slices.push_back(old);
   Total total(form_, work_.budget());
   if (!TH_TRY(work_.add_up(terms, total))) return nullptr;
-  Slice moved = total.abridged({}, cut());
+  Slice moved = has_all_keys ? total.unabridged() : total.abridged({}, cut());
   if (!is_clear(moved)) return nullptr;
   TH_PROBE("slices.window_moved");
   // Each cut raises the floor, so a sum follows a window that slides, but not windows that jump to and fro.
