@@ -184,7 +184,7 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
     return Served::failed;
   }
   family->note_answer();
-  if (sums.lacks_ladders()) make_ladders_later(shelf, order, scope);
+  if (sums.lacks_ladders() && job.flow != kUpkeepFlow) make_ladders_later(shelf, order, scope);
 
   const Slice& slice = (*sum)->slice;
   // A cap on rows that a route has lowered is for the rows that match, read or not.

@@ -16,7 +16,7 @@ constexpr Duration kRestAfterAnOverrun = 1min;
 constexpr Duration kBetweenLoads = 10s;
 // Leaders come from slices of at least this share of the largest, so that they follow the data.
 constexpr std::uint64_t kLeadersFromOneIn = 4;
-constexpr double kVisitsInAMean = 24;
+constexpr double kVisitsInAMean = 16;
 // Under a rare filter, one window may be flat by chance.
 constexpr int kTimesFlat = 3;
 constexpr Duration kFlatFor = 1min;

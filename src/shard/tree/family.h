@@ -131,7 +131,7 @@ class Family {
 
  private:
   // Ladders take half a byte a row for a top, and repay their making once each block has been cut about 25 times.
-  static constexpr double kMostVisitsApart = 30;
+  static constexpr double kMostVisitsApart = 12;
 
   struct Leaders {
     std::shared_ptr<const Bytes> keys;
@@ -150,7 +150,7 @@ class Family {
   std::atomic<Instant> rests_ahead_until_;
   std::atomic<int> overruns_ = 0;
   std::atomic<std::uint64_t> last_visit_ = 0;
-  std::atomic<double> visits_apart_ = 2 * kMostVisitsApart;
+  std::atomic<double> visits_apart_ = 3 * kMostVisitsApart;
   std::atomic<int> flat_large_tops_ = -1;  // Before the first.
   std::atomic<bool> has_small_leaves_ = true;
   std::atomic<bool> is_on_the_menu_ = false;

@@ -32,7 +32,6 @@ const DeadList& no_rows() {
 
 Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes& sizes, const Outline* earlier)
     : layout_(layout),
-      least_block_(sizes.least_block),
       leaf_rows_(sizes.leaf),
       most_leaves_(static_cast<double>(layout->live_rows) > sizes.leafless ? 1 : kMostLeaves) {
   const auto blocks = static_cast<std::uint32_t>(layout->segments.size());
@@ -43,21 +42,33 @@ Outline::Outline(const std::shared_ptr<const rows::Layout>& layout, const Sizes&
   }
   for (const rows::Segment& segment : layout->segments) add_block(segment, known);
 
-  std::vector<std::uint32_t> in_order;
-  for (std::uint32_t block = 0; block < blocks; ++block)
-    (parts_[block].rows < least_block_ ? roots_ : in_order).push_back(block);
-  std::ranges::stable_sort(in_order, {}, [this](std::uint32_t block) { return parts_[block].orders.min; });
+  const auto first_order = [this](std::uint32_t block) { return std::pair(parts_[block].orders.min, block); };
+  std::vector<std::uint32_t> large;
+  std::uint32_t last_full = 0;
+  for (std::uint32_t block = 0; block < blocks; ++block) {
+    if (parts_[block].rows >= sizes.least_block) large.push_back(block);
+    if (static_cast<double>(parts_[block].rows) > sizes.block / 2) last_full = block;
+  }
+  std::ranges::sort(large, {}, first_order);
   // A block of corrections reaches over many others, and no window would contain its groups.
-  const auto is_wide = [&](std::size_t at) {
-    const auto near = std::span(in_order).subspan(at - std::min(at, kNeighbours));
+  const auto is_wide = [&](std::uint32_t block) {
+    const std::size_t at = std::ranges::lower_bound(large, first_order(block), {}, first_order) - large.begin();
+    const auto near = std::span(large).subspan(at - std::min(at, kNeighbours));
     const auto others = near.first(std::min(near.size(), 2 * kNeighbours + 1));
     const auto is_narrow = [&](std::uint32_t other) {
-      return parts_[other].orders.spread() < parts_[in_order[at]].orders.spread() / kTimesAsWide;
+      return parts_[other].orders.spread() < parts_[block].orders.spread() / kTimesAsWide;
     };
     return 2 * std::ranges::count_if(others, is_narrow) >= std::ssize(others);
   };
   std::vector<std::uint32_t> narrow;
-  for (std::size_t at = 0; at < in_order.size(); ++at) (is_wide(at) ? roots_ : narrow).push_back(in_order[at]);
+  for (std::uint32_t block = 0; block < blocks; ++block) {
+    // A load leaves small blocks of late rows between full ones, and those stay.
+    const bool is_large = parts_[block].rows >= sizes.least_block;
+    const bool is_grouped = (is_large || block < last_full) && !is_wide(block);
+    parts_[block].is_sliced = is_large || is_grouped;
+    (is_grouped ? narrow : roots_).push_back(block);
+  }
+  std::ranges::sort(narrow, {}, first_order);
   add_groups(std::move(narrow));
 }
 
@@ -155,7 +166,7 @@ Outline::Cover Outline::cover(Range window, double grain_rows) const {
 
 void Outline::cover(const Part& part, Range window, double grain_rows, Cover& found) const {
   if (!window.overlaps(part.orders)) return;
-  if (window.contains(part.orders) && part.rows >= least_block_) return found.inside.push_back(&part);
+  if (window.contains(part.orders) && part.is_sliced) return found.inside.push_back(&part);
   if (part.is_atom(grain_rows)) return found.cut.push_back(&part);
   for (const std::uint32_t child : part.children) cover(parts_[child], window, grain_rows, found);
 }

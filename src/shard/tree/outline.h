@@ -38,6 +38,7 @@ class Outline {
     std::optional<std::uint32_t> parent;
     std::uint32_t level = 0;    // One more than that of its children.
     std::uint32_t segment = 0;  // Of a block.
+    bool is_sliced = true;      // A small block is not, if it is likely to be merged soon.
     DeadList dead;
   };
 
@@ -75,7 +76,6 @@ class Outline {
   void cover(const Part& part, Range window, double grain_rows, Cover& found) const;
 
   std::weak_ptr<const rows::Layout> layout_;
-  std::uint32_t least_block_;
   std::uint32_t leaf_rows_;
   std::uint32_t most_leaves_;
   std::vector<Part> parts_;

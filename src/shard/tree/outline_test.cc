@@ -68,6 +68,25 @@ TEST(Outline, GroupsBlocksThatCameInAnyOrderOfTime) {
   EXPECT_LT(cover.inside.size() + cover.cut.size(), segments.size() / 5);
 }
 
+TEST(Outline, GroupsTheSmallBlocksThatLieBetweenFullOnes) {
+  Host host(1);
+  Limits& limits = host.world().limits();
+  limits.block_rows = limits.memory_table_rows = 32;
+  for (int i = 0; i < 5 * kSpan; ++i) host.insert(0);
+  const auto usual = host.versions()[0]->find(kTable)->layout;
+  const auto layout = std::make_shared<rows::Layout>(usual->shape, usual->segments);
+  for (std::int64_t order = 0; rows::Segment & segment : layout->segments) {
+    segment.rows = order % 64 == 0 ? 32 : 1;
+    segment.order = {order, order + segment.rows - 1};
+    order += 32;
+  }
+  layout->segments.resize(layout->segments.size() / 2 * 2);
+  const Outline outline(layout, Sizes(limits), nullptr);
+  const Outline::Cover cover = outline.cover(Range::all());
+  EXPECT_EQ(cover.cut.size(), 1);
+  EXPECT_LT(cover.inside.size(), layout->segments.size() / 5);
+}
+
 TEST(Outline, IsMadeOnceThoughOrdersOfTwoLayoutsTakeTurns) {
   Host host(1);
   const auto first = host.versions()[0]->find(kTable)->layout;

@@ -24,7 +24,7 @@ struct Sizes {
   double leafless = scale * 384.0;
   // 131,072: a full one.
   double block;
-  // 4,096. A smaller block is soon merged, and is read in about the time that it takes to open it.
+  // 4,096. A smaller block is usually merged soon, and is read in about the time that it takes to open it.
   std::uint32_t least_block;
   double store_bytes;
   // 33 million. The columns that are read of a table with more would not fit half of the row cache.

@@ -148,7 +148,7 @@ double TreeSum::coming_rows(Range window) const {
   if (!being_built.overlaps(window)) return 0;
   double rows = 0;
   for (const Part* block : cover_of(window).cut) {
-    if (block->rows >= shelf_.sizes.least_block && being_built.contains(block->orders) &&
+    if (block->is_sliced && being_built.contains(block->orders) &&
         !shelf_.store.find(key_of(*block), SliceStore::Use::in_passing) &&
         !shelf_.files.has(family_, partition_, *block))
       rows += static_cast<double>(block->rows) * length(block->orders & window) / length(block->orders);
@@ -298,7 +298,6 @@ SliceStore::Key TreeSum::ladder_key(const Part& block) const {
 }
 
 bool TreeSum::add_by_ladder(const Part& block, rows::Run run, Terms& terms) {
-  if (!wanted_.partial().empty()) return false;
   const Shared kept = shelf_.store.find(ladder_key(block), use_);
   lacks_ladders_ |= !is_within(kDeadRowsOfAStaleLadder, kept, block);
   if (!is_within(subtracts_ ? 4 * kDeadRowsOfAStaleLadder : 0, kept, block) || !kept->other) return false;
@@ -307,6 +306,7 @@ bool TreeSum::add_by_ladder(const Part& block, rows::Run run, Terms& terms) {
   if ((steps & run).size() == 0) return add_rows(block, run, terms), true;
   TH_PROBE("slices.by_ladder");
   const auto slice = std::make_shared<const Kept>(ladder.slice_of(steps, family_.form()), kept->stamp, kept->dead);
+  if (!wanted_.are_in(slice->slice)) return add_rows(block, run, terms), true;
   kept->stamp == block.stamp ? terms.slices.push_back(slice) : terms.append(changes_since(slice, block, steps));
   add_beside(block, steps, run, terms);
   return true;
