@@ -27,7 +27,7 @@ struct BoundPlan {
   Targets targets;  // Ascending.
   Bytes state;
   Bytes forecast;                                      // As in the job.
-  std::optional<std::array<std::uint64_t, 3>> topics;  // Of its forecasts, if a worker has found them for the loop.
+  std::optional<std::array<std::uint64_t, 4>> topics;  // Of its forecasts, if a worker has found them for the loop.
 };
 
 // The manifest's route for a request. Of several that match, it is the first, unless a later one matches only a part of

@@ -18,18 +18,38 @@ std::uint64_t stage_topic(const CallScope& scope, const BoundPlan& plan) {
   return checksum({reinterpret_cast<const char*>(query.data()), sizeof(Digest)}, stage_of_route);
 }
 
+// Of the bounds of ranges. One with two ends counts by its length and rough place, so a window that slides keeps it.
+std::uint64_t hash_of_bounds(std::span<const BoundFilter> filters, std::uint64_t hash) {
+  const auto number_in = [](const BoundFilter& filter) {
+    const auto* numbers = std::get_if<std::vector<std::int64_t>>(&filter.values);
+    return numbers != nullptr && numbers->size() == 1 ? std::optional<std::uint64_t>(numbers->front()) : std::nullopt;
+  };
+  for (std::size_t at = 0; at < filters.size(); ++at) {
+    const bool has_two_ends = at + 1 < filters.size() && filters[at + 1].column == filters[at].column;
+    const auto from = number_in(filters[at]);
+    const auto to = has_two_ends ? number_in(filters[++at]) : std::nullopt;
+    hash = checksum(
+        from && to && from != to ? encode(std::pair(*to - *from, *to / (*to - *from))) : encode(filters[at].values),
+        hash);
+  }
+  return hash;
+}
+
 // The narrowest comes first.
-std::array<std::uint64_t, 3> topics_of(std::uint64_t stage, const BoundPlan& plan) {
+std::array<std::uint64_t, 4> topics_of(std::uint64_t stage, const BoundPlan& plan) {
   if (plan.topics) return *plan.topics;
   Job job = decode<Job>(plan.job).value();
+  std::uint64_t bounds = 0;
   for (ScanSpec& input : job.inputs) {
+    bounds = hash_of_bounds(input.filters, bounds);
     for (BoundFilter& filter : input.filters) {
       using enum abi::Compare;
       if (filter.compare != eq && filter.compare != ne && filter.compare != in) filter.values = {};
     }
   }
   const std::uint64_t rows = checksum(encode(job.inputs), checksum(encode(plan.targets.keys), stage));
-  return {checksum(job.args, checksum(encode(job.ranks), rows)), rows, stage};
+  const std::uint64_t question = checksum(job.args, checksum(encode(job.ranks), rows));
+  return {checksum(encode(bounds), question), question, rows, stage};
 }
 
 }  // namespace

@@ -8,9 +8,9 @@ namespace th {
 
 // A coordinator's memory of which keys led in recent top-K calls: see Combiner::Finished::forecast.
 //
-// A forecast is filed under three topics: the route's stage; that with the plan's keys and filters, less the bounds of
-// its ranges; and that with the function's arguments. A plan gets the latest of the narrowest topic that has one. The
-// topics used longest ago are forgotten. Loop thread only.
+// A forecast is filed under four topics: the route's stage; that with the plan's keys and filters, less the bounds of
+// its ranges; that with the function's arguments; and that with about the same bounds. A plan gets the latest of the
+// narrowest topic that has one. The topics used longest ago are forgotten. Loop thread only.
 class Forecasts {
  public:
   explicit Forecasts(std::uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}

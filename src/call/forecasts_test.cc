@@ -35,6 +35,20 @@ TEST_F(ForecastsTest, APlanGetsTheLatestForecastOfThePlansMostLikeIt) {
   EXPECT_EQ(forecasts_.find(scope_, plan(0, 1)), "");
 }
 
+TEST_F(ForecastsTest, AWindowThatSlidesKeepsItsOwn) {
+  const auto window = [](std::int64_t from, std::int64_t to) {
+    const ScanSpec input{.filters = {{ColumnId(1), abi::Compare::ge, std::vector{from}},
+                                     {ColumnId(1), abi::Compare::lt, std::vector{to}}}};
+    return BoundPlan{.job = encode(Job{.inputs = {input}})};
+  };
+  forecasts_.remember(scope_, window(9000, 9100), "short");
+  forecasts_.remember(scope_, window(8000, 8100), "earlier");
+  forecasts_.remember(scope_, window(8100, 9100), "long");
+  EXPECT_EQ(forecasts_.find(scope_, window(9005, 9105)), "short");
+  EXPECT_EQ(forecasts_.find(scope_, window(8000, 8100)), "earlier");
+  EXPECT_EQ(forecasts_.find(scope_, window(7, 7)), "long");
+}
+
 TEST_F(ForecastsTest, TopicsOutOfUseAreForgotten) {
   forecasts_.remember(scope_, plan(0, -1), "unused");
   for (std::int64_t country = 0; country < 100; ++country) {

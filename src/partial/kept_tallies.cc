@@ -84,7 +84,8 @@ bool needs_whole(std::span<const abi::TallyView> tallies, const Abridgement& abr
     const abi::TallyView& tally = tallies[ask.tally];
     if (tally.header.ranking == abi::Ranking::local || ask.threshold.value() < unlisted->ceiling) return true;
     const Result<KeySet> names = names_in(ask, tally);
-    return names && names->find(tally).rows.size() < names->size();
+    const auto absent = read_key_list(unlisted->absent, tally.header.key_kind);
+    return names && names->find(tally).rows.size() + (absent ? names->find(*absent).rows.size() : 0) < names->size();
   });
 }
 

@@ -40,16 +40,21 @@ TallyRows places_missing(const TallyRows& numbers, const TallyRows& found) {
 }
 
 // The forecast's keys, and the others that could matter if it holds.
-TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, bool abridged,
-                        disclosure::Rest& rest) {
+TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth,
+                        const Abridgement::Unlisted* unlisted, disclosure::Rest& rest) {
   rest.told_forecast = true;
-  if (tally.size() <= depth.whole && !abridged) return all_rows(tally);
+  if (tally.size() <= depth.whole && unlisted == nullptr) return all_rows(tally);
   TallyRows rows = best_rows(tally, depth.most + 1);
   KeySet named(tally.header.key_kind);
   const TallyRows numbers = named.insert(expected.keys);
   KeySet::Matches found = named.find_among(tally, rows);
   if (found.rows.size() < named.size()) found = named.find(tally);
-  if (abridged) rest.unsure = places_missing(numbers, found.numbers);
+  if (unlisted != nullptr) {
+    TallyRows known = found.numbers;
+    if (const auto absent = read_key_list(unlisted->absent, named.kind()))
+      std::ranges::copy(named.find(*absent).numbers, std::back_inserter(known));
+    rest.unsure = places_missing(numbers, known);
+  }
 
   const auto score = [&](std::uint32_t row) { return tally.columns[0].values.wide(row).value(); };
   Int128 winners = 0;
@@ -94,8 +99,7 @@ struct FirstReply {
       rest.bytes_per_key = bytes_per_key(tally);
       const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
       const auto expected = Expected::in(forecast, position, tally.header);
-      rows = expected ? tell_expected(tally, *expected, depth, unlisted != nullptr, rest)
-                      : tell_best(tally, depth.most, rest);
+      rows = expected ? tell_expected(tally, *expected, depth, unlisted, rest) : tell_best(tally, depth.most, rest);
     }
     if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
     rests.push_back(std::move(rest));

@@ -30,6 +30,7 @@ struct Abridgement {
   struct Unlisted {
     abi::Int128 ceiling = 0;  // Any other key is absent, or has at most this in the first column.
     std::uint64_t keys = 1;   // About how many there are. It sizes later rounds, so better too many than too few.
+    Bytes absent;             // Empty, or a list of keys as in Ask::named, which are known to have no rows here.
   };
 
   std::vector<std::optional<Unlisted>> unlisted;  // By position. It may end early.

@@ -151,6 +151,13 @@ std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind
   return std::move(list);
 }
 
+Bytes key_list_of(const abi::TallyView& tally, std::span<const std::uint32_t> rows) {
+  Bytes bytes;
+  TallyWriter out(1, {&bytes});
+  write_keys(out, {.key_kind = tally.header.key_kind}, 0, tally, rows);
+  return bytes;
+}
+
 Result<std::shared_ptr<const Tallies>> Tallies::read(Bytes bytes) {
   auto tallies = std::make_shared<Tallies>();
   tallies->bytes_ = std::move(bytes);

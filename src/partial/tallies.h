@@ -49,6 +49,9 @@ Result<> read_tallies(std::string_view bytes, std::vector<abi::TallyView>& views
 // The one tally of a list of keys in a message, if it has this kind of key and this many dense columns.
 std::optional<abi::TallyView> read_key_list(std::string_view bytes, abi::KeyKind kind, std::size_t columns = 0);
 
+// Such a list, of the keys of these rows.
+Bytes key_list_of(const abi::TallyView& tally, std::span<const std::uint32_t> rows);
+
 // A checked partial that owns its bytes. Immutable and safe from any thread.
 class Tallies {
  public:

@@ -90,6 +90,11 @@ class Host {
     put(clock() - 1, order, amount);
   }
 
+  void insert_for(std::int64_t account, std::int64_t amount) {
+    accounts_.push_back(account);
+    put(clock() - 1, clock(), amount);
+  }
+
   void insert_labelled(std::int64_t order, const std::string& label) {
     accounts_.push_back(below(900));
     put(clock() - 1, order, 1, label);
@@ -340,7 +345,7 @@ class Host {
 
   static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {
     if (!outcome.disclosure) return {outcome.disclosure.error().reason};
-    const auto settled = settle({&*outcome.disclosure, 1}, job.budget);
+    const auto settled = settle({&*outcome.disclosure, 1}, job.budget, job.forecast);
     if (!settled) return {settled.error().reason};
     Seen result{settled->partial};
     for (const CoveredDetail& detail : outcome.details) result.rows.push_back(detail.rows);

@@ -1,6 +1,7 @@
 #include "shard/tree/attempt.h"
 
 #include "base/check.h"
+#include "shard/tree/builder.h"
 #include "shard/tree/tree_sum.h"
 
 namespace th::slices {
@@ -28,11 +29,17 @@ rows::Caching caching_for(const Shelf& shelf, const Moment& moment) {
 std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const SliceOrder& order, Scope scope) {
   const Job& job = order.setup.job;
   return [shelf = std::move(shelf), question = order.question, program = order.setup.program, scope = std::move(scope),
-          job = Job{.stage = job.stage, .args = job.args, .budget = job.budget, .ranks = job.ranks},
+          job = Job{.stage = job.stage,
+                    .args = job.args,
+                    .budget = job.budget,
+                    .ranks = job.ranks,
+                    .forecast = job.forecast},
           deadline = order.setup.deadline]() -> Result<Partial> {
     TH_PROBE("slices.made_whole");
     Work work(*shelf, *program, job, deadline, caching_for(*shelf, *scope.moment));
-    const Result<Shared> whole = WindowSum(work, {question.family, scope, question.window, job.ranks}).whole();
+    const Result<Shared> whole =
+        WindowSum(work, {question.family, scope, question.window, job.ranks, Proof::alone, false, job.forecast})
+            .whole();
     if (whole) return TH_TRY(as_partial((*whole)->slice, question.family->form(), job.ranks, job.budget)).first;
     // The coordinator then orders the partitions again, and that order does not abridge.
     question.family->keep_whole(question.window);
@@ -169,7 +176,8 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
                       : rows <= shelf->sizes.turn ? Proof::spanning_only
                                                   : Proof::among_hosts;
   Work work(*shelf, *setup.program, job, setup.deadline, caching_for(*shelf, *scope.moment));
-  WindowSum sums(work, {family, scope, window, job.ranks, proof, is_new});
+  const std::string_view forecast = proof == Proof::alone ? std::string_view() : job.forecast;
+  WindowSum sums(work, {family, scope, window, job.ranks, proof, is_new, forecast});
   const Result<Shared> sum = family->keeps_whole(window) ? sums.whole() : sums.sum();
   if (std::optional<Lack>& lack = sums.lack()) return *std::move(lack);
   std::vector<CoveredDetail> details(setup.shards.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/ensure.h"
+#include "partial/forecast.h"
 
 namespace th::slices {
 namespace {
@@ -50,8 +51,8 @@ bool is_clear(const abi::TallyView& tally, std::int64_t floor, std::uint32_t kee
   });
 }
 
-// Those of an abridged tally that have entries.
-Result<TallyRows> exact_rows(const abi::TallyView& tally) {
+// Those of an abridged tally that have entries. The others go to `absent`.
+Result<TallyRows> exact_rows(const abi::TallyView& tally, TallyRows& absent) {
   TallyRows rows(tally.size());
   std::size_t found = 0;
   tally.columns.back().values.visit([&, size = tally.size(), out = rows.data()](auto doubt) {
@@ -63,7 +64,11 @@ Result<TallyRows> exact_rows(const abi::TallyView& tally) {
   rows.resize(found);
   bool is_sound = true;
   tally.columns[tally.columns.size() - 2].values.visit([&](auto count) {
-    std::erase_if(rows, [&](std::uint32_t row) { return is_sound &= count(row) >= 0, count(row) == 0; });
+    std::erase_if(rows, [&](std::uint32_t row) {
+      is_sound &= count(row) >= 0;
+      if (count(row) == 0) absent.push_back(row);
+      return count(row) == 0;
+    });
   });
   TH_ENSURE(is_sound, "a key has the entries that are taken from it");
   return rows;
@@ -176,9 +181,12 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
     abi::TallyView& tally = views[at];
     TallyRows rows;
     if (slice.floor(at) != 0) {
-      rows = TH_TRY(exact_rows(tally));
+      TallyRows absent;
+      rows = TH_TRY(exact_rows(tally, absent));
+      const bool is_asked_by_name = layout.ranking == abi::Ranking::spanning;
       abridgement.unlisted.resize(at + 1);
-      abridgement.unlisted[at] = {Listing(tally, slice.floor(at)).ceiling(), slice.rows};
+      abridgement.unlisted[at] = {Listing(tally, slice.floor(at)).ceiling(), slice.rows,
+                                  is_asked_by_name && !absent.empty() ? key_list_of(tally, absent) : Bytes()};
     }
     const std::uint32_t keep = rank_at(ranks, at).keep;
     tally.header = {layout.name, layout.key_kind, keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, keep};
@@ -196,6 +204,17 @@ Bytes leaders_of(const Slice& slice, const Form& form) {
     const auto at = static_cast<std::size_t>(&tally - views.data());
     return slice.floor(at) != 0 ? best_rows(tally, form.listed[at] / 4) : TallyRows();
   });
+}
+
+Bytes keys_of_forecast(std::string_view forecast, const Form& form) {
+  Bytes bytes;
+  TallyWriter out(form.tallies.size(), {&bytes});
+  for (std::uint32_t at = 0; at < form.tallies.size(); ++at) {
+    const abi::TallyView none{{.key_kind = form.tallies[at].key_kind, .keep = 0}};
+    const auto expected = Expected::in(forecast, at, none.header);
+    write_all(out, expected ? expected->keys : none);
+  }
+  return bytes;
 }
 
 Wanted::Wanted(Bytes partial) : partial_(std::move(partial)) {

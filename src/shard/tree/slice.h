@@ -33,6 +33,7 @@ struct Cut {
 
   std::size_t whole_keys = 0;  // One that is whole, and has at most these, stays so.
   bool is_brief = false;       // Leaves, and the slices of families that lack room, list half as many.
+  std::string_view forecast;   // Its keys are listed too.
 };
 
 // What a `row` function made of some rows, in a form that adds up and subtracts (docs/formats/slices.md).
@@ -104,6 +105,8 @@ Result<std::pair<Partial, Abridgement>> as_partial(const Slice& slice, const For
 
 // A partial with the best quarter of the keys of each abridged tally.
 Bytes leaders_of(const Slice& slice, const Form& form);
+// One with the keys that a coordinator's forecast names.
+Bytes keys_of_forecast(std::string_view forecast, const Form& form);
 
 // Keys that slices have to list exactly. Immutable.
 class Wanted {

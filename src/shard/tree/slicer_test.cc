@@ -184,6 +184,36 @@ TEST(Slices, AWholeTallyThatIsAskedForAgainIsMoved) {
   EXPECT_GT(probe_counter("slices.whole_moved"), moves + 20);
 }
 
+TEST(Slices, AKeyThatWinsByOneHostsRowSoonNeedsNoFurtherRound) {
+  int calls = 0;
+  int with_rounds = 0;
+  for (std::uint64_t seed = 1; seed <= seeds_or(8) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    slice_by(host, 4096);
+    const std::int64_t from = host.clock() + 1;
+    for (int i = 0; i < kSpan; ++i) host.insert_for(i % 2 == 0 ? 97 * (i % 3) : 1 + host.below(60), 1);
+    // The other host has a few rows of that key, or none.
+    host.insert_for(seed % 2 == 0 ? 30 : 90, kSpan);
+    // These hold the minimums, so that the kept sums can lose other rows.
+    for (const std::int64_t account : {0, 1}) host.insert_for(account, 0);
+    Job job = Host::job_for(kTotals, fmt::format(R"("k":1,"from":{})", from));
+    for (int step = -5; step < 30; ++step) {
+      host.erase(from + host.below(kSpan / 2));
+      for (int i = 0; i < 10; ++i) host.insert_for(host.below(60), 1);
+      const std::array hosts{host.expect_same_with_runner(job, {host.versions()[0]}).disclosure.value(),
+                             host.expect_same_with_runner(job, host.versions(0)).disclosure.value()};
+      const Settled settled = settle(hosts, job.budget, job.forecast).value();
+      job.forecast = {};
+      EXPECT_EQ(settled.partial, host.plain_partial(job));
+      job.forecast = settled.forecast;
+      calls += step >= 0 ? 1 : 0;
+      with_rounds += step >= 0 && settled.rounds > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_LT(with_rounds, calls / 10);
+}
+
 TEST(Slices, FamiliesThatStartTogetherGiveWhatAScanGives) {
   for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) start_families_together(seed, 1);
   for (const char* probe : {"slices.recorded_by_row", "slices.block_shared"})

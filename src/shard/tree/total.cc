@@ -469,8 +469,9 @@ Slice Total::cut(std::span<const std::string_view> also, Cut how, std::size_t ab
   const auto is_too_long = [&](std::size_t at) {
     const std::size_t listed = how.listed(form_, at);
     const Tally& tally = tallies_[at];
+    const std::size_t slack = listed / (how.forecast.empty() ? 4 : 2);
     return listed != 0 && tally.floor < kHighestFloor && !tally.flat.cells(0).has_carries() &&
-           tally.flat.size() > std::max(listed + listed / 4, tally.floor == 0 ? how.whole_keys : abridged_keys);
+           tally.flat.size() > std::max(listed + slack, tally.floor == 0 ? how.whole_keys : abridged_keys);
   };
   Slice slice{.rows = rows_};
   slice.tallies.reserve(kUsualPartialBytes);
@@ -483,10 +484,12 @@ Slice Total::cut(std::span<const std::string_view> also, Cut how, std::size_t ab
     if (is_too_long(at)) {
       TH_PROBE("slices.abridged");
       std::vector<abi::TallyView>& views = scratch_views();
-      for (const std::string_view partial : also) {
-        if (partial.empty() || !read_tallies(partial, views) || views[at].size() / 2 > form_.listed[at]) continue;
+      const auto list = [&](std::string_view partial) {
+        if (partial.empty() || !read_tallies(partial, views) || views[at].size() / 2 > form_.listed[at]) return;
         std::ranges::copy(tally.flat.locate(views[at]), std::back_inserter(keys));
-      }
+      };
+      std::ranges::for_each(also, list);
+      if (!how.forecast.empty()) list(keys_of_forecast(how.forecast, form_));
       floor = choose_keys(at, how.listed(form_, at), keys);
     }
     if (floor >= kHighestFloor) {

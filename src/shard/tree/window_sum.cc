@@ -153,17 +153,20 @@ Result<Shared> WindowSum::add_afresh() {
 Result<Shared> WindowSum::whole() {
   if (takes_sheets_) sheets_.note_too_loose(window_);
   const bool has_rows = window_.overlaps(moment_.orders());
-  // A key that wins by one host's rows is unlisted at the others, so each call of that window asks them for it.
+  // A key that wins by one host's rows is unlisted at the others, so many calls of that window ask them for it.
   WindowSum all_keys(work_, setup_);
   all_keys.key_.kind = SliceStore::Kind::whole_window;
   if (const Shared old = has_rows && setup_.scope.timeline ? all_keys.find_kept() : nullptr) {
     if (Shared moved = TH_TRY(all_keys.move_kept(old, shelf_.sizes.turn))) {
       TH_PROBE("slices.whole_moved");
+      Total total(form_, work_.budget());
+      TH_TRY(total.add(moved->slice));
+      keep(total.abridged({}, {.forecast = setup_.forecast}));
       return moved;
     }
   }
   const std::unique_ptr<Total> total = TH_TRY(whole_total(Needs::all_keys));
-  if (has_rows) sheets_.learn_from(keep(total->abridged())->slice);
+  if (has_rows) sheets_.learn_from(keep(total->abridged({}, {.forecast = setup_.forecast}))->slice);
   Slice whole = total->unabridged();
   return has_rows && whole.tallies.size() <= kMostKeptWholeBytes ? all_keys.keep(std::move(whole))
                                                                  : unkept(std::move(whole));
@@ -210,7 +213,7 @@ bool WindowSum::proves_itself(const Slice& leaders) const {
 }
 
 Result<Shared> WindowSum::settle_whole(Total& total) {
-  Slice leaders = total.abridged();
+  Slice leaders = total.abridged({}, {.forecast = setup_.forecast});
   if (setup_.family->is_flat_throughout() && static_cast<double>(leaders.rows) >= shelf_.sizes.turn &&
       is_steep(leaders, form_))
     setup_.family->note_steep();

@@ -25,7 +25,8 @@ class WindowSum {
     Range window;
     std::span<const abi::Rank> ranks;
     Proof proof = Proof::alone;
-    bool defers = false;  // It rather waits for the Builder than reads long edges.
+    bool defers = false;        // It rather waits for the Builder than reads long edges.
+    std::string_view forecast;  // Other hosts' keys may be among its leaders.
   };
 
   struct Rows {
@@ -39,6 +40,7 @@ class WindowSum {
   // If it is abridged, its winners are clear. After an error, either lack() is set or the window cannot be had this
   // way.
   Result<Shared> sum();
+  // It also renews the kept sum, which is then exact for the forecast's keys.
   Result<Shared> whole();
 
   std::optional<Lack>& lack() { return lack_; }
@@ -68,7 +70,7 @@ class WindowSum {
                                               Needs needs);
   bool proves_itself(const Slice& leaders) const;
   // Each call goes through all the keys of its sum, so that lists as few as a leaf, unless sheets learn from it.
-  Cut cut() const { return {.is_brief = !takes_sheets_}; }
+  Cut cut() const { return {.is_brief = !takes_sheets_, .forecast = setup_.forecast}; }
   bool is_clear(const Slice& slice) const;
   Shared keep(Slice slice);
 
