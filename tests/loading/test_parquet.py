@@ -194,9 +194,11 @@ def test_files_of_one_load_leave_nothing_behind_for_the_next(cluster, tmp_path):
         columns = {"k": [1] * n, "id": range(100 * n, 100 * n + n), "v": pa.array([n] * n, "int64").cast(kinds[n % 4])}
         pq.write_table(pa.table(dict(sorted(columns.items(), reverse=n % 3 == 0))), tmp_path / f"{n:02}.parquet")
     table = create_with(cluster, v="int64")
-    bad = write(tmp_path / "20x.parquet", v=[b"\xff"])
+    # The later one fails sooner.
+    bad = write(tmp_path / "20x.parquet", v=[b"1"] * 50_000 + [b"\xff"]), write(tmp_path / "20y.parquet", v=[b"\xff"])
     assert "20x.parquet" in refusal(cluster, table, tmp_path)
-    bad.unlink()
+    for file in bad:
+        file.unlink()
     cluster.cli("load", table, tmp_path)
     assert values(cluster, table) == [n for n in range(40) for _ in range(n)]
 

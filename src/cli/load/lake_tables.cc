@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -101,6 +102,8 @@ Result<> check_remote(const std::string& path) {
 }  // namespace
 
 Result<> check_live(const std::string& path) {
+  static std::mutex known_lakes;
+  const std::scoped_lock lock(known_lakes);
   if (is_s3(path)) return check_remote(path);
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);

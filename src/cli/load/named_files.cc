@@ -5,6 +5,9 @@
 #include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 
+#include <deque>
+#include <future>
+
 #include "cli/load/places.h"
 #include "ingest/formats/encoding.h"
 #include "os/net/secret.h"
@@ -13,6 +16,14 @@ namespace th::load {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The pieces of a larger file are checked side by side instead.
+constexpr std::size_t kSmallFilesAtOnce = 4;
+
+bool is_small_file(const std::string& path) {
+  std::error_code ignored;
+  return path != "-" && fs::file_size(path, ignored) <= 8_MiB;
+}
 
 // Links are followed, so that one file has one name. Nothing for what is no file in a folder.
 std::optional<std::string> name_of(const Reading& reading, const std::string& path) {
@@ -58,15 +69,27 @@ Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& ta
   const bool refuses = unknown_files == UnknownFiles::refuse && !records[names.back()];
 
   std::vector<NamedFile> files;
+  std::deque<std::pair<std::size_t, std::future<Result<std::optional<CheckedFile>>>>> checks;
+  const auto take_until = [&](std::size_t left) -> Result<> {
+    for (; checks.size() > left; checks.pop_front()) {
+      const std::size_t at = checks.front().first;
+      std::optional<CheckedFile> file = TH_TRY(checks.front().second.get());
+      if (!file) continue;
+      if (refuses && file->rows() > 0) return needs_adoption(table);
+      files.push_back({*std::move(file), names[at], made_up[at], records[names[at]]});
+    }
+    return {};
+  };
   for (std::size_t at = 0; at < paths.size(); ++at) {
-    const std::optional<SourceRecord>& earlier = records[names[at]];
-    std::optional<CheckedFile> file =
-        check ? TH_TRY(check(paths[at], earlier))
-              : TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
-    if (!file) continue;
-    if (refuses && file->rows() > 0) return needs_adoption(table);
-    files.push_back({*std::move(file), names[at], made_up[at], earlier});
+    const auto run = [&, at, earlier = records[names[at]]] -> Result<std::optional<CheckedFile>> {
+      if (check) return check(paths[at], earlier);
+      return TH_TRY(CheckedFile::check(table.schema(), reading, paths[at], earlier ? earlier->rows : 0));
+    };
+    const bool beside_others = !reading.follows && is_small_file(paths[at]);
+    checks.emplace_back(at, std::async(beside_others ? std::launch::async : std::launch::deferred, run));
+    TH_TRY(take_until(beside_others ? kSmallFilesAtOnce - 1 : 0));
   }
+  TH_TRY(take_until(0));
   return files;
 }
 

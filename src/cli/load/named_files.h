@@ -17,7 +17,7 @@ struct NamedFile {
 
 enum class UnknownFiles : std::uint8_t { refuse, allow };
 
-// Takes a path and its record. Nothing leaves the file out.
+// Takes a path and its record. Nothing leaves the file out. Only that of a follower is called on one thread, in order.
 using CheckFile =
     std::function<Result<std::optional<CheckedFile>>(const std::string&, const std::optional<SourceRecord>&)>;
 
