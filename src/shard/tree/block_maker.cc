@@ -12,6 +12,8 @@ namespace {
 
 // A family forgoes leaves once one is larger, as those of large whole tallies are.
 constexpr std::size_t kMostLeafBytes = 16_KiB;
+// This many chains usually have as many rows as their block.
+constexpr std::size_t kChainsWithAllRows = 3;
 
 // What a slice is of.
 struct Piece {
@@ -87,7 +89,7 @@ class Maker {
     const bool suits = Recording::suits(any.family.form());
     const bool wants_all_rows = std::ranges::any_of(
         strands, [](const auto& strand) { return strand.second.back().commission->family.input().filters.empty(); });
-    const bool by_row = suits && strands.size() > 1 && wants_all_rows && record_by_row(any, start());
+    const bool by_row = suits && strands.size() > (wants_all_rows ? 1 : kChainsWithAllRows) && record_by_row(any, start());
     if (suits && !by_row) start();
     for (const auto& [chain, links] : strands) {
       if (recording && replay({chain, links}, *recording, by_row)) continue;

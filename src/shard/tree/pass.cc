@@ -11,6 +11,8 @@ using enum Progress::State;
 
 // Long enough to be worth a task, and short beside what a call may wait.
 constexpr Duration kTurn = 2ms;
+// To add up a group or two. With less, a crowd makes slices faster than it adds them up, and they overfill the store.
+constexpr Duration kTurnOfAnErrand = 50us;
 // So that a turn also ends where time stands still.
 constexpr Duration kLeastStep = 5us;
 // Fewer coarse families than this read their rows one by one, in pieces that stay in the CPU's cache.
@@ -136,7 +138,7 @@ std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
   const Instant end = loop.now() + kTurn;
   for (double rows = 0; rows == 0 || (rows < shelf.sizes.turn && loop.now() < end);) {
     Walk* leader = nullptr;
-    Duration left = kTurn;
+    Duration left = std::max<Duration>(kTurn, kTurnOfAnErrand * std::ssize(walks));
     absl::flat_hash_map<const Outline::Part*, int> claims;
     std::pair<int, std::int64_t> best_claim;
     for (Walk& walk : walks) {
