@@ -207,33 +207,6 @@ std::vector<Recipe> Families::kin_of(const Family& family, const Job& job) const
   return kin;
 }
 
-std::vector<std::shared_ptr<Family>> Families::stricter_than(const Family& family) const {
-  constexpr std::size_t kNearestFew = 3;
-  const Family::Axis* axis = family.axis();
-  if (axis == nullptr || axis->filter.compare == abi::Compare::eq) return {};
-  const bool is_lower_bound = axis->filter.compare == abi::Compare::ge || axis->filter.compare == abi::Compare::gt;
-  const auto is_looser = [is_lower_bound](const Family& one, const Family& other) {
-    const auto& [low, high] = is_lower_bound ? std::tie(one, other) : std::tie(other, one);
-    return low.axis()->filter.values < high.axis()->filter.values;
-  };
-  const std::lock_guard lock(mutex_);
-  std::vector<const Seat*> all;
-  for (const auto& [id, seat] : seats_) {
-    const Family::Axis* its = seat.family->axis();
-    if (its != nullptr && its->wider == axis->wider && its->filter.column == axis->filter.column &&
-        its->filter.compare == axis->filter.compare && is_looser(family, *seat.family))
-      all.push_back(&seat);
-  }
-  std::ranges::stable_sort(all, is_looser, [](const Seat* seat) -> const Family& { return *seat->family; });
-  std::vector<std::shared_ptr<Family>> nearest;
-  for (const Seat* seat : all) {
-    const bool is_standing = seat->long_orders == Family::kOrdersToRepeat;
-    if (is_standing || nearest.size() < kNearestFew) nearest.push_back(seat->family);
-    if (is_standing) break;
-  }
-  return nearest;
-}
-
 std::vector<Families::Standing> Families::standing(Instant now) const {
   const std::lock_guard lock(mutex_);
   std::map<Family::Account, std::size_t> counts;

@@ -51,10 +51,6 @@ class Families {
   bool has_menus() const { return has_menus_; }
   std::vector<Recipe> kin_of(const Family& family, const Job& job) const;
 
-  // Those with long orders that differ from it only in a stricter bound on its axis: the nearest few, the nearest first,
-  // and the nearest that is standing.
-  std::vector<std::shared_ptr<Family>> stricter_than(const Family& family) const;
-
   // Forgets those that were last asked before then, and returns their ids.
   std::set<std::uint64_t> forget_before(Instant then);
   bool empty() const;

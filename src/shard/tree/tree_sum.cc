@@ -389,7 +389,8 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
   } else if (part.is_atom(grain_rows_) && !has_any_within(part)) {
     TH_PROBE("slices.atom_read");
     Terms terms;
-    TH_TRY(add_atom_by_rows(part, terms));
+    for (const Part* block : outline_->blocks_of(part))
+      add_rows(*block, {0, static_cast<std::uint32_t>(block->rows)}, terms);
     if (!family_.repeats() && wanted_.partial().empty()) total.settle_for_leaders();
     std::ignore = TH_TRY(work_.add_up(terms, total));
   } else {
@@ -407,27 +408,6 @@ std::vector<Commission> TreeSum::make_part(const Part& part, std::span<TreeSum* 
   for (TreeSum* tree : trees) commissions.push_back({tree->work_, tree->family_, tree->wanted_, tree->use_of(part)});
   slices::make_part(trees[0]->partition_, trees[0]->table_, *trees[0]->outline_, part, commissions);
   return commissions;
-}
-
-// The slice of `amount >= 500` is that of `amount >= 800`, if there is one, and the rows from 500 to 799.
-Result<> TreeSum::add_atom_by_rows(const Part& atom, Terms& terms) {
-  for (const Part* block : outline_->blocks_of(atom)) add_rows(*block, {0, static_cast<std::uint32_t>(block->rows)}, terms);
-  if (family_.repeats() || !wanted_.partial().empty()) return {};
-  if (!stricter_) stricter_ = shelf_.families.stricter_than(family_);
-  for (const std::shared_ptr<Family>& stricter : *stricter_) {
-    const auto key = SliceStore::Key::in_tree(stricter->id(), partition_, atom.name);
-    Shared kept = shelf_.store.find(key, SliceStore::Use::in_passing);
-    if (!serves(kept, atom)) continue;
-    TH_PROBE("slices.made_from_a_stricter_one");
-    using enum abi::Compare;
-    ScanSpec band = family_.input();
-    abi::Compare& compare = band.filters.emplace_back(stricter->axis()->filter).compare;
-    compare = compare == ge ? lt : compare == gt ? le : compare == le ? gt : ge;
-    for (const ScanSpec* input = work_.hold(std::move(band)); Reading & reading : terms.added) reading.input = input;
-    terms.slices.push_back(std::move(kept));
-    break;
-  }
-  return {};
 }
 
 // Null if it takes a Total.

@@ -67,7 +67,6 @@ class TreeSum {
   void add_beside(const Part& block, rows::Run sliced, rows::Run run, Terms& terms) const;
   Result<Shared> slice_of(const SliceStore::Key& key, const Shared& old, const Part& part, rows::Run run);
   Result<Shared> packed_slice_of(const Shared& old, const Part& part);
-  Result<> add_atom_by_rows(const Part& atom, Terms& terms);
   Result<> add_within(const Part& part, Terms& terms);
   Terms changes_since(const Shared& old, const Part& part, rows::Run run) const;
   Shared keep(const SliceStore::Key& key, const Part& part, std::uint64_t rows, Total& total);
@@ -81,7 +80,6 @@ class TreeSum {
   const SliceStore::Use use_ = use_by(family_);
   const std::shared_ptr<const Outline> outline_;
   const double grain_rows_ = family_.grain().rows();
-  std::optional<std::vector<std::shared_ptr<Family>>> stricter_;
   bool subtracts_ = false;
   bool is_ahead_ = false;
   bool lacks_ladders_ = false;

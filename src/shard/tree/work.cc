@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "shard/tree/touched.h"
 
 #include "base/ensure.h"
@@ -29,11 +28,6 @@ void Terms::append(Terms more) {
 
 bool Terms::has_abridged() const {
   return std::ranges::any_of(slices, [](const Shared& kept) { return kept->slice.abridged(); });
-}
-
-const ScanSpec* Work::hold(ScanSpec input) {
-  Bytes name = encode(input);
-  return &held_.try_emplace(std::move(name), std::move(input)).first->second;
 }
 
 Result<> Work::read(std::span<const Reading> readings, Total& total) {

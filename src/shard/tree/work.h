@@ -45,8 +45,6 @@ class Work final : RowSource {
   // That the function has got.
   std::uint64_t read_rows() const { return read_rows_; }
 
-  // An input that lasts as long as this.
-  const ScanSpec* hold(ScanSpec input);
   // Returns how many rows the function got.
   Result<std::uint64_t> run(std::span<const Reading> readings, EmitSink& sink);
   Result<> read(std::span<const Reading> readings, Total& total);
@@ -82,7 +80,6 @@ class Work final : RowSource {
   const Job& job_;
   const Instant deadline_;
   const rows::Caching caching_;
-  std::map<Bytes, ScanSpec> held_;
   absl::InlinedVector<Bound, 2> scans_;  // One for each input and shape.
   std::uint64_t read_rows_ = 0;
 
