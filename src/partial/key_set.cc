@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "partial/copy_text.h"
 #include "partial/quick_hash.h"
 #include "tallyhost/detail/key_index.h"
 
@@ -137,7 +138,16 @@ void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t
   if (integer_) {
     return out.tally(header, columns, numbers.size(), [&](std::size_t i) { return integers_.key(numbers[i]); }, {});
   }
-  write_byte_keys(out, header, columns, numbers.size(), [&](std::size_t i) { return strings_.key(numbers[i]); });
+  absl::FixedArray<std::int64_t, 512> ends(numbers.size());
+  std::int64_t end = 0;
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    __builtin_prefetch(text(numbers[i]).data());
+    ends[i] = end += std::ssize(text(numbers[i]));
+  }
+  absl::FixedArray<char, 8192> bytes(end);
+  for (char* next = bytes.data(); const std::uint32_t number : numbers) next = copy_text(text(number), next);
+  out.tally(header, columns, numbers.size(), [&](std::size_t i) { return ends[i]; }, {bytes.data(), bytes.size()},
+            abi::Magnitudes{end});
 }
 
 KeySet KeySet::subset(std::span<const std::uint32_t> numbers) const {

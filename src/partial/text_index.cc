@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/secret_hash.h"
+#include "partial/copy_text.h"
 
 namespace th {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 // Enough that a load from memory has ended before the next step comes to its key.
 constexpr std::size_t kBatchKeys = 128;
 constexpr std::size_t kFewestSlots = 16;
+// The first keys of an index are mostly those of a tally, and so distinct.
+constexpr std::size_t kMostKeysForeseen = 4096;
 // One vector has this many slots. All but one key in fifty lie that near their first.
 constexpr std::uint32_t kNearSlots = 4;
 
@@ -57,7 +60,7 @@ struct TextIndex::Batch {
 };
 
 // The slot that holds the key, or the free one where it belongs.
-std::uint32_t& TextIndex::slot_for(std::string_view text, std::uint32_t hash) const {
+[[gnu::always_inline]] inline std::uint32_t& TextIndex::slot_for(std::string_view text, std::uint32_t hash) const {
   for (std::uint32_t at = hash;; ++at) {
     std::uint32_t& slot = slots_[at & mask()];
     if (slot == 0 || ((slot ^ hash) <= mask() && key((slot & mask()) - 1) == text)) return slot;
@@ -146,13 +149,31 @@ void TextIndex::insert(absl::FunctionRef<std::string_view(std::size_t)> key, std
     for (std::size_t i = 0; i < numbers.size(); ++i) numbers[i] = insert(key(i));
     return;
   }
+  if (size() == 0) make_room(std::min(numbers.size(), kMostKeysForeseen));
   Batch batch;
   for (std::size_t first = 0; first < numbers.size(); first += kBatchKeys) {
     const auto some = numbers.subspan(first, std::min(kBatchKeys, numbers.size() - first));
     make_room(some.size());
     batch.read(key, first, some.size());
     look_up(batch, some);
-    for (const std::size_t i : batch.missed) some[i] = insert(batch.keys[i], batch.hashes[i]);
+    std::size_t end = bytes_.size();
+    std::size_t most_bytes = end;
+    for (const std::size_t i : batch.missed) most_bytes += batch.keys[i].size();
+    std::uint32_t count = size();
+    bytes_.resize(most_bytes);
+    for (auto* each : {&hashes_, &ends_}) each->resize(count + batch.missed.size());
+    for (const std::size_t i : batch.missed) {
+      std::uint32_t& slot = slot_for(batch.keys[i], batch.hashes[i]);
+      if (slot == 0) {
+        end = copy_text(batch.keys[i], &bytes_[end]) - bytes_.data();
+        hashes_[count] = batch.hashes[i];
+        ends_[count] = static_cast<std::uint32_t>(end);
+        slot = (batch.hashes[i] & ~mask()) | ++count;
+      }
+      some[i] = (slot & mask()) - 1;
+    }
+    bytes_.resize(end);
+    for (auto* each : {&hashes_, &ends_}) each->resize(count);
   }
 }
 
