@@ -234,17 +234,22 @@ struct Spellings : Window {
   struct Partial {
     Top<std::string, Sum<>> labels;
     Tally<std::string, Sum<>> endings;
-    Tally<std::tuple<std::int64_t, std::string>, Count> large;
-    TH_FIELDS(labels, endings, large)
+    Tally<std::tuple<std::int64_t, std::string>, Count> some;
+    Top<std::tuple<std::string, std::int64_t>, Sum<>> pairs;
+    TH_FIELDS(labels, endings, some, pairs)
   };
 
-  static void rank(const Args& args, Partial& out) { out.labels.keep(args.k); }
+  static void rank(const Args& args, Partial& out) {
+    out.labels.keep(args.k);
+    out.pairs.keep(args.k);
+  }
   static void row(Sale row, Partial& out) {
     auto [account, amount, label] = row;
     out.labels[label] += amount;
     const std::string text(label);
     out.endings[text.substr(text.size() - std::min<std::size_t>(text.size(), 2))] += amount;
-    if (account % 64 == 0) ++out.large[std::tuple(account % 3, label)];
+    out.pairs[std::tuple(label, account % 2)] += amount;
+    if (account % 64 == 0) ++out.some[std::tuple(account % 3, label)];
   }
 };
 TH_ROUTE("POST /spellings", Spellings);

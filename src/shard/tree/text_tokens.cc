@@ -22,6 +22,7 @@ static_assert(Spill::hash_of(token_with(0x1234'5678'9abc'def1)) == 0x1234'5678'9
 
 std::span<const std::int64_t> TextTokens::of(std::span<const std::int64_t> codes, const EmittedTexts& texts) {
   const auto [lowest, highest] = extremes_of(codes);
+  if (lowest < 0) return {};  // They stand for Emitted::pairs.
   const EmittedTexts::Dictionary* holder = texts.holder_of(lowest);
   if (holder->lexicon == nullptr || holder != texts.holder_of(highest)) return {};
   if (!lexicon_) lexicon_ = holder->lexicon->shared_from_this();
