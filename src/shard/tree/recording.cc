@@ -19,62 +19,32 @@ constexpr std::int64_t nothing_in(abi::Merge merge) {
   return merge == abi::Merge::sum ? 0 : merge == abi::Merge::min ? INT64_MAX : INT64_MIN;
 }
 
-// Places on a tape.
-struct InTurn {
-  std::size_t size() const { return count; }
-  std::size_t operator[](std::size_t at) const { return first + at; }
-
-  std::size_t first;
-  std::size_t count;
-};
-struct Listed {
-  std::size_t size() const { return rows.size(); }
-  std::size_t operator[](std::size_t at) const { return first + rows[at]; }
-
-  std::size_t first;
-  std::span<const std::uint32_t> rows;
-};
-
 void with_merge(abi::Merge merge, auto use) {
   merge == abi::Merge::sum   ? use(std::plus())
   : merge == abi::Merge::min ? use(std::ranges::min)
                              : use(std::ranges::max);
 }
 
-// Calls `add` with the key and the value of each place, and returns the new end of `present`.
-//
-// A batch is fetched first, so that its misses of the CPU's cache overlap. Whether a key is new is a coin toss, so
-// nothing branches on it.
-std::uint32_t* count_entries(auto places, const std::uint32_t* all_keys, auto value_at,
-                             std::uint32_t* __restrict counts, std::uint32_t* present, auto add) {
+// Calls `add` with each key and its place, and returns the new end of `present`. Whether a key is new is a coin toss,
+// so nothing branches on it.
+std::uint32_t* count_entries(std::span<const std::uint32_t> keys, std::uint32_t* __restrict counts,
+                             std::uint32_t* present, auto add) {
   constexpr std::uint32_t kBatch = 512;
-  constexpr std::uint32_t kAtATime = 8;
-  std::array<std::uint32_t, kBatch + rows::kVectorSlackBytes> keys;  // NOLINT(*-member-init): filled before use
-  std::array<std::int64_t, kBatch> values;                           // NOLINT(*-member-init)
-  for (std::size_t first = 0; first < places.size(); first += kBatch) {
-    const auto size = static_cast<std::uint32_t>(std::min<std::size_t>(places.size() - first, kBatch));
-    for (std::uint32_t at = 0; at < size; ++at) {
-      const std::size_t place = places[first + at];
-      keys[at] = all_keys[place];
-      values[at] = value_at(place);
-    }
+  for (std::size_t first = 0; first < keys.size(); first += kBatch) {
+    const auto size = static_cast<std::uint32_t>(std::min<std::size_t>(keys.size() - first, kBatch));
     std::array<std::uint64_t, rows::mask_words(kBatch)> are_new{};
-    const auto enter = [&](std::uint32_t key, std::uint32_t at) -> std::uint64_t {
-      add(key, values[at]);
-      return counts[key]++ == 0 ? 1 : 0;
-    };
-    std::uint32_t at = 0;
-    for (; at + kAtATime <= size; at += kAtATime) {
-      std::array<std::uint32_t, kAtATime> some{};
+    for (std::uint32_t begin = 0; begin < size; begin += 64) {
+      const std::uint32_t end = std::min(begin + 64, size);
       std::uint64_t bits = 0;
-#pragma unroll
-      for (std::uint32_t i = 0; i < kAtATime; ++i) some[i] = keys[at + i];
-#pragma unroll
-      for (std::uint32_t i = 0; i < kAtATime; ++i) bits |= enter(some[i], at + i) << i;
-      are_new[at / 64] |= bits << (at % 64);
+#pragma unroll 4
+      for (std::size_t at = first + begin; at < first + end; ++at) {
+        const std::uint32_t key = keys[at];
+        add(key, at);
+        bits = 2 * bits + (counts[key]++ == 0 ? 1 : 0);
+      }
+      are_new[begin / 64] = __builtin_bitreverse64(bits) >> (begin + 64 - end);
     }
-    for (; at < size; ++at) are_new[at / 64] |= enter(keys[at], at) << (at % 64);
-    rows::copy_values({reinterpret_cast<const std::byte*>(keys.data()), 0, sizeof keys[0]}, {0, size}, are_new.data(),
+    rows::copy_values({reinterpret_cast<const std::byte*>(&keys[first]), 0, sizeof keys[0]}, {0, size}, are_new.data(),
                       sizeof keys[0], reinterpret_cast<std::byte*>(present));
     present += rows::count_mask(size, are_new.data());
   }
@@ -85,13 +55,25 @@ std::uint32_t* count_entries(auto places, const std::uint32_t* all_keys, auto va
 
 template <class T>
 std::span<T> Recording::Tape<T>::extend(std::size_t count) {
-  if (size + count > capacity) {
+  if (size + count + rows::kVectorSlackBytes > capacity) {
     constexpr std::size_t kLeastItems = 1 << 17;  // Pages that are never touched cost nothing.
     auto larger = std::make_unique_for_overwrite<T[]>(capacity = std::max(2 * (size + count), kLeastItems));
     std::copy_n(items.get(), size, larger.get());
     items = std::move(larger);
   }
   return {items.get() + std::exchange(size, size + count), count};
+}
+
+template <class T>
+void Recording::Tape<T>::copy_rows(std::span<const std::uint32_t> rows, std::size_t first) {
+  std::ranges::transform(rows, extend(rows.size()).begin(), [all = &by_row[first]](auto row) { return all[row]; });
+}
+
+template <class T>
+void Recording::Tape<T>::rewind(bool is_by_row) {
+  if (is_by_row && !by_row) std::tie(by_row, capacity) = std::pair(std::move(items), 0);
+  size = 0;
+  ends.assign(1, 0);
 }
 
 bool Recording::suits(const Form& form) {
@@ -136,7 +118,7 @@ Result<> Recording::add(const Emitted& emitted) {
     key_bytes +=
         tally.keys.size() * (kKeyBytes + tally.measures.size() * sizeof(std::int64_t)) + tally.keys.key_bytes();
   }
-  const std::uint64_t size_bytes = recorded_bytes_ + key_bytes;
+  const std::uint64_t size_bytes = (is_by_row_ ? 2 : 1) * recorded_bytes_ + key_bytes;
   if (size_bytes > budget_.memory_bytes) return fail(Code::budget, "memory", "a block emits too much to record");
   return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
 }
@@ -180,19 +162,20 @@ bool Recording::has_rows(std::size_t rows) const {
 
 void Recording::list_portion(std::span<const std::uint32_t> rows, std::size_t first) {
   TH_CHECK(is_by_row_);
-  portion_rows_.push_back(static_cast<std::uint32_t>(rows.size()));
-  listed_portions_.emplace_back(rows, first);
+  for (Tally& tally : tallies_) {
+    if (!tally.scalar) tally.entries.copy_rows(rows, first);
+    for (Measure& measure : tally.measures) measure.values.copy_rows(rows, first);
+  }
+  end_portion(static_cast<std::uint32_t>(rows.size()));
 }
 
 void Recording::forget_portions() {
-  const auto rewind = [](auto& tape) { std::tie(tape.size, tape.ends) = std::tuple(0, std::vector<std::size_t>{0}); };
   portion_rows_.clear();
-  if (is_by_row_) return listed_portions_.clear();
   recorded_bytes_ = 0;
   for (Tally& tally : tallies_) {
-    rewind(tally.entries);
+    tally.entries.rewind(is_by_row_);
     for (Measure& measure : tally.measures) {
-      rewind(measure.values);
+      measure.values.rewind(is_by_row_);
       measure.keys.size = 0;
       measure.is_in_step = true;
       measure.magnitude = 0;
@@ -211,54 +194,42 @@ void Recording::make_cells(Tally& tally) {
 
 void Recording::add_portion(std::size_t portion) {
   rows_ += portion_rows_[portion];
-  if (is_by_row_) {
-    add_places(
-        [listed = listed_portions_[portion]](const auto& /*tape*/) { return Listed{listed.second, listed.first}; });
-  } else {
-    add_places(
-        [&](const auto& tape) { return InTurn{tape.ends[portion], tape.ends[portion + 1] - tape.ends[portion]}; });
-  }
-}
-
-template <class Places>
-void Recording::add_places(Places places_in) {
   for (Tally& tally : tallies_) {
     make_cells(tally);
     std::span<Measure> rest = tally.measures;
-    const auto count = [&](auto value_at, auto add_value) {
+    const auto count = [&](auto add_value) {
       if (tally.scalar) return;
       std::uint32_t* const present = tally.present.data();
-      tally.present_count = count_entries(places_in(tally.entries), tally.entries.items.get(), value_at,
-                                          tally.counts.data(), present + tally.present_count, add_value) -
-                            present;
+      tally.present_count =
+          count_entries(tally.entries.of(portion), tally.counts.data(), present + tally.present_count, add_value) -
+          present;
     };
     if (!tally.scalar && !rest.empty() && rest[0].is_in_step && rest[0].merge == abi::Merge::sum) {
-      count([values = rest[0].values.items.get()](std::size_t place) { return values[place]; },
-            [&tally, bar = std::min(tally.bar, kHighestFloor), cells = rest[0].cells.data()](std::uint32_t key,
-                                                                                             std::int64_t value) {
-              const std::int64_t room = bar - cells[key];
-              cells[key] += value;
-              // One test, since whether a key is above the bar is a coin toss.
-              if ((~room & (room - value)) < 0) [[unlikely]]
-                tally.risen.push_back(std::uint32_t{key});
-            });
+      count([&tally, bar = std::min(tally.bar, kHighestFloor), cells = rest[0].cells.data(),
+             values = rest[0].values.of(portion).data()](std::uint32_t key, std::size_t place) {
+        const std::int64_t value = values[place];
+        const std::int64_t room = bar - cells[key];
+        cells[key] += value;
+        // One test, since whether a key is above the bar is a coin toss.
+        if ((~room & (room - value)) < 0) [[unlikely]]
+          tally.risen.push_back(std::uint32_t{key});
+      });
       rest = rest.subspan(1);
     } else {
       tally.bar = INT64_MAX;
-      count([](std::size_t /*place*/) { return 0; }, [](std::uint32_t /*key*/, std::int64_t /*value*/) {});
+      count([](std::uint32_t /*key*/, std::size_t /*place*/) {});
     }
     for (Measure& measure : rest) {
-      const auto places = places_in(measure.values);
-      const std::int64_t* values = measure.values.items.get();
-      const std::uint32_t* keys = (measure.is_in_step ? tally.entries : measure.keys).items.get();
+      const std::span values = measure.values.of(portion);
       with_merge(measure.merge, [&, cells = measure.cells.data()](auto merged) {
         if (tally.scalar) {
           std::int64_t cell = cells[0];
-          for (std::size_t at = 0; at < places.size(); ++at) cell = merged(cell, values[places[at]]);
+          for (std::size_t at = 0; at < values.size(); ++at) cell = merged(cell, values[at]);
           return void(cells[0] = cell);
         }
-        for (std::size_t at = 0; at < places.size(); ++at)
-          cells[keys[places[at]]] = merged(cells[keys[places[at]]], values[places[at]]);
+        const std::uint32_t* keys =
+            (measure.is_in_step ? tally.entries : measure.keys).items.get() + measure.values.ends[portion];
+        for (std::size_t at = 0; at < values.size(); ++at) cells[keys[at]] = merged(cells[keys[at]], values[at]);
       });
     }
   }

@@ -30,7 +30,7 @@ class Recording final : public EmitSink {
   // first of these, add() fails for other functions. The second says whether it has got that many rows.
   void record_by_row() { is_by_row_ = true; }
   bool has_rows(std::size_t rows) const;
-  // The rows count from `first`, and outlive the portion.
+  // After forget_portions(). The rows count from `first`. Portions that lie close together should follow each other.
   void list_portion(std::span<const std::uint32_t> rows, std::size_t first);
 
   void add_portion(std::size_t portion);
@@ -47,7 +47,13 @@ class Recording final : public EmitSink {
   template <class T>
   struct Tape {
     std::span<T> extend(std::size_t count);
+    void copy_rows(std::span<const std::uint32_t> rows, std::size_t first);
+    void rewind(bool is_by_row);
+    std::span<const T> of(std::size_t portion) const {
+      return {items.get() + ends[portion], items.get() + ends[portion + 1]};
+    }
 
+    std::unique_ptr<T[]> by_row;  // What it held when it was first rewound, if that was an item for each row.
     std::unique_ptr<T[]> items;
     std::size_t size = 0;
     std::size_t capacity = 0;
@@ -82,8 +88,6 @@ class Recording final : public EmitSink {
 
   Result<> record(Tally& tally, Measure& measure, const EmittedValues& emitted, std::span<const std::uint32_t> keys,
                   std::uint32_t repeated);
-  template <class Places>
-  void add_places(Places places_in);
   static void make_cells(Tally& tally);
   static std::int64_t append_leaders(Tally& tally, std::uint32_t count, TallyRows& keys);
   std::int64_t choose_keys(std::size_t at, const Roster& roster, Cut how, TallyRows& keys);
@@ -93,7 +97,6 @@ class Recording final : public EmitSink {
   std::vector<Tally> tallies_;
   std::vector<std::uint32_t> portion_rows_;
   bool is_by_row_ = false;
-  std::vector<std::pair<std::span<const std::uint32_t>, std::size_t>> listed_portions_;
   std::uint64_t rows_ = 0;  // Of the sum.
   std::uint64_t recorded_bytes_ = 0;
   MemoryAccount::Lease lease_;
