@@ -91,6 +91,10 @@ Result<> Block::verify() const {
   return BlockReader(*this).verify();
 }
 
+void Block::read_ahead() const {
+  if (const auto source = open(); source && source->file) source->file->will_read(0, summary_.size_bytes);
+}
+
 void Block::pass_by() const {
   if (const auto file = file_.get(); strip_reads_.exchange(0) < kStripReadsInUse && file) file->forget_pages();
 }

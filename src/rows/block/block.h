@@ -54,6 +54,8 @@ class Block : public std::enable_shared_from_this<Block> {
   // Work in the background has read whole columns. They leave the page cache, unless calls have read strips of the
   // block since the last time.
   void pass_by() const;
+  // Most of its columns are about to be read.
+  void read_ahead() const;
 
   // A part that is in the cache, or null. Each kind has one type.
   template <class T>

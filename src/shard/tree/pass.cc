@@ -17,6 +17,8 @@ constexpr Duration kTurnOfAnErrand = 50us;
 constexpr Duration kLeastStep = 5us;
 // Fewer coarse families than this read their rows one by one, in pieces that stay in the CPU's cache.
 constexpr std::size_t kLeastToShare = 3;
+// So many together read most of a block.
+constexpr int kFamiliesOfAllColumns = 8;
 
 struct Walk {
   Walk(Shelf& shelf, const Moment::Member& member, const Errand& its_errand, Progress& its_progress)
@@ -126,6 +128,13 @@ std::uint64_t make_next(std::deque<Walk>& walks, Walk& leader, std::vector<std::
   return atom.rows;
 }
 
+// The disk then reads the block before the next one, while the core works on that.
+void read_ahead(const Walk& leader, const rows::TableVersion& table, int families) {
+  if (leader.next->segment == 0 || families < kFamiliesOfAllColumns) return;
+  const Outline::Part& before = leader.tree.parts()[leader.next->segment - 1];
+  if (leader.lacks(before)) table.layout->segments[before.segment].block->read_ahead();
+}
+
 }  // namespace
 
 std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
@@ -149,6 +158,7 @@ std::vector<std::uint64_t> make_pass(Shelf& shelf, const Moment::Member& member,
       if (leader == nullptr || claim > best_claim) std::tie(leader, best_claim) = std::pair(&walk, claim);
     }
     if (leader == nullptr) break;
+    if (leader->next->is_block()) read_ahead(*leader, *member.table, claims[leader->next]);
     rows += static_cast<double>(make_next(walks, *leader, made));
     shelf.passes.Increment();
   }
