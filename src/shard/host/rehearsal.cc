@@ -38,7 +38,7 @@ constexpr Duration kShortRest = 100ms;
 }  // namespace
 
 Rehearsal::Rehearsal(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster,
-                     Scheduler& scheduler, OrderRunner& runner, const slices::Keeper& keeper)
+                     Scheduler& scheduler, OrderRunner& runner, slices::Keeper& keeper)
     : env_(env),
       bus_(bus),
       replicas_(replicas),
@@ -108,11 +108,16 @@ void Rehearsal::follow(const Catalog& catalog) {
   const std::vector<NodeId> successors = cluster::plan_successors(catalog);
   std::map<NodeId, std::vector<PartitionId>> legacies;
   held_.clear();
+  std::vector<PartitionId> distant;
   for (GroupId group(kFirstPartitionGroup); group.value < successors.size(); group = group.next()) {
     const std::vector<NodeId>& placed = catalog.placement[group.value];
     if (contains(catalog.holders(group), env_.self)) held_.push_back(partition_of(group));
     if (successors[group.value] == env_.self) legacies[placed.front()].push_back(partition_of(group));
+    if (contains(placed, env_.self) && placed.front() != env_.self && successors[group.value] &&
+        successors[group.value] != env_.self)
+      distant.push_back(partition_of(group));
   }
+  keeper_.set_distant(std::move(distant));
   const std::vector<RolePtr> before = std::exchange(inherited_, {});
   for (auto& [leader, partitions] : legacies) {
     const auto same = std::ranges::find(before, partitions, &Role::partitions);

@@ -35,7 +35,7 @@ class Rehearsal {
   using Done = Fn<void(OrderRun::Outcome)>;
 
   Rehearsal(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster, Scheduler& scheduler,
-            OrderRunner& runner, const slices::Keeper& keeper);
+            OrderRunner& runner, slices::Keeper& keeper);
 
   // For each real order. Returns what to call with its outcome.
   Done watch(const OrderRun::Setup& setup, Done done);
@@ -92,7 +92,7 @@ class Rehearsal {
   Artifacts& artifacts_;
   Scheduler& scheduler_;
   OrderRunner& runner_;
-  const slices::Keeper& keeper_;
+  slices::Keeper& keeper_;
 
   // As a leader.
   std::deque<Instant> arrivals_;  // Of the last orders.

@@ -283,6 +283,7 @@ class Host {
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
   Env& env() { return env_; }
+  slices::Slicer& slicer() { return runner().slicer(); }
   Scheduler& scheduler() { return scheduler_; }
   OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
     OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};

@@ -126,6 +126,10 @@ class Family {
     const std::lock_guard lock(loading_);
     return loaded_.contains(partition);
   }
+  void note_unloaded(PartitionId partition) {
+    const std::lock_guard lock(loading_);
+    loaded_.erase(partition);
+  }
   // Calls `load` unless that was done lately, and returns whether it was. Other callers wait meanwhile.
   bool load_once(PartitionId partition, Instant now, absl::FunctionRef<void()> load);
 

@@ -15,6 +15,8 @@ constexpr Duration kFirstRoundAfter = 1s;
 // A busy partition fills a block in minutes, so a new leader lacks at most one.
 constexpr Duration kBetweenRounds = 10s;
 constexpr Duration kAskTimeout = 500ms;
+// A node whose slices take no more than this share of their budget also has page cache for all its blocks.
+constexpr std::uint64_t kAmpleOneIn = 3;
 // A peer's purge may end hours after this node's, so this node learns only of families that were asked for since its
 // own. A recipe's idle time stands still while it is inherited, which is for less than this.
 constexpr Duration kLongestInherited = 1min;
@@ -47,12 +49,23 @@ Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Sli
   bus.serve<ForgetSlices>(
       [this](NodeId /*from*/, ForgetSlices /*order*/, Done<bool> done) { forget(std::move(done)); });
   artifacts.on_successor(std::bind_front(&Keeper::prepare_successor, this));
+  slicer.on_new_block(std::bind_front(&Keeper::hurry, this));
   next_round_.start(kFirstRoundAfter, [this] { start_round(); });
 }
 
 bool Keeper::is_warm(PartitionId partition) const {
+  if (unloaded_until_.contains(partition)) return is_distant(partition);
   const auto found = warm_for_.find(partition);
   return found != warm_for_.end() ? found->second == shelf_.families.edition() : recipes().empty();
+}
+
+bool Keeper::is_distant(PartitionId partition) const {
+  return std::ranges::binary_search(distant_, partition) && !leads(partition) && !coming_.contains(partition);
+}
+
+bool Keeper::rests_on_disk(PartitionId partition) const {
+  const auto until = unloaded_until_.find(partition);
+  return until != unloaded_until_.end() && env_.loop.now() <= until->second && is_distant(partition);
 }
 
 std::vector<PartitionId> Keeper::held_partitions() const {
@@ -92,7 +105,25 @@ void Keeper::warm(const std::vector<PartitionId>& partitions, Builder::Pace pace
   // Inherited families become standing ones on the way.
   const auto edition = inherited_.empty() ? std::optional(shelf_.families.edition()) : std::nullopt;
   build(recipes(), partitions, pace, [this, partitions, edition, done = std::move(done)]() mutable {
-    for (const PartitionId partition : partitions) warm_for_[partition] = edition.value_or(shelf_.families.edition());
+    for (const PartitionId partition : partitions) {
+      warm_for_[partition] = edition.value_or(shelf_.families.edition());
+      unloaded_until_.erase(partition);
+    }
+    done();
+  });
+}
+
+// The scrub rewrites a block a second. By the next round, most families would have read each for themselves.
+void Keeper::hurry(PartitionId partition) {
+  if (leads(partition) && is_warm(partition) && hurried_.insert(partition).second)
+    build(recipes(), {partition}, Builder::Pace::urgent, [this, partition] { hurried_.erase(partition); });
+}
+
+void Keeper::save(PartitionId partition, Task done) {
+  if (!is_distant(partition) || shelf_.store.size_bytes() <= env_.limits.partial_cache_bytes / kAmpleOneIn)
+    return slicer_.save(partition, Builder::Pace::gentle, std::move(done));
+  slicer_.unload(partition, [this, partition, done = std::move(done)](Instant due) mutable {
+    if (due != Instant::max()) unloaded_until_[partition] = due;
     done();
   });
 }
@@ -156,18 +187,20 @@ void Keeper::start_round() {
   awaits_artifacts_ =
       env_.loop.now() < started_ + env_.limits.slicing_patience && std::ranges::any_of(inherited_, lacks_artifact);
   std::vector<PartitionId> partitions = held_partitions();
+  std::erase_if(partitions, std::bind_front(&Keeper::rests_on_disk, this));
   if (partitions.empty() || leads_any()) return continue_round(std::move(partitions));
   ask_for_recipes(partitions[0], [this, partitions] { continue_round(partitions); });
 }
 
-// One partition at a time, so that its families share the decoding of its rows. Those that it leads come first.
+// One partition at a time, so that its families share the decoding of its rows. The led ones come first.
 void Keeper::continue_round(std::vector<PartitionId> partitions) {
   cold_gauge_.Set(
       static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
   // A round can take minutes, and a restart removes the files of families that it does not know.
   may_have_files_ = save_recipes() || may_have_files_ || shelf_.files.size_bytes() > 0;
   if (partitions.empty() || !may_have_files_) return end_round();
-  const auto next = std::ranges::max_element(partitions, {}, std::bind_front(&Keeper::leads, this));
+  const auto next = std::ranges::max_element(
+      partitions, {}, [this](PartitionId each) { return std::pair(leads(each), !is_distant(each)); });
   const PartitionId partition = *next;
   partitions.erase(next);
   const bool is_led = leads(partition);
@@ -179,8 +212,7 @@ void Keeper::continue_round(std::vector<PartitionId> partitions) {
          }
          Task go_on = [this, partitions] { continue_round(partitions); };
          // It would take the files of families whose artifacts are still being loaded for leftovers.
-         awaits_artifacts_ ? next_round_.start(0us, std::move(go_on))
-                           : slicer_.save(partition, Builder::Pace::gentle, std::move(go_on));
+         awaits_artifacts_ ? next_round_.start(0us, std::move(go_on)) : save(partition, std::move(go_on));
        });
 }
 
@@ -199,7 +231,9 @@ void Keeper::end_round() {
   if (has_recipes) rounds_.Increment();
   if (std::exchange(may_have_files_, has_recipes || shelf_.files.size_bytes() > 0)) {
     std::vector<PartitionId> held = held_partitions();
-    std::erase_if(warm_for_, [&](const auto& each) { return !std::ranges::binary_search(held, each.first); });
+    const auto has_gone = [&](const auto& each) { return !std::ranges::binary_search(held, each.first); };
+    std::erase_if(warm_for_, has_gone);
+    std::erase_if(unloaded_until_, has_gone);
     offload(
         env_, Pool::storage, [shelf = slicer_.shelf(), held = std::move(held)] { shelf->files.keep_track_of(held); },
         [this] { files_gauge_.Set(static_cast<double>(shelf_.files.size_bytes())); });

@@ -18,6 +18,9 @@ class Keeper {
 
   // Call it again and again with the partitions that this node is about to lead. Returns whether to wait.
   bool prepare_to_lead(std::span<const PartitionId> partitions);
+  // Another node leads each of these, and a third is to take it over. While memory is short, their slices are kept on
+  // the disk alone, and brought up to date every ten minutes. They ascend.
+  void set_distant(std::vector<PartitionId> partitions) { distant_ = std::move(partitions); }
 
  private:
   struct Preparation {
@@ -35,6 +38,10 @@ class Keeper {
   void build(std::vector<Recipe> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done);
   void warm(const std::vector<PartitionId>& partitions, Builder::Pace pace, Task done);
   void ask_for_recipes(PartitionId partition, Task done);
+  bool is_distant(PartitionId partition) const;
+  bool rests_on_disk(PartitionId partition) const;
+  void hurry(PartitionId partition);
+  void save(PartitionId partition, Task done);
   void start_round();
   void continue_round(std::vector<PartitionId> partitions);
   bool save_recipes();  // Returns whether there are any.
@@ -51,6 +58,9 @@ class Keeper {
   std::vector<Recipe> inherited_;  // From the last run or a peer, until their families are standing here.
   std::map<PartitionId, std::shared_ptr<Preparation>> coming_;
   std::map<PartitionId, std::uint64_t> warm_for_;  // The last Families::edition() that each was built for.
+  std::vector<PartitionId> distant_;
+  std::map<PartitionId, Instant> unloaded_until_;
+  std::set<PartitionId> hurried_;
   const Instant started_;
   Bytes saved_;
   bool saving_ = false;

@@ -30,6 +30,8 @@ struct Shelf {
   std::atomic<std::uint64_t> sheets = 0;
   std::atomic<std::uint64_t> followings = 0;
   std::atomic<std::uint32_t> urgent_crews = 0;  // Of the Builder.
+  static constexpr PartitionId kNoPartition{UINT32_MAX};
+  std::atomic<PartitionId> has_new_block = kNoPartition;  // See Slicer::on_new_block().
 };
 
 }  // namespace th::slices

@@ -31,6 +31,10 @@ std::string path_of(const std::pair<PartitionId, Digest>& name, std::string_view
   return fmt::format("{}/{}{}", replica::folder_of(group_of(name.first)), to_hex(name.second), suffix);
 }
 
+void forget_pages(Env& env, const std::string& path) {
+  if (const auto file = env.disk.open(path, FileSystem::Mode::read)) (*file)->forget_pages();
+}
+
 // Null unless the list could be of this part.
 DeadList dead_of(StoredSlice& stored, const Outline::Part& part) {
   if (stored.stamp == part.stamp) return part.dead;
@@ -90,6 +94,7 @@ void SliceFiles::note(const Name& name, std::shared_ptr<const Written> written) 
 
 std::pair<Crown, SliceFiles::Written> SliceFiles::read_crown(const Name& name, const Form& form) {
   const Bytes file = read_file(env_.disk, path_of(name, kCrown)).value_or(Bytes());
+  if (file.size() >= kLeastFreedBytes) forget_pages(env_, path_of(name, kCrown));
   Crown crown = crown_in(file, name.second, form);
   // Without a sound crown, whatever is there is stale already.
   Written written{crown.slices.empty() && crown.records.empty() ? Instant::min() : env_.loop.now()};
@@ -97,6 +102,7 @@ std::pair<Crown, SliceFiles::Written> SliceFiles::read_crown(const Name& name, c
   if (const auto leaves = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read))
     written.records_bytes = (*leaves)->size().value_or(1);
   written.is_checked = written.records_bytes == 0;
+  if (file.empty() && written.records_bytes == 0) written.at = env_.loop.now();
   for (const Record& record : crown.records) {
     if (record.offset <= written.records_bytes && record.size_bytes <= written.records_bytes - record.offset)
       written.records[record.name] = record;
@@ -140,9 +146,14 @@ void SliceFiles::load(const Family& family, PartitionId partition, const Outline
 }
 
 std::vector<StoredSlice> SliceFiles::read_record(const Name& name, const Record& record, const Form& form) {
+  return slices_in(read_record(name, record), form);
+}
+
+// Empty if it is damaged.
+Bytes SliceFiles::read_record(const Name& name, const Record& record) {
   Bytes bytes(record.size_bytes, 0);
   const auto file = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read);
-  if (file && (*file)->read(record.offset, bytes) && checksum(bytes) == record.sum) return slices_in(bytes, form);
+  if (file && (*file)->read(record.offset, bytes) && checksum(bytes) == record.sum) return bytes;
   TH_PROBE("slices.record_refused");
   return {};
 }
@@ -172,7 +183,7 @@ bool SliceFiles::load(const Family& family, PartitionId partition, const Outline
     Kept kept{std::move(one.slice), one.stamp, dead};
     kept.has_leaves = record->second.leaves != 0;
     store_.put(key, std::move(kept), static_cast<double>(one.leaf.size() != 0 ? one.leaf.size() : block.rows),
-               SliceStore::Use::in_passing);
+               one.leaf.size() != 0 ? SliceStore::Use::lasting : SliceStore::Use::in_passing);
   }
   return true;
 }
@@ -196,6 +207,12 @@ void SliceFiles::save_some(Saving& saving) {
       continue;
     }
     saving.wanted.insert(name.second);
+    saving.due = std::min(saving.due, stale_from(*written));
+    if (saving.unloads) {
+      for (const Outline::Part& part : tree.outline->parts())
+        store_.drop(SliceStore::Key::in_tree(tree.family->id(), saving.partition, part.name));
+      tree.family->note_unloaded(saving.partition);
+    }
     taken += written->crown_bytes + written->records_bytes;
     note(name, std::make_shared<const Written>(*std::move(written)));
   }
@@ -212,7 +229,7 @@ Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree,
   }
   const Instant now = env_.loop.now();
   if (written.has_only(*tree.outline)) written.at = now;
-  const bool is_stale = now > written.at + std::min(kLongestStale, env_.limits.scrub_interval / 2);
+  const bool is_stale = now > stale_from(written);
   if (is_stale) drop_from_first_stale(name, tree, written);
   TH_TRY(write_records(name, tree, saving, written));
   if (is_stale && written.records_bytes == 0) TH_TRY(env_.disk.remove(path_of(name, kRecords)));
@@ -231,6 +248,10 @@ Result<SliceFiles::Written> SliceFiles::save(const Name& name, const Tree& tree,
   return written;
 }
 
+Instant SliceFiles::stale_from(const Written& written) const {
+  return written.at + std::min(kLongestStale, env_.limits.scrub_interval / 2);
+}
+
 // Records are written again in the order of their blocks, so those of old rows that never change gather at the front.
 void SliceFiles::drop_from_first_stale(const Name& name, const Tree& tree, Written& written) {
   std::map<std::uint64_t, const Record*> fresh;  // By offset.
@@ -242,12 +263,12 @@ void SliceFiles::drop_from_first_stale(const Name& name, const Tree& tree, Writt
   Written front{env_.loop.now()};
   front.is_checked = true;
   for (const auto& [offset, record] : fresh) {
-    if (offset != front.records_bytes ||
-        (!written.is_checked && read_record(name, *record, tree.family->form()).empty()))
-      break;
+    if (offset != front.records_bytes || (!written.is_checked && read_record(name, *record).empty())) break;
     front.records[record->name] = *record;
     front.records_bytes += record->size_bytes;
   }
+  if (const auto file = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read))
+    (*file)->will_read(front.records_bytes, written.records_bytes - front.records_bytes);
   written = std::move(front);
 }
 
@@ -290,6 +311,20 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const Sav
   if (tree.family->grain().rows() > 0) return {};
   Bytes bytes;
   std::vector<SliceStore::Key> saved;
+  const auto before = find(name);
+  const auto append = [&](const Outline::Part& block, std::uint64_t leaves, std::string_view record) {
+    if (record.empty()) return false;
+    written.records[block.name] = {block.name,    block.stamp,     leaves, written.records_bytes + bytes.size(),
+                                   record.size(), checksum(record)};
+    written.unlisted_rows += block.rows;
+    bytes += record;
+    return true;
+  };
+  const auto move_unchanged = [&](const Outline::Part& block) {
+    const auto old = before->records.find(block.name);
+    return old != before->records.end() && old->second.stamp == block.stamp &&
+           append(block, old->second.leaves, read_record(name, old->second));
+  };
   for (const Outline::Part& block : tree.outline->parts()) {
     if (saving.only && !saving.only->contains(block.name)) continue;
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
@@ -298,6 +333,8 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const Sav
     if (old != written.records.end()) {
       const Shared kept = current(name, tree, block);
       if (!kept || !kept->has_leaves) continue;
+    } else if (move_unchanged(block)) {
+      continue;
     }
     std::vector<StoredSlice> slices = slices_of(name, tree, block);
     if (slices.size() < (old != written.records.end() ? 2 : 1)) continue;
@@ -305,17 +342,14 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const Sav
     std::uint64_t leaves = 0;
     for (const StoredSlice& one : std::span(slices).subspan(1))
       leaves |= std::uint64_t{1} << (one.leaf.begin / leaf_rows);
-    written.records[block.name] = {block.name,    block.stamp,     leaves, written.records_bytes + bytes.size(),
-                                   record.size(), checksum(record)};
-    written.unlisted_rows += block.rows;
-    bytes += record;
-    for (const StoredSlice& one : std::span(slices).subspan(block.stamp != 0 ? 1 : 0))
+    append(block, leaves, record);
+    for (const StoredSlice& one : std::span(slices).subspan(saving.frees_memory && block.stamp == 0 ? 0 : 1))
       saved.push_back(SliceStore::Key::in_tree(tree.family->id(), name.first, block.name, one.leaf));
   }
   if (bytes.empty()) return {};
   TH_TRY(write(path_of(name, kRecords), written.records_bytes, bytes, saving.frees_memory));
   written.records_bytes += bytes.size();
-  if (saving.only && saving.frees_memory) store_.drop_on_trial(saved);
+  if (saving.only) store_.drop_on_trial(saved);
   return {};
 }
 
@@ -352,7 +386,7 @@ Result<> SliceFiles::write(const std::string& path, std::uint64_t offset, std::s
 
 void SliceFiles::free_written_pages() {
   for (; !flushing_.empty() && flushing_.front().first + kUsualFlush < env_.loop.now(); flushing_.pop_front()) {
-    if (const auto file = env_.disk.open(flushing_.front().second, FileSystem::Mode::read)) (*file)->forget_pages();
+    forget_pages(env_, flushing_.front().second);
   }
 }
 

@@ -51,8 +51,10 @@ class SliceFiles {
     std::uint64_t era = 0;  // From before the trees were taken. It ends once that has passed.
     NewBlocks only;
     bool frees_memory = false;  // Of the pages that it writes, and of the new blocks' slices that are on trial.
+    bool unloads = false;       // The slices of all blocks and groups leave the memory.
     std::deque<Tree> trees;     // Those that are left.
     bool has_ended = false;
+    Instant due = Instant::max();  // Of the next, which rids the files of the rows that have gone by then.
     std::map<TableId, std::uint64_t> taken_bytes;
     std::set<Digest> wanted;
   };
@@ -85,6 +87,8 @@ class SliceFiles {
   std::shared_ptr<const Written> find(const Name& name) const;
   std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
   std::vector<StoredSlice> read_record(const Name& name, const Record& record, const Form& form);
+  Bytes read_record(const Name& name, const Record& record);
+  Instant stale_from(const Written& written) const;
   void drop_from_first_stale(const Name& name, const Tree& tree, Written& written);
   Result<Written> save(const Name& name, const Tree& tree, const Saving& saving);
   std::vector<StoredSlice> slices_of(const Name& name, const Tree& tree, const Outline::Part& block);

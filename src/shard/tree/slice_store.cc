@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 320;
 // What is on trial may always take this share: a second of the builder's leaves, which are on the disk by then.
 constexpr std::uint64_t kOnTrialOneIn = 8;
-constexpr std::uint64_t kLeavesOneIn = 3;
+constexpr std::uint64_t kLeavesOneIn = 6;
 // A sweep of some thousand fleeting entries holds the lock for about a millisecond.
 constexpr std::uint32_t kAgesBetweenSweeps = 5;
 
@@ -37,7 +37,7 @@ void SliceStore::confine(std::uint64_t budget_bytes) {
 }
 
 SliceStore::Clock& SliceStore::clock_of(const Key& key, Use use) {
-  const bool is_leaf = key.kind == Kind::leaf;
+  const bool is_leaf = key.kind == Kind::leaf && use == Use::lasting;
   return clocks_.try_emplace({Family::account_in(key.family), use, is_leaf}, use, is_leaf).first->second;
 }
 
@@ -48,6 +48,7 @@ void SliceStore::note_use(Place entry) {
   Clock& trial = *std::exchange(entry->clock, &proven);
   proven.entries.splice(proven.entries.end(), trial.entries, entry);
   proven.size_bytes += entry->size_bytes;
+  if (proven.has_leaves) leaf_bytes_ += entry->size_bytes;
   trial.size_bytes -= entry->size_bytes;
 }
 
@@ -97,7 +98,7 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   entry.used_at = ages_;
   old = std::exchange(entry.kept, shared);
   entry.clock->size_bytes += size_bytes - entry.size_bytes;
-  if (key.kind == Kind::leaf) leaf_bytes_ += size_bytes - entry.size_bytes;
+  if (entry.clock->has_leaves) leaf_bytes_ += size_bytes - entry.size_bytes;
   size_bytes_ += size_bytes - std::exchange(entry.size_bytes, size_bytes);
   entry.full_lives = static_cast<std::uint8_t>(std::min(1 + cost_rows / static_cast<double>(size_bytes), 255.0));
   if (use == Use::lasting) note_use(place->second);
@@ -114,8 +115,7 @@ void SliceStore::make_room(std::uint64_t budget_bytes) {
     return clock.size_bytes != 0 && (clock.has_leaves || !only_leaves);
   };
   std::uint64_t on_trial_bytes = 0;
-  for (const auto& [name, clock] : clocks_)
-    on_trial_bytes += clock.use == Use::in_passing && may_lose(clock) ? clock.size_bytes : 0;
+  for (const auto& [name, clock] : clocks_) on_trial_bytes += clock.use == Use::in_passing ? clock.size_bytes : 0;
   const Use due = on_trial_bytes > budget_bytes / kOnTrialOneIn ? Use::in_passing : Use::lasting;
   Clock& clock = std::ranges::max_element(clocks_, {}, [&](const auto& each) {
                    return std::tuple(may_lose(each.second), each.second.use == due, each.second.size_bytes);
@@ -133,7 +133,7 @@ void SliceStore::step(Clock& clock) {
 
 void SliceStore::drop(Place entry) {
   size_bytes_ -= entry->size_bytes;
-  if (entry->key.kind == Kind::leaf) leaf_bytes_ -= entry->size_bytes;
+  if (entry->clock->has_leaves) leaf_bytes_ -= entry->size_bytes;
   entry->clock->size_bytes -= entry->size_bytes;
   places_.erase(entry->key);
   if (is_fleeting(entry->key.kind)) fleeting_.erase(entry->key);

@@ -44,7 +44,7 @@ using Shared = std::shared_ptr<const Kept>;
 // Otherwise the account with the most proven bytes loses one, by a generalised clock. A use gives an entry a life for
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
 //
-// Leaves take a third of the budget at most, by the same rules. Each is seldom used and can be read from a file, so
+// Proven leaves take a sixth of the budget at most. Each is seldom used and can be read from a file, so
 // more would only take the page cache from the blocks, of which the same windows need four reads.
 //
 // Sheets and what is made of them are *fleeting*: they go after kFleetingAges without a use, even while there is room.
@@ -123,7 +123,7 @@ class SliceStore {
 
   struct Clock {
     Use use = Use::in_passing;
-    bool has_leaves = false;
+    bool has_leaves = false;   // Proven ones, and nothing else.
     std::list<Entry> entries;  // The hand is at the front.
     std::uint64_t size_bytes = 0;
     double steps_due = 0;

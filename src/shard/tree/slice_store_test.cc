@@ -44,15 +44,16 @@ TEST(SliceStore, APrincipalThatRepeatsItsQuestionsTakesAtMostItsShare) {
   EXPECT_NEAR(held(store, 3, 100 * kRoom), 40, 1);
 }
 
-TEST(SliceStore, LeavesTakeAThirdAtMostThoughThereIsRoom) {
+TEST(SliceStore, ProvenLeavesTakeASixthAtMostThoughThereIsRoom) {
   SliceStore store(kRoom * kSliceBytes);
   put(store, 1, 20, in_passing);
   for (std::uint64_t name = 0; name < 10 * kRoom; ++name) {
     const auto key = SliceStore::Key::in_tree(Family::id_of(1, 1), PartitionId(0), name, {0, 1});
-    store.put(key, {{Bytes(kSliceBytes, 0)}}, 0, name % 2 == 0 ? lasting : in_passing);
+    store.put(key, {{Bytes(kSliceBytes, 0)}}, 0, name % 2 == 1 ? lasting : in_passing);
+    store.find(key, lasting);
   }
   EXPECT_EQ(held(store, 1, 20), 20);
-  EXPECT_EQ(store.size_bytes() / kSliceBytes, 20 + kRoom / 3);
+  EXPECT_EQ(store.size_bytes() / kSliceBytes, 20 + kRoom / 6);
 }
 
 TEST(SliceStore, SheetsGoOnceUnusedThoughThereIsRoom) {

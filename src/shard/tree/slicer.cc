@@ -104,6 +104,8 @@ void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
     for (Recipe& recipe : std::exchange(kin, {})) loaded.push_back({std::move(recipe), setup.program});
     build(std::move(loaded), setup.order.targets.partitions, Builder::Pace::urgent, [] {}, setup.job.flow);
   }
+  if (const auto partition = shelf_->has_new_block.exchange(Shelf::kNoPartition); partition != Shelf::kNoPartition)
+    hear_of_new_block_(partition);
   if (auto* outcome = std::get_if<OrderRun::Outcome>(&result)) {
     orders_.Increment();
     return pending->done(std::move(*outcome));
@@ -190,7 +192,18 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
 
 void Slicer::save(PartitionId partition, Builder::Pace pace, Task done, SliceFiles::NewBlocks only) {
   const bool is_gentle = pace == Builder::Pace::gentle;
-  const auto saving = std::make_shared<SliceFiles::Saving>(partition, shelf_->files.era(), std::move(only), is_gentle);
+  start_saving(std::make_shared<SliceFiles::Saving>(partition, shelf_->files.era(), std::move(only), is_gentle),
+               std::move(done));
+}
+
+void Slicer::unload(PartitionId partition, Fn<void(Instant)> done) {
+  const auto saving = std::make_shared<SliceFiles::Saving>(partition, shelf_->files.era());
+  saving->frees_memory = saving->unloads = true;
+  start_saving(saving, [saving, done = std::move(done)]() mutable { done(saving->due); });
+}
+
+void Slicer::start_saving(const std::shared_ptr<SliceFiles::Saving>& saving, Task done) {
+  const PartitionId partition = saving->partition;
   auto begin = [shelf = shelf_, saving, partition, version = versions_(partition)] {
     std::set<TableId> tables;
     for (auto& [family, recipe] : shelf->families.standing(shelf->env.loop.now())) {

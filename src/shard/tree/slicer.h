@@ -39,6 +39,10 @@ class Slicer {
   // Brings the partition's files up to the slices that the standing families have in memory. If that is gentle, the
   // new blocks and their slices then leave the memory.
   void save(PartitionId partition, Builder::Pace pace, Task done, SliceFiles::NewBlocks only = {});
+  // Saves them gently and takes them out of memory. `done` hears by when they have to be built and saved again.
+  void unload(PartitionId partition, Fn<void(Instant)> done);
+  // `hear` is told of a partition in which an order of a family that repeats had to make a whole block's slices.
+  void on_new_block(std::function<void(PartitionId)> hear) { hear_of_new_block_ = std::move(hear); }
   // No family is standing any more, until further orders make it so.
   void end_standing();
   const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
@@ -56,6 +60,7 @@ class Slicer {
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);
+  void start_saving(const std::shared_ptr<SliceFiles::Saving>& saving, Task done);
   void continue_saving(const std::shared_ptr<SliceFiles::Saving>& saving, Task step, Task done);
   void save_records_soon(PartitionId partition, Builder::Pace pace, std::span<const std::uint64_t> blocks);
   void start_tending();
@@ -65,6 +70,7 @@ class Slicer {
   Scheduler& scheduler_;
   Versions versions_;
   std::function<void(Setup, Done)> run_plainly_;
+  std::function<void(PartitionId)> hear_of_new_block_ = [](PartitionId /*partition*/) {};
   const std::shared_ptr<Shelf> shelf_;
   Builder builder_;
   // By name. Each partition has a save coming or under way.

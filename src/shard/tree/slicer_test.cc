@@ -614,6 +614,72 @@ TEST(Slices, ThoseThatMemoryCannotHoldAreReadFromTheDisk) {
   EXPECT_GT(probe_counter("slices.record_read"), read_before + 100);
 }
 
+TEST(Slices, NewRecordsAreNotWrittenAgainForACorrectionBeforeTheirFirstCrown) {
+  Host host(1);
+  slice_by(host, 256);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 128;
+  for (int i = 0; i < 2 * kSpan; ++i) host.insert(0);
+  host.make_cold();
+  host.world().run_for(1min);
+  host.keep_slices();
+  for (int i = 0; i < 3; ++i)
+    rows_read(host, Host::job_for(kTotals, fmt::format(R"("k":40,"from":{})", host.clock() - 300)));
+  rows_read(host, Host::job_for(kTotals, R"("k":40)"));
+  host.world().run_for(1s);
+  const auto records = slice_files(host);
+  ASSERT_EQ(records.size(), kPartitions);
+  host.erase(kSpan);
+  host.keep_slices();
+  for (const auto& [path, bytes] : records) EXPECT_TRUE(slice_files(host)[path].starts_with(bytes)) << path;
+}
+
+TEST(Slices, ThoseThatWereUnloadedAreReadAgainAndNotMade) {
+  Host host(1);
+  slice_by(host, 256);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 128;
+  for (int i = 0; i < 5 * kSpan; ++i) host.insert(0);
+  host.make_cold();
+  const auto ask = [&](int from) {
+    Job job = Host::job_for(kSums, fmt::format(R"("k":200,"from":{})", from));
+    job.wants_receipt = true;
+    rows_read(host, job);
+  };
+  for (int i = 0; i < 3; ++i) ask(0);
+  host.world().run_for(11s);
+  host.keep_slices();
+  const std::uint64_t loaded_bytes = host.slicer().shelf()->store.size_bytes();
+  for (std::uint32_t i = 0; i < kPartitions; ++i) {
+    const auto due = host.world().await<Instant>([&](auto done) { host.slicer().unload(PartitionId(i), done); });
+    EXPECT_NEAR((due - host.env().loop.now()) / 1s, 600, 5);
+  }
+  EXPECT_LT(host.slicer().shelf()->store.size_bytes(), loaded_bytes);
+  host.world().run_for(11s);
+  const std::uint64_t made_before = probe_counter("slices.block_made");
+  const double reads = host.count("slice_files_read_total");
+  ask(kSpan);
+  EXPECT_EQ(probe_counter("slices.block_made"), made_before);
+  EXPECT_EQ(host.count("slice_files_read_total"), reads + kPartitions);
+}
+
+TEST(Slices, AnOrderThatMakesThoseOfANewBlockTellsOfIt) {
+  Host host(1);
+  slice_by(host, 256);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 128;
+  for (int i = 0; i < 2 * kSpan; ++i) host.insert(0);
+  host.make_cold();
+  Job job = Host::job_for(kTotals, R"("k":40)");
+  job.wants_receipt = true;
+  for (int i = 0; i < 3; ++i) rows_read(host, job);
+  host.keep_slices();
+  int heard = 0;
+  host.slicer().on_new_block([&](PartitionId /*partition*/) { ++heard; });
+  rows_read(host, job);
+  EXPECT_EQ(heard, 0);
+  for (std::uint32_t i = 0; i < 150 * kPartitions; ++i) host.insert(0);
+  rows_read(host, job);
+  EXPECT_EQ(heard, 1);
+}
+
 TEST(Slices, ACrownIsNotReadAgainForBlocksThatCameLater) {
   Host host(1);
   slice_by(host, 64);

@@ -382,7 +382,12 @@ Result<Shared> TreeSum::slice_of(const SliceStore::Key& key, const Shared& old, 
     Total patched(family_.form(), work_.budget());
     if (TH_TRY(work_.add_up(terms, patched))) return keep(key, part, rows, patched);
   }
-  if (part.is_block() && !is_leaf) return make_part(part, std::array{this})[0].made;
+  if (part.is_block() && !is_leaf) {
+    if (!old && !is_ahead_ && family_.repeats() && grain_rows_ == 0 &&
+        static_cast<double>(rows) > shelf_.sizes.block / 2)
+      shelf_.has_new_block = partition_;
+    return make_part(part, std::array{this})[0].made;
+  }
   Total total(family_.form(), work_.budget());
   if (is_leaf) {
     TH_TRY(work_.read(std::array{reading_of(part, run)}, total));
