@@ -22,6 +22,9 @@ struct Caution {
 };
 constexpr Caution kGuessed{{}, 0.03};
 constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
+// Where none has more than this many fair shares, a gain takes moves on most hosts, and each of those makes its sheets
+// and sums again. On twelve that cost half of the calls, for 9% (journal/many-partitions.md).
+constexpr double kNearlyFair = 1.17;
 
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
 // See journal/balance.md.
@@ -44,7 +47,8 @@ Moves LeaderReview::run() const {
   std::erase_if(leaders, [&](NodeId id) { return !std::ranges::binary_search(able, id); });
   const Caution& caution = measured ? kMeasured : kGuessed;
   const auto [fair, before, after, adds_a_standby] = level_leaders(partitions, leaders, loads, caution.leveling);
-  const bool gains = after < (1 - caution.least_gain - extra_gain) * before;
+  const bool is_level = measured && held.empty() && before < kNearlyFair * fair;
+  const bool gains = !is_level && after < (1 - caution.least_gain - extra_gain) * before;
   if (before < least_load || !(gains || (adds_a_standby && extra_gain == 0 && held.empty()))) return {};
   Moves moves;
   for (PartitionId id; id.value < partitions.size(); id = id.next()) {

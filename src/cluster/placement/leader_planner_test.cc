@@ -246,6 +246,14 @@ TEST(PlanningLeaders, MovesNothingWithoutAGain) {
   EXPECT_EQ(quiet.run(10min), 0);
 }
 
+TEST(PlanningLeaders, DoesNotDisturbMostHostsToGainATenth) {
+  Plant plant(12, 1200, 0);
+  for (const std::uint32_t id : {1, 5, 9, 10}) plant.slowness[NodeId(id)] = 1.22;
+  EXPECT_EQ(plant.run(2min), 0);
+  for (const std::uint32_t id : {1, 5, 9, 10}) plant.slowness[NodeId(id)] = 1.8;
+  EXPECT_GT(plant.run(10min), 0);
+}
+
 TEST(PlanningLeaders, IgnoresAStallButNotAHostThatStaysSlow) {
   Plant plant(12, 1200, 0);
   plant.run(1min);
