@@ -239,6 +239,22 @@ def time_writes(trial: Trial) -> None:
     expect_the_peers_payments(trial)
 
 
+def time_large_keys(trial: Trial) -> None:
+    rows = PAYMENTS.format("range(least($rows // 20, 50000))")
+    file = trial.write_file(f"SELECT * REPLACE ('whale' AS card_id) FROM ({rows})", "whale.csv")
+    trial.time("Load a key with a 20th", command=partial(trial.run, "load", "payments", file))
+    trial.settle()
+    trial.time(
+        "Read that key",
+        3,
+        http=partial(trial.request, "GET", "/v1/tables/payments/rows?key=whale&limit=50000"),
+        command=partial(trial.run, "table", "rows", "payments", "--key", "whale", "--limit", 50_000),
+        python=partial(trial.client.rows, "payments", "whale"),
+        peer=partial(trial.sql, "SELECT * REPLACE (ts::VARCHAR AS ts) FROM payments LIMIT least($rows // 20, 50000)"),
+    )
+    trial.time("Delete that key", command=partial(trial.run, "table", "delete", "payments", "--key", "whale"))
+
+
 def time_calls(trial: Trial) -> None:
     trial.run("deploy", trial.args.build / "services/desk.wasm")
     for route, (more, sql) in CALLS.items():
@@ -327,7 +343,12 @@ def time_services(trial: Trial) -> None:
 
 
 def time_administration(trial: Trial) -> None:
+    """Beside a table, a principal and a token for each 1,000 rows of the trial, up to 900."""
     run, request, schema = trial.run, trial.request, DESK / "tables/fx.json"
+    for number in range(min(trial.rows // 1000, 900)):
+        request("PUT", f"/v1/tables/other{number}", schema.read_bytes())
+        request("PUT", f"/v1/principals/other{number}", {"read": [f"other{number}"]})
+        request("POST", f"/v1/principals/other{number}/tokens")
     trial.settle()
     trial.time(
         "Nothing: `/healthz`, `--version`, `true`",
@@ -396,6 +417,7 @@ PARTS = {
     "queries": time_queries,
     "exports": time_exports,
     "writes": time_writes,
+    "keys": time_large_keys,
     "services": time_services,
     "administration": time_administration,
     "copies": time_copies,

@@ -110,7 +110,8 @@ Result<> rows(const TableOptions& options) {
     fmt::print("{}\n", row);
     ++printed;
   }
-  if (Json::parse(body).at("more") != true) return {};
+  const Json head = Json::parse(printed == 0 ? body : body.substr(0, body.find("\n{")) + "]}");
+  if (head.at("more") != true) return {};
   // Output that was cut short unasked must not pass for all of the key's rows.
   if (printed < limit)
     return fail(Code::too_large, "more_rows", "the key has more rows than the {} that fit one answer", printed);
