@@ -146,8 +146,9 @@ void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t
   }
   absl::FixedArray<char, 8192> bytes(end);
   for (char* next = bytes.data(); const std::uint32_t number : numbers) next = copy_text(text(number), next);
-  out.tally(header, columns, numbers.size(), [&](std::size_t i) { return ends[i]; }, {bytes.data(), bytes.size()},
-            abi::Magnitudes{end});
+  out.tally(
+      header, columns, numbers.size(), [&](std::size_t i) { return ends[i]; }, {bytes.data(), bytes.size()},
+      abi::Magnitudes{end});
 }
 
 KeySet KeySet::subset(std::span<const std::uint32_t> numbers) const {

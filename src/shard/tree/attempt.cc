@@ -88,7 +88,8 @@ bool is_first_and_small(Shelf& shelf, SliceOrder& order, double rows, const Mome
     // So few rows are sliced finely at once, or a later order would wait for that.
     if (rows <= Limits().slice_rows && !family.repeats()) family.grain().set(0);
     if (has_had_another_window(shelf, order.question) &&
-        rows * Family::kMostWidening >= static_cast<double>(moment.rows()) && shelf.families.has_menus() && family.is_new_on_the_menu())
+        rows * Family::kMostWidening >= static_cast<double>(moment.rows()) && shelf.families.has_menus() &&
+        family.is_new_on_the_menu())
       order.kin = shelf.families.kin_of(family, order.setup.job);
   }
   std::uint64_t earlier = is_counted ? family.count_orders(0) - 1 : family.count_orders();

@@ -89,7 +89,8 @@ class Maker {
     const bool suits = Recording::suits(any.family.form());
     const bool wants_all_rows = std::ranges::any_of(
         strands, [](const auto& strand) { return strand.second.back().commission->family.input().filters.empty(); });
-    const bool by_row = suits && strands.size() > (wants_all_rows ? 1 : kChainsWithAllRows) && record_by_row(any, start());
+    const bool by_row =
+        suits && strands.size() > (wants_all_rows ? 1 : kChainsWithAllRows) && record_by_row(any, start());
     if (suits && !by_row) start();
     for (const auto& [chain, links] : strands) {
       if (recording && replay({chain, links}, *recording, by_row)) continue;

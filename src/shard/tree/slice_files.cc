@@ -136,7 +136,7 @@ void SliceFiles::load(const Family& family, PartitionId partition, const Outline
     const bool has_record = record != written.records.end();
     kept.has_leaves = has_record && record->second.leaves != 0;
     store_.put(key, std::move(kept), static_cast<double>(part.rows),
-               has_record ? SliceStore::Use::in_passing : SliceStore::Use::lasting);
+               has_record && part.stamp == 0 ? SliceStore::Use::in_passing : SliceStore::Use::lasting);
   }
   // Whoever changes the files notes them first, and afterwards.
   const std::lock_guard lock(mutex_);
@@ -164,6 +164,24 @@ SliceFiles::Stored SliceFiles::stored(const Family& family, PartitionId partitio
   const auto record = written->records.find(block.name);
   if (record == written->records.end()) return Stored::not_this;
   return record->second.leaves != 0 ? Stored::with_leaves : Stored::without_leaves;
+}
+
+bool SliceFiles::has_lost_a_leaf(const Family& family, PartitionId partition, const Outline& outline,
+                                 const Outline::Part& block) {
+  const auto written = find({partition, family.digest()});
+  return written && written->records.contains(block.name) &&
+         count_unsaved(family, partition, outline, block, written->records.at(block.name)).lost > 0;
+}
+
+SliceFiles::Unsaved SliceFiles::count_unsaved(const Family& family, PartitionId partition, const Outline& outline,
+                                              const Outline::Part& block, const Record& record) {
+  Unsaved unsaved;
+  for (std::uint64_t saved = record.leaves; const rows::Run leaf : outline.leaves(block)) {
+    if (std::exchange(saved, saved / 2) % 2 != 0) continue;
+    const SliceStore::Key key = SliceStore::Key::in_tree(family.id(), partition, block.name, leaf);
+    ++(store_.find(key, SliceStore::Use::in_passing) ? unsaved.in_memory : unsaved.lost);
+  }
+  return unsaved;
 }
 
 bool SliceFiles::load(const Family& family, PartitionId partition, const Outline::Part& block,
@@ -329,15 +347,16 @@ Result<> SliceFiles::write_records(const Name& name, const Tree& tree, const Sav
     if (saving.only && !saving.only->contains(block.name)) continue;
     const std::uint32_t leaf_rows = tree.outline->leaf_rows(block);
     const auto old = written.records.find(block.name);
-    if (leaf_rows == 0 || (old != written.records.end() && old->second.leaves != 0)) continue;
+    if (leaf_rows == 0) continue;
     if (old != written.records.end()) {
+      if (count_unsaved(*tree.family, name.first, *tree.outline, block, old->second).in_memory == 0) continue;
       const Shared kept = current(name, tree, block);
       if (!kept || !kept->has_leaves) continue;
     } else if (move_unchanged(block)) {
       continue;
     }
     std::vector<StoredSlice> slices = slices_of(name, tree, block);
-    if (slices.size() < (old != written.records.end() ? 2 : 1)) continue;
+    if (std::ssize(slices) < (old != written.records.end() ? 2 + std::popcount(old->second.leaves) : 1)) continue;
     const Bytes record = TH_TRY(record_of(slices, tree.family->form()));
     std::uint64_t leaves = 0;
     for (const StoredSlice& one : std::span(slices).subspan(1))

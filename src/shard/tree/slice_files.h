@@ -37,6 +37,8 @@ class SliceFiles {
   bool has(const Family& family, PartitionId partition, const Outline::Part& block) const {
     return stored(family, partition, block) >= Stored::without_leaves;
   }
+  // Whether its record and the memory both lack one. A record loses those with dead rows when it is written again.
+  bool has_lost_a_leaf(const Family& family, PartitionId partition, const Outline& outline, const Outline::Part& block);
   // Gives the store the block's slice from there, and with the number of a leaf that it has, all leaves too. Returns
   // whether it could.
   bool load(const Family& family, PartitionId partition, const Outline::Part& block, std::optional<std::uint32_t> leaf);
@@ -83,7 +85,14 @@ class SliceFiles {
     bool has_only(const Outline& outline) const;
   };
   using Name = std::pair<PartitionId, Digest>;
+  // The leaves that a record lacks.
+  struct Unsaved {
+    int in_memory = 0;
+    int lost = 0;
+  };
 
+  Unsaved count_unsaved(const Family& family, PartitionId partition, const Outline& outline, const Outline::Part& block,
+                        const Record& record);
   std::shared_ptr<const Written> find(const Name& name) const;
   std::pair<Crown, Written> read_crown(const Name& name, const Form& form);
   std::vector<StoredSlice> read_record(const Name& name, const Record& record, const Form& form);

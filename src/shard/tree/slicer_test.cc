@@ -633,6 +633,29 @@ TEST(Slices, NewRecordsAreNotWrittenAgainForACorrectionBeforeTheirFirstCrown) {
   for (const auto& [path, bytes] : records) EXPECT_TRUE(slice_files(host)[path].starts_with(bytes)) << path;
 }
 
+TEST(Slices, LeavesThatStaleRecordsLoseAreMadeAndSavedAgain) {
+  Host host(1);
+  slice_by(host, 256);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 128;
+  for (int i = 0; i < 2 * kSpan; ++i) host.insert(0);
+  host.make_cold();
+  host.world().run_for(1min);
+  for (int i = 0; i < 3; ++i) rows_read(host, Host::job_for(kTotals, R"("k":40)"));
+  const auto blocks_made_in_a_round = [&] {
+    const std::uint64_t before = probe_counter("slices.block_made");
+    host.keep_slices();
+    host.world().run_for(1s);
+    host.slicer().shelf()->store.drop_if([](const auto& key) { return key.kind == SliceStore::Kind::leaf; });
+    return probe_counter("slices.block_made") - before;
+  };
+  blocks_made_in_a_round();
+  host.erase(2 * kSpan);
+  host.world().run_for(11min);
+  EXPECT_EQ(blocks_made_in_a_round(), 0);
+  EXPECT_EQ(blocks_made_in_a_round(), 1);
+  EXPECT_EQ(blocks_made_in_a_round(), 0);
+}
+
 TEST(Slices, ThoseThatWereUnloadedAreReadAgainAndNotMade) {
   Host host(1);
   slice_by(host, 256);

@@ -112,7 +112,8 @@ bool TreeSum::is_incomplete(const Part& part) const {
   if (outline_->leaf_rows(part) == 0 || grain_rows_ > 0) return false;
   using enum SliceFiles::Stored;
   const SliceFiles::Stored stored = shelf_.files.stored(family_, partition_, part);
-  if (stored == with_leaves) return false;
+  if (stored == with_leaves)
+    return family_.wants_leaves() && shelf_.files.has_lost_a_leaf(family_, partition_, *outline_, part);
   const Shared kept = shelf_.store.find(key_of(part), SliceStore::Use::in_passing);
   if (!kept) return stored == not_this;
   return !kept->has_leaves && family_.wants_leaves() && outline_->leaf_rows(part) < part.rows;
@@ -344,7 +345,7 @@ Shared TreeSum::find(const Part& part, rows::Run leaf) const {
 }
 
 SliceStore::Use TreeSum::use_of(const Part& part) const {
-  return is_ahead_ && outline_->leaf_rows(part) != 0 ? SliceStore::Use::in_passing : use_;
+  return is_ahead_ && outline_->leaf_rows(part) != 0 && part.stamp == 0 ? SliceStore::Use::in_passing : use_;
 }
 
 Reading TreeSum::reading_of(const Part& block, rows::Run run) const {

@@ -35,7 +35,8 @@ class TreeSum {
   const Part& atom_around(const Part& part, Range window) const;
   Result<Shared> slice_of(const Part& part);
 
-  // Whether a block was made before its family wanted leaves, or is neither in memory nor in its family's file.
+  // Whether a block was made before its family wanted leaves, or it or a leaf is neither in memory nor in its family's
+  // file.
   bool is_incomplete(const Part& part) const;
   std::span<const Part> parts() const { return outline_->parts(); }
   // For some trees of one version, in their order.
