@@ -29,7 +29,7 @@ bool rides_along(const Errand& errand) { return errand.family->repeats() && erra
 // the memory.
 bool is_worth_widening(const Errand& errand, Range common) {
   const bool is_twin = errand.family->id() % 2 != 0;
-  return !errand.completes && rides_along(errand) && !is_twin &&
+  return !errand.is_ahead && rides_along(errand) && !is_twin &&
          errand.window.spread() >= common.spread() / Family::kMostWidening;
 }
 
@@ -162,7 +162,7 @@ bool Builder::is_over(Chore& chore, std::size_t blocks, std::vector<Task>& serve
   Progress& progress = chore.progress;
   Family& family = *chore.errand->family;
   if (progress.state == going && progress.made_slices > kMostSlicesForABlock * (blocks + 1)) progress.state = failed;
-  if (progress.state == failed) chore.errand->completes ? family.rest_ahead(now) : family.rest(now);
+  if (progress.state == failed) chore.errand->is_ahead ? family.rest_ahead(now) : family.rest(now);
   const bool ended = progress.state == done || progress.state == failed;
   std::erase_if(chore.waiters, [&](const auto& each) {
     const auto& [start, waiter] = each;

@@ -56,7 +56,8 @@ Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Sli
 bool Keeper::is_warm(PartitionId partition) const {
   if (unloaded_until_.contains(partition)) return is_distant(partition);
   const auto found = warm_for_.find(partition);
-  return found != warm_for_.end() ? found->second == shelf_.families.edition() : recipes().empty();
+  return found != warm_for_.end() ? found->second == shelf_.families.edition()
+                                  : inherited_.empty() && recipes().empty();
 }
 
 bool Keeper::is_distant(PartitionId partition) const {

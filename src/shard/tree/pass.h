@@ -11,6 +11,7 @@ struct Errand {
   Job job;
   Range window;
   Wanted wanted;
+  bool is_ahead = false;   // No call waits for it.
   bool completes = false;  // It also makes the blocks that are incomplete. See TreeSum.
 };
 

@@ -176,7 +176,8 @@ void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partiti
         }
         if (member.table != nullptr && family && !family->rests_ahead(now))
           wishes.push_back(
-              {{family, program, job, {recipe.first, INT64_MAX}, {}, /*completes=*/true}, std::move(member)});
+              {{family, program, job, {recipe.first, INT64_MAX}, {}, /*is_ahead=*/true, pace == Builder::Pace::gentle},
+               std::move(member)});
       }
     }
     shelf->env.loop.post([this, wishes = std::move(wishes), adopted = std::move(adopted), now, purges, pace,
