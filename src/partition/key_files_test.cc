@@ -322,7 +322,7 @@ TEST_F(KeyFilesTest, AnIndexSparesTheOldBlocksAndLosesWhatIsPurged) {
   }
   EXPECT_FALSE(key_files_hold("note-07"));
   world.run_for(5s);
-  EXPECT_EQ(key_files().size(), 2 * without_index);
+  EXPECT_EQ(key_files().size(), without_index + (without_index + 1) / 2);  // Those of an index are twice as large.
   model.schema.indexes = {};
   ASSERT_TRUE(replica->apply(PutTable{kTable, 3, model.schema}));
   EXPECT_EQ(key_files().size(), without_index);

@@ -13,8 +13,13 @@ namespace th::rows {
 namespace {
 
 constexpr Duration kPauseAfterFailure = 10s;
-// A copy never takes the room that the log and checkpoints need: this many times its blocks' size must be free.
+// A copy never takes the room that the log and checkpoints need: this many times its blocks' size must be free,
+// up to the second.
 constexpr std::uint64_t kFreeTimesBlocks = 32;
+constexpr std::uint64_t kMostFreeBytes = 2560_MiB;
+// A call through an index reads a page of each file in every partition, so there the files are larger. To make one
+// takes up to 300 MB, which a node of 3 GiB can spare.
+constexpr std::uint64_t kRoomyCacheBytes = 768_MiB;
 
 // A table that nobody reads by key gets files without columns from this size on, where a delete by key would otherwise
 // keep calls waiting for over 10 ms.
@@ -180,7 +185,8 @@ KeyFiles::Step KeyFiles::step(bool rested) {
     if (!doomed.empty()) swap_files(doomed, nullptr);
     return Step::nothing_to_do;
   }
-  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, block_rows());
+  const bool roomy = key_position_ != layout->shape->partition && home_->env.limits.row_cache_bytes >= kRoomyCacheBytes;
+  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, block_rows(), roomy);
   if (!plan) return Step::nothing_to_do;
   if (plan->segments.empty()) {
     swap_files(plan->replaced, nullptr);
@@ -208,7 +214,7 @@ Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, cons
   std::uint64_t size_bytes = 0;
   for (const std::uint32_t segment : plan.segments)
     size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
-  TH_TRY(check_room_for_derived(home_->env, kFreeTimesBlocks * size_bytes));
+  TH_TRY(check_room_for_derived(home_->env, std::min(kFreeTimesBlocks * size_bytes, kMostFreeBytes)));
   auto file = TH_TRY(make_key_file(home_, layout.shape, key_position_, blocks, demand.positions));
   if (!plan.urgent) file->forget_pages();
   // The key indexes that scans built meanwhile are of no more use.

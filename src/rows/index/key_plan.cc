@@ -16,8 +16,8 @@ constexpr std::size_t kFanIn = 4;
 
 class Planner {
  public:
-  Planner(const Layout& layout, const KeyDemand& demand, std::uint32_t block_rows)
-      : segments_(layout.segments), demand_(demand), block_rows_(block_rows) {}
+  Planner(const Layout& layout, const KeyDemand& demand, std::uint32_t block_rows, bool roomy)
+      : segments_(layout.segments), demand_(demand), block_rows_(block_rows), roomy_(roomy) {}
 
   std::optional<KeyPlan> cover_loose(std::span<const std::uint32_t> loose) const {
     // Blocks after the last full one are still being merged.
@@ -77,7 +77,7 @@ class Planner {
       rows += segments_[segment].rows;
       bytes += static_cast<double>(weight_bytes(segments_[segment]));
     }
-    return std::max(rows / kMostBlocks / block_rows_, bytes / kMostBytes);
+    return std::max(rows / kMostBlocks / block_rows_, bytes / kMostBytes) / (roomy_ ? 2 : 1);
   }
 
   bool is_demanded(std::span<const std::uint32_t> chosen) const {
@@ -88,14 +88,15 @@ class Planner {
   std::span<const Segment> segments_;
   const KeyDemand& demand_;
   std::uint32_t block_rows_;
+  bool roomy_;
 };
 
 }  // namespace
 
 std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cover, const KeyDemand& demand,
-                                       std::span<const std::shared_ptr<const KeyFile>> doomed,
-                                       std::uint32_t block_rows) {
-  const Planner planner(layout, demand, block_rows);
+                                       std::span<const std::shared_ptr<const KeyFile>> doomed, std::uint32_t block_rows,
+                                       bool roomy) {
+  const Planner planner(layout, demand, block_rows, roomy);
   std::optional<KeyPlan> best = planner.cover_loose(cover.loose);
   for (const KeyCover::Entry& entry : cover.entries) {
     if (best && best->urgent) break;

@@ -18,9 +18,9 @@ struct KeyPlan {
 };
 
 // The next thing to do, if any, so that each of the table's old blocks is in a key file with the demanded columns, and
-// the files are few. Those in `doomed` must go.
+// the files are few. Those in `doomed` must go. `roomy` allows files of twice the usual size.
 std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cover, const KeyDemand& demand,
-                                       std::span<const std::shared_ptr<const KeyFile>> doomed,
-                                       std::uint32_t block_rows);
+                                       std::span<const std::shared_ptr<const KeyFile>> doomed, std::uint32_t block_rows,
+                                       bool roomy);
 
 }  // namespace th::rows

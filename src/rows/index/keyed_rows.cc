@@ -15,7 +15,8 @@ constexpr std::uint32_t kExcerptsBeforeIndex = 3;
 constexpr std::uint32_t kOfferedOneIn = 512;
 // A span that a window cuts is offered from a multiple of 8,192 rows on, so that it recurs while the window moves.
 constexpr std::uint32_t kCutsInABlock = 16;
-// The busiest keys get most corrections, and each makes one span be added up again. So theirs are no longer than this.
+// The busiest keys get most corrections, and each makes one span be added up again. So theirs that have had one are no
+// longer than this.
 constexpr std::uint32_t kBlocksOfALongSpan = 4;
 constexpr std::uint32_t kFromTokens = UINT32_MAX;
 
@@ -262,11 +263,11 @@ Result<> KeyedRows::offer(const KeySpan& span) {
   if (span.rows.size() == 0) return {};
   const std::uint32_t step = files_->block_rows() * kBlocksOfALongSpan;
   const std::uint32_t cut = (span.rows.begin / step + 1) * step;
-  if (span.file != nullptr && cut < span.rows.end && span.file->file->is_busy(span.token)) {
+  const DeadKeys::Among dead = dead_among(span);
+  if (span.file != nullptr && dead.count > 0 && cut < span.rows.end && span.file->file->is_busy(span.token)) {
     TH_TRY(offer({span.file, 0, span.token, {span.rows.begin, cut}}));
     return offer({span.file, 0, span.token, {cut, span.rows.end}});
   }
-  const DeadKeys::Among dead = dead_among(span);
   SpanName name{
       span.file != nullptr ? span.file->file->id() : pinned_->id(), span.token, 0, dead.hash, dead.count, span.rows};
   if (std::holds_alternative<std::vector<std::string>>(*wanted_.keys))

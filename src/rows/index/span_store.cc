@@ -29,6 +29,12 @@ SpanStore::Found SpanStore::find(const Key& key, Bytes& sums) {
   const std::uint64_t hash = Hash()(key);
   Shard& shard = shards_[hash % shards_.size()];
   std::unique_lock lock(shard.mutex);
+  if (shard.asked.empty())
+    shard.asked.resize(std::bit_ceil(cache_->capacity_bytes() / kCacheBytesForASlot / shards_.size()));
+  std::uint16_t& slot = shard.asked[hash / shards_.size() & (shard.asked.size() - 1)];
+  // Each of the three misses the CPU's cache.
+  prefetch(&slot, sizeof slot);
+  shard.old.sums.prefetch(key);
   if (const auto young = shard.young.sums.find(key); young != shard.young.sums.end()) {
     sums = young->second;
     return Found::kept;
@@ -38,10 +44,7 @@ SpanStore::Found SpanStore::find(const Key& key, Bytes& sums) {
     add(shard, std::move(lock), key, std::move(old.mapped()));
     return Found::kept;
   }
-  if (shard.asked.empty())
-    shard.asked.resize(std::bit_ceil(cache_->capacity_bytes() / kCacheBytesForASlot / shards_.size()));
   const auto bits = static_cast<std::uint16_t>(hash >> 48);
-  std::uint16_t& slot = shard.asked[hash / shards_.size() & (shard.asked.size() - 1)];
   return std::exchange(slot, bits) == bits ? Found::asked_before : Found::never_asked;
 }
 
