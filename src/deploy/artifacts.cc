@@ -89,13 +89,20 @@ void Artifacts::open_next() {
 
 bool Artifacts::is_preparing(const Digest& live, const Digest& next) {
   std::shared_ptr<const bool>& preparing = entries_.at(next).preparing;
-  if (!preparing && prepare_ && live != next) {
+  if (!preparing && live != next) {
     const auto at_work = std::make_shared<bool>(true);
     preparing = at_work;
-    prepare_(live, next, [at_work] { *at_work = false; });
+    prepare_from(0, live, next, [at_work] { *at_work = false; });
   }
   if (preparing && !*preparing) preparing = nullptr;
   return preparing != nullptr;
+}
+
+void Artifacts::prepare_from(std::size_t preparer, const Digest& live, const Digest& next, Task done) {
+  if (preparer == preparers_.size()) return done();
+  preparers_[preparer](live, next, [this, preparer, live, next, done = std::move(done)](bool differs) mutable {
+    differs ? prepare_from(preparer + 1, live, next, std::move(done)) : done();
+  });
 }
 
 void Artifacts::finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program) {

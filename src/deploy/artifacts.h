@@ -25,9 +25,11 @@ class Artifacts {
   // `done` is called at once.
   void load(const Digest& native, NodeId source, Done<std::shared_ptr<const Program>> done);
 
-  // Is told of a loaded artifact that a deploy is to put in the place of a live one. The deploy waits for `done`.
-  using Successor = Fn<void(const Digest& live, const Digest& next, Task done)>;
-  void on_successor(Successor prepare) { prepare_ = std::move(prepare); }
+  // Is told of a loaded artifact that a deploy is to put in the place of a live one. The deploy waits for `done`, and
+  // so does the next that has asked to be told. That one is not told if the first has found that no function `differs`.
+  using Prepared = Fn<void(bool differs)>;
+  using Successor = Fn<void(const Digest& live, const Digest& next, Prepared done)>;
+  void on_successor(Successor prepare) { preparers_.push_back(std::move(prepare)); }
 
   // The live versions' native code that has failed to load several times, and is still tried.
   std::vector<Digest> unloadable() const;
@@ -54,6 +56,7 @@ class Artifacts {
   };
 
   bool is_preparing(const Digest& live, const Digest& next);
+  void prepare_from(std::size_t preparer, const Digest& live, const Digest& next, Task done);
   void remake(const Digest& native);
   void open(const Digest& native, const Result<deploy::Blob>& code, bool remade);
   void open_next();
@@ -68,7 +71,7 @@ class Artifacts {
   deploy::Remakes remakes_;
   std::map<Digest, Entry> entries_;
   std::deque<Opening> opening_;
-  Successor prepare_;
+  std::vector<Successor> preparers_;
   Timer retry_;
   Timer next_tidy_;
 };

@@ -1,3 +1,4 @@
+#include "base/check.h"
 #include "cluster/routing/succession.h"
 #include "sim/test_script.h"
 
@@ -163,6 +164,19 @@ TEST_P(Failover, ASuccessorWithCoresToSpareKeepsNoCachesForFewRows) {
   write();
   bed.host(host).crash();
   EXPECT_THAT(call({}, 800ms), HasStatus(200));
+}
+
+TEST_P(Failover, ALeaderRehearsesADeployBeforeItGoesLive) {
+  call_for(2s);
+  const std::uint64_t before = probe_counter("deploy_rehearsed").load();
+  // Only the first guest has a function of rows for these calls.
+  for (const Guest* guest : {&guests().back(), &guests().front()}) {
+    const auto reply = std::make_shared<Reply>();
+    stage.redeploy(*guest, kGateway, [reply](const Reply& given) { *reply = given; });
+    for (int second = 0; second < 10 && !*reply; ++second) call_for(1s);
+    EXPECT_THAT(*reply, testing::Optional(HasStatus(200)));
+  }
+  EXPECT_GT(probe_counter("deploy_rehearsed").load(), before);
 }
 
 TEST_P(Failover, ACrashCostsLessThanTheDeadline) {

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "cluster/routing/succession.h"
 #include "shard/run/find_program.h"
+#include "shard/run/heir.h"
 
 namespace th {
 namespace {
@@ -21,6 +22,7 @@ constexpr int kOrdersInTheMean = 64;
 // A role is learnt once, over the orders of this long a time, the caches' misses take less than this much of a core.
 constexpr Duration kSpanToLearn = 2s;
 constexpr int kMostExcessPercent = 10;
+constexpr Duration kLongestForADeploy = 15s;     // Both versions' caches must fit meanwhile.
 constexpr Duration kLongestSpanToInherit = 12s;  // Beside real orders, waiting looks like missing.
 constexpr std::size_t kVisitsToSettle = 65536;   // The rare orders take far longer, and the pace stays up for them.
 constexpr std::size_t kMostInheritedRoles = 5;   // A host keeps caches for eight sets, and its own must stay.
@@ -51,15 +53,18 @@ Rehearsal::Rehearsal(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
   bus.serve<AskOrders>(
       [this](NodeId, AskOrders ask, th::Done<AskOrders::Reply> reply) { serve(std::move(ask), std::move(reply)); });
   if (env.limits.rehearsal_percent == 0) return;
+  artifacts.on_successor(std::bind_front(&Rehearsal::prepare_deploy, this));
   follow(*cluster.catalog());
   cluster.on_catalog([this, &cluster] { follow(*cluster.catalog()); });
 }
 
+bool Rehearsal::gets_many_orders() const {
+  return arrivals_.size() == env_.limits.rehearsal_orders && arrivals_.front() + kSampleWithin > env_.loop.now();
+}
+
 void Rehearsal::serve(AskOrders ask, th::Done<AskOrders::Reply> reply) {
-  const Instant now = env_.loop.now();
-  const bool is_busy = arrivals_.size() == env_.limits.rehearsal_orders && arrivals_.front() + kSampleWithin > now;
-  if (!is_busy || requests_.size() == kMostRequests) return reply(AskOrders::Reply());
-  const auto request = requests_.emplace(requests_.end(), std::move(ask), std::move(reply), now);
+  if (!gets_many_orders() || requests_.size() == kMostRequests) return reply(AskOrders::Reply());
+  const auto request = requests_.emplace(requests_.end(), std::move(ask), std::move(reply), env_.loop.now());
   request->timer = env_.loop.start_timer(kSampleWithin, [this, request] {
     request->reply(AskOrders::Reply{std::move(request->samples), kSampleWithin.count()});
     requests_.erase(request);
@@ -140,6 +145,27 @@ bool Rehearsal::prepare_to_lead(std::span<const PartitionId> partitions) {
   return !is_learnt(*coming_);
 }
 
+void Rehearsal::prepare_deploy(const Digest& live, const Digest& next, Artifacts::Prepared done) {
+  std::vector<PartitionId> led = held_;
+  std::erase_if(led, [this](PartitionId each) { return !replicas_.leads(group_of(each)); });
+  if (led.empty() || !gets_many_orders()) return done(/*differs=*/true);
+  deploys_.push_back(std::make_shared<Role>(std::move(led), env_.loop.now()));
+  deploys_.back()->deploy = std::make_unique<Deploy>(live, next, std::move(done));
+  if (!in_turn_) timer_.start(0us, [this] { step(); });
+}
+
+// A deploy waits for the slowest host. The others go on until it is live, or they would lose their new caches again.
+void Rehearsal::review_deploys() {
+  std::erase_if(deploys_, [this](const RolePtr& role) {
+    const Duration age = env_.loop.now() - role->began;
+    Artifacts::Prepared& done = role->deploy->done;
+    if (done && (is_learnt(*role) || age >= kLongestForADeploy)) std::exchange(done, nullptr)(/*differs=*/true);
+    if (done || (!role->is_quiet && age < env_.limits.compile_timeout)) return false;
+    for (const RolePtr& inherited : inherited_) inherited->visits = 0;  // They have the new functions yet to learn.
+    return true;
+  });
+}
+
 bool Rehearsal::is_learnt(const Role& role) const {
   const bool has_had_enough = role.has_caught_up || (&role != coming_.get() && role.span >= kLongestSpanToInherit);
   return role.is_quiet || has_had_enough || env_.loop.now() >= role.began + env_.limits.slicing_patience ||
@@ -187,18 +213,20 @@ std::vector<Rehearsal::RolePtr> Rehearsal::open_roles() const {
   std::erase_if(roles,
                 [this](const RolePtr& role) { return leads_any(role->partitions) || is_learnt_on_the_spot(*role); });
   if (coming_) roles.push_back(coming_);
+  roles.insert(roles.end(), deploys_.begin(), deploys_.end());
   return roles;
 }
 
 // All roles gather their samples side by side. What this node is about to lead runs first, then what it has yet to
 // learn, and then what has waited longest.
 void Rehearsal::step() {
+  review_deploys();
   const std::vector<RolePtr> roles = open_roles();
-  if (in_turn_ || (inherited_.empty() && !coming_)) return;
+  if (in_turn_ || (inherited_.empty() && roles.empty())) return;
   const Instant now = env_.loop.now();
   if (now < rests_until_) return timer_.start(rests_until_ - now, [this] { step(); });
   const bool has_time = has_time_to_spare();
-  const auto is_urgent = [this](const RolePtr& role) { return role == coming_ && !is_learnt(*role); };
+  const auto is_urgent = [this](const RolePtr& role) { return (role == coming_ || role->deploy) && !is_learnt(*role); };
   std::vector<RolePtr> ready;
   for (const RolePtr& role : roles) {
     // Orders that ran ahead of the keeper would read all blocks once for each family, where it reads them once for all.
@@ -226,6 +254,11 @@ void Rehearsal::ask(const RolePtr& role) {
   bus_.ask(leader, AskOrders{role->partitions}, kAskTimeout, [this, role](Result<AskOrders::Reply> reply) {
     role->ask_at = env_.loop.now() + (!reply ? kShortRest : reply->span_us == 0 ? kQuietRest : 0us);
     if (!reply) return;
+    if (const Deploy* const deploy = role->deploy.get()) {
+      std::erase_if(reply->samples, [&](AskOrders::Sample& each) {
+        return each.job.native != deploy->live || !pass_to_heir(artifacts_, each.job, deploy->next);
+      });
+    }
     role->is_quiet = reply->samples.empty();
     role->samples = std::move(reply->samples);
     role->span_of_each = Duration(reply->span_us) / std::max<std::int64_t>(std::ssize(role->samples), 1);
@@ -242,6 +275,7 @@ void Rehearsal::run_next(const RolePtr& role) {
     role->samples.pop_back();
     if (!setup) continue;
     TH_PROBE("order_rehearsed");
+    if (role->deploy) TH_PROBE("deploy_rehearsed");
     rehearsed_.Increment();
     role->visits += setup->shards.size();
     return runner_.run(

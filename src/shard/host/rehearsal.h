@@ -29,7 +29,8 @@ struct AskOrders {
 // dropping the outcomes. Whatever those orders need in memory is then there, of whichever cache. Loop thread only.
 //
 // Some caches belong to the exact set of partitions that an order names. So each *role* is such a set: what this node
-// would inherit from one leader, which coordinators keep apart from its own, or all that it is about to lead.
+// would inherit from one leader, which coordinators keep apart from its own, or all that it is about to lead. Before a
+// deploy goes live, it also runs its own orders with the new artifact.
 class Rehearsal {
  public:
   using Done = Fn<void(OrderRun::Outcome)>;
@@ -46,6 +47,11 @@ class Rehearsal {
   bool is_warm(PartitionId partition) const;
 
  private:
+  struct Deploy {
+    Digest live;
+    Digest next;
+    Artifacts::Prepared done;  // Null once it was called.
+  };
   struct Role {
     std::vector<PartitionId> partitions;
     Instant began;
@@ -58,6 +64,7 @@ class Rehearsal {
     std::size_t visits = 0;  // Of a partition, by those.
     Duration excess{};       // By how much they have lately taken longer than on the leader, fading over kSpanToLearn.
     bool has_caught_up = false;
+    std::unique_ptr<Deploy> deploy;  // May be null.
   };
   using RolePtr = std::shared_ptr<Role>;
 
@@ -71,10 +78,13 @@ class Rehearsal {
   };
 
   void serve(AskOrders ask, th::Done<AskOrders::Reply> reply);
+  bool gets_many_orders() const;
   bool is_drawn(Duration worked);
   void offer(const AskOrders::Sample& sample, std::size_t order_bytes);
 
   void follow(const Catalog& catalog);
+  void prepare_deploy(const Digest& live, const Digest& next, Artifacts::Prepared done);
+  void review_deploys();
   bool is_learnt(const Role& role) const;
   bool is_learnt_on_the_spot(const Role& role) const;
   bool leads_any(std::span<const PartitionId> partitions) const;
@@ -103,6 +113,7 @@ class Rehearsal {
   std::vector<PartitionId> held_;
   std::vector<RolePtr> inherited_;
   RolePtr coming_;  // May be null.
+  std::vector<RolePtr> deploys_;
   bool in_turn_ = false;
   Instant turn_began_;
   Duration turn_cost_{};

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/metrics.h"
 #include "shard/run/find_program.h"
+#include "shard/run/heir.h"
 
 namespace th::slices {
 namespace {
@@ -20,10 +21,6 @@ constexpr std::uint64_t kAmpleOneIn = 3;
 // A peer's purge may end hours after this node's, so this node learns only of families that were asked for since its
 // own. A recipe's idle time stands still while it is inherited, which is for less than this.
 constexpr Duration kLongestInherited = 1min;
-
-bool reads_alike(const abi::Stage& a, const abi::Stage& b) {
-  return a.name == b.name && b.shape == abi::Shape::row && encode(a.inputs) == encode(b.inputs);
-}
 
 }  // namespace
 
@@ -160,26 +157,20 @@ void Keeper::ask_for_recipes(PartitionId partition, Task done) {
   });
 }
 
-void Keeper::prepare_successor(const Digest& live, const Digest& next, Task done) {
-  const auto old_program = artifacts_.find(live);
-  const auto new_program = artifacts_.find(next);
-  if (!old_program || !new_program) return done();
+void Keeper::prepare_successor(const Digest& live, const Digest& next, Artifacts::Prepared done) {
   std::vector<Recipe> carried;
   for (auto& [family, recipe] : shelf_.families.standing(env_.loop.now())) {
-    if (recipe.job.native != live) continue;
-    const std::vector<abi::Stage>& stages = new_program->manifest().stages;
-    const auto heir = std::ranges::find_if(stages, [&](const abi::Stage& stage) {
-      return reads_alike(old_program->manifest().stages[recipe.job.stage], stage);
-    });
-    if (heir == stages.end()) continue;
+    if (recipe.job.native != live || !pass_to_heir(artifacts_, recipe.job, next)) continue;
     TH_PROBE("slices.made_for_a_deploy");
-    recipe.job.native = next;
-    recipe.job.stage = static_cast<std::uint32_t>(heir - stages.begin());
     carried.push_back(std::move(recipe));
   }
+  if (carried.empty()) return done(/*differs=*/true);
   std::vector<PartitionId> led = held_partitions();
   std::erase_if(led, [this](PartitionId partition) { return !leads(partition); });
-  build(std::move(carried), std::move(led), Builder::Pace::urgent, std::move(done));
+  build(std::move(carried), std::move(led), Builder::Pace::urgent,
+        [this, before = shelf_.families.edition(), done = std::move(done)]() mutable {
+          done(shelf_.families.edition() != before);
+        });
 }
 
 void Keeper::start_round() {

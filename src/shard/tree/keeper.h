@@ -28,7 +28,7 @@ class Keeper {
     bool done = false;
   };
 
-  void prepare_successor(const Digest& live, const Digest& next, Task done);
+  void prepare_successor(const Digest& live, const Digest& next, Artifacts::Prepared done);
   void forget(Done<bool> done);
 
   std::vector<PartitionId> held_partitions() const;
