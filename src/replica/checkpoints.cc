@@ -73,7 +73,7 @@ bool Checkpoints::is_due(const Replica& replica) const {
 }
 
 bool Checkpoints::behind() const {
-  return store_.weight() >
+  return store_.weight() - store_.weight_for_copies() >
          2 * env_.limits.log_keep_bytes + 4 * env_.limits.log_segment_bytes + env_.limits.unapplied_bytes;
 }
 
@@ -194,7 +194,7 @@ void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
     }
   }
   if (!stuck.empty()) carry_if_it_pays(stuck, room, spare_bytes);
-  store_.trim(keep_bytes / 2);
+  store_.trim(keep_bytes / 2, room == Room::ample);
   reviewed_weight_ = store_.weight();
 }
 

@@ -44,11 +44,11 @@ bool CopyTails::advance(Tail& tail) const {
   return false;
 }
 
-// The longest goes first. Its follower may still find the entries in the log's files.
+// The longest leaves first.
 void CopyTails::fit_in_memory() {
   const auto weight = [](const auto& entry) {
     const raft::Log& log = entry.second.replica->raft.log();
-    return log.weight(entry.second.after, log.last_index());
+    return entry.second.is_in_memory ? log.weight(entry.second.after, log.last_index()) : 0;
   };
   std::uint64_t total = 0;
   for (const auto& entry : tails_) total += weight(entry);
@@ -56,7 +56,7 @@ void CopyTails::fit_in_memory() {
     TH_PROBE("replica.tail_too_long");
     const auto longest = std::ranges::max_element(tails_, {}, weight);
     total -= weight(*longest);
-    tails_.erase(longest);
+    longest->second.is_in_memory = false;
   }
 }
 
@@ -72,9 +72,12 @@ void CopyTails::tick() {
 
 void CopyTails::tell(Replica& replica) {
   std::optional<LogIndex> after;
+  replica.filed_tail_after.reset();
   for (auto entry = tails_.lower_bound({replica.id, NodeId()}); entry != tails_.end(); ++entry) {
     if (entry->first.first != replica.id) break;
-    after = std::min(after.value_or(entry->second.after), entry->second.after);
+    const Tail& tail = entry->second;
+    replica.filed_tail_after = std::min(replica.filed_tail_after.value_or(tail.after), tail.after);
+    if (tail.is_in_memory) after = std::min(after.value_or(tail.after), tail.after);
   }
   if (std::exchange(replica.tail_after, after) != after) groups_.touch(replica);
 }

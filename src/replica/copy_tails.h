@@ -4,12 +4,13 @@
 
 namespace th::replica {
 
-// Has a leader keep in memory the entries that follow a copy, its tail, until the follower that fetches the copy has
+// Has a leader keep the entries that follow a copy, its tail, until the follower that fetches the copy has
 // them too. Loop thread only.
 //
 // Say a copy of entry 100 takes a minute, and a purge meanwhile drops the log up to entry 150. Without entries 101 to
-// 150 the follower would need another copy, and so on for as long as purges come. Keeping them in the log's files would
-// hold up the purge instead. All tails together get half of Limits::cached_entry_bytes.
+// 150 the follower would need another copy, and so on for as long as purges come. A purge does not wait for the log's
+// files, so they stay in memory too, where all tails together get half of Limits::cached_entry_bytes. A load writes
+// more than that, and its tail then lives on in the files alone.
 class CopyTails {
  public:
   CopyTails(Env& env, Groups& groups) : env_(env), groups_(groups) {}
@@ -27,6 +28,7 @@ class CopyTails {
     Member follower;
     LogIndex after;
     Instant abandoned_at = Instant::max();
+    bool is_in_memory = true;
   };
 
   // Returns whether the tail is still of use.

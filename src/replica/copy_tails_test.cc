@@ -94,7 +94,19 @@ TEST_F(SlowCopy, OutlastsMoreWritesThanTheLogKeeps) {
   EXPECT_EQ(copies(), 1);
 }
 
-TEST_F(SlowCopy, IsMadeAgainIfItsTailOutgrowsTheMemory) {
+TEST_F(SlowCopy, OutlastsMoreWritesThanBothTheLogAndTheMemoryKeep) {
+  limits.log_segment_bytes = 8_KiB;
+  limits.log_keep_bytes = 32_KiB;
+  limits.cached_entry_bytes = 32_KiB;
+  burst = 3;
+  fall_behind();
+  EXPECT_TRUE(nodes.world.run_until([&] { return caught_up(); }, 60s));
+  EXPECT_EQ(copies(), 1);
+  nodes.world.run_for(5s);
+  EXPECT_LT(log_of(A).size(), 3 * limits.log_keep_bytes);
+}
+
+TEST_F(SlowCopy, IsMadeAgainIfItsTailOutgrowsTheMemoryAndTheCopy) {
   limits.cached_entry_bytes = 1_MiB;
   burst = 20;
   fall_behind();

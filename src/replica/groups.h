@@ -49,7 +49,8 @@ struct Replica : std::enable_shared_from_this<Replica> {
   LogIndex cut_through;  // No file has the entries up to here. Those that the log still lists are all in memory.
 
   // CopyTails
-  std::optional<LogIndex> tail_after;  // The entries after this one stay in memory.
+  std::optional<LogIndex> tail_after;        // The entries after this one stay in memory.
+  std::optional<LogIndex> filed_tail_after;  // Those after this one stay in the files, if those may stay.
 
   // Machines
   std::shared_ptr<StateMachine> machine;

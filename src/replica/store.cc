@@ -303,16 +303,29 @@ std::uint64_t Store::damaged_segment() const {
   return segment >= wal_->oldest_segment() && segment < wal_->current_segment() ? segment : 0;
 }
 
-void Store::trim(std::uint64_t unread_bytes) {
-  std::uint64_t keep = node_segment_;
+// The segment of the entry after this one, if it is still there and the log weighs no more from it on.
+std::uint64_t Store::segment_to_hold(const Replica& replica, std::optional<LogIndex> after,
+                                     std::uint64_t most_bytes) const {
+  if (!after || *after < replica.raft.log().base().index || *after >= replica.base.position.index) return UINT64_MAX;
+  const std::uint64_t segment = replica.raft.log().at(after->next()).place.segment;
+  const bool is_there = segment >= written_before_segment_.begin()->first && segment > damaged_segment();
+  return is_there && weight_from(segment) <= most_bytes ? segment : UINT64_MAX;
+}
+
+void Store::trim(std::uint64_t unread_bytes, bool has_room) {
+  std::uint64_t needed = node_segment_;
+  std::uint64_t keep = UINT64_MAX;
   for (const auto& [id, replica] : groups_.all()) {
-    keep = std::min(keep, first_needed_segment(*replica));
-    const std::optional<LogIndex> read = replica->read_after;
-    if (!read || *read < replica->raft.log().base().index || *read >= replica->base.position.index) continue;
-    const std::uint64_t unread = replica->raft.log().at(read->next()).place.segment;
-    const bool is_there = unread >= written_before_segment_.begin()->first && unread > damaged_segment();
-    if (is_there && weight_from(unread) <= unread_bytes) keep = std::min(keep, unread);
+    needed = std::min(
+        {needed, first_needed_segment(*replica), segment_to_hold(*replica, replica->read_after, unread_bytes)});
+    if (!replica->filed_tail_after || !has_room) continue;
+    // Beyond the size of the copy, another copy is the cheaper way.
+    std::uint64_t copy_bytes = 0;
+    for (const CheckpointFile& file : replica->base.checkpoint.files) copy_bytes += file.size_bytes;
+    keep = std::min(keep, segment_to_hold(*replica, replica->filed_tail_after, copy_bytes));
   }
+  keep = std::min(keep, needed);
+  weight_for_copies_ = weight_from(keep) - weight_from(needed);
   if (keep <= wal_->oldest_segment()) return;
   for (const auto& [id, replica] : groups_.all()) {
     raft::Log& entries = replica->raft.log();

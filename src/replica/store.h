@@ -86,8 +86,10 @@ class Store {
   // Has the log given up through this closed segment, as if it were damaged.
   void condemn(std::uint64_t segment) { condemned_segment_ = std::max(condemned_segment_, segment); }
   std::uint64_t oldest_segment() const { return wal_->oldest_segment(); }
-  // Frees the segments that no one needs. A reader of the logs may hold back this much of them.
-  void trim(std::uint64_t unread_bytes);
+  // Frees the segments that no one needs. A reader of the logs may hold back this much of them. Where there is
+  // room, the tail of a copy may hold back as much as the copy's size.
+  void trim(std::uint64_t unread_bytes, bool has_room);
+  std::uint64_t weight_for_copies() const { return weight_for_copies_; }
   void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
@@ -115,6 +117,7 @@ class Store {
   void adopt(GroupId id, RecoveredGroup group);
   raft::Place write(const Record& record);
   void write_entries(Replica& replica, LogIndex first);
+  std::uint64_t segment_to_hold(const Replica& replica, std::optional<LogIndex> after, std::uint64_t most_bytes) const;
   static void compact(Replica& replica);
   bool may_wait(const Replica& replica) const;
   void finish_sync();
@@ -127,6 +130,7 @@ class Store {
   NodeRecord node_;
   std::uint64_t node_segment_ = 0;
   std::uint64_t condemned_segment_ = 0;
+  std::uint64_t weight_for_copies_ = 0;
   std::map<GroupId, Tombstone> tombstones_;
   Generations generations_;
   std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.
