@@ -95,7 +95,11 @@ bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) 
   const Instant now = env_.loop.now();
   const Duration age = now - flow.line_since;
   if (age < kShortWait) return true;
-  const Duration spare = deadline - now - flow.window.time_to_allow();
+  // A line that grows no faster than calls used to end is a failover's backlog. That soon drains, so its first refusal
+  // is put off for as long as may be.
+  const bool is_backlog = !is_lately(flow.refused_at) && flow.window.time_to_end(place) <= age;
+  const Duration spare =
+      deadline - now - (is_backlog ? flow.window.least_time_to_allow() : flow.window.time_to_allow());
   const Duration cut = is_lately(flow.retried_early_at) ? age / kCuttingSlownessInAStorm
                                                         : std::max(age - (deadline - now), 0us) / kCuttingSlowness;
   return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, kShortWait));

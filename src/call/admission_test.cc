@@ -171,6 +171,14 @@ TEST_P(AdmissionTest, NorDoesOneThatTakesNearlyAllOfTheDeadline) {
   EXPECT_EQ(run(capacity_ / 3, 2s).refused, 0);
 }
 
+TEST_P(AdmissionTest, NorDoesAStandInThatIsSlowForItsFirstSeconds) {
+  run(0.7 * capacity_, 2s);
+  for (Duration at{}; at < 2500ms; at += 10ms) world_.after(at, [this] { stall(4400us); });
+  const Tally slow = run(0.7 * capacity_, 6s);
+  EXPECT_EQ(slow.refused, 0);
+  EXPECT_LT(slow.slowest, kDeadline);
+}
+
 TEST_P(AdmissionTest, AGreedyPrincipalLeavesAModestOneItsCalls) {
   run(capacity_ / 5, 2s);
   offer(5 * capacity_, 6s, PrincipalId(2));

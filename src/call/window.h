@@ -54,6 +54,8 @@ class Window {
   Duration likely_time() const { return unless_stalled(std::min(took_, time_when_full())); }
   // What a call must have left when it starts, to be nearly sure of finishing.
   Duration time_to_allow() const { return unless_stalled(time_when_full()) + likely_time(); }
+  // The same, to have a good chance.
+  Duration least_time_to_allow() const { return unless_stalled(time_when_full()) + likely_time() / 4; }
   // How long it takes for this many calls to end.
   Duration time_to_end(std::size_t calls) const;
 
