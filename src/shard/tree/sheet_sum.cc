@@ -42,7 +42,7 @@ SheetSum::SheetSum(Work& work, Family& family, const Scope& scope)
       wider_(family.axis() != nullptr ? *family.axis()->wider : family),
       scope_(scope),
       moment_(*scope.moment),
-      allowed_rows_(shelf_.sizes.turn) {}
+      allowed_rows_(scope_.timeline && scope_.timeline->is_passing() ? 0 : shelf_.sizes.turn) {}
 
 void SheetSum::avoid_subtracting() {
   subtracts_ = false;

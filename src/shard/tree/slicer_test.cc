@@ -556,6 +556,26 @@ TEST(Slices, ThePassingSetsOfAHandOverLeaveTheTimelinesInUse) {
   EXPECT_NE(reach(1), passing);
 }
 
+TEST(Slices, APartOfASetInUseIsPassingAtFirst) {
+  Host host(1);
+  host.insert(0);
+  const auto version = host.versions()[0];
+  const TableId table = Host::job_for(kTotals, R"("k":40)").inputs[0].table;
+  slices::Timelines timelines;
+  Instant now;
+  const auto is_passing = [&](const std::vector<PartitionId>& set) {
+    std::vector<slices::Moment::Member> members;
+    for (const PartitionId partition : set) members.emplace_back(partition, version, version->find(table));
+    const auto found = timelines.find({table, set}, now);
+    return (found ? found : timelines.reach(table, members, {}, now).timeline)->is_passing();
+  };
+  for (int order = 0; order < 100; ++order) ASSERT_FALSE(is_passing({PartitionId(0), PartitionId(1)}));
+  EXPECT_FALSE(is_passing({PartitionId(2)}));
+  EXPECT_TRUE(is_passing({PartitionId(1)}));
+  now += 1s;
+  EXPECT_FALSE(is_passing({PartitionId(1)}));
+}
+
 TEST(Slices, AreFoundAgainAfterARestartAndNameNoDeletedKey) {
   constexpr std::uint32_t kNames = 10;
   Host host(1);

@@ -17,6 +17,7 @@ constexpr std::size_t kMostSetsOfATable = 8;
 // A hand-over has half a dozen such parts, of up to twenty orders each. They must not push out the sets in use.
 constexpr std::uint64_t kOrdersOfASetInUse = 64;
 constexpr Duration kInUseFor = 1min;
+constexpr Duration kLongestHandOver = 500ms;  // Until the orders that it has cut are answered.
 
 }  // namespace
 
@@ -98,13 +99,19 @@ std::uint64_t Timeline::trim(Instant now) {
   return log_.size_bytes();
 }
 
+bool Timelines::Known::is_in_use(Instant now) const {
+  return orders >= kOrdersOfASetInUse && reached + kInUseFor > now;
+}
+
 std::shared_ptr<Timeline> Timelines::find(const Name& name, Instant now) {
   const std::lock_guard lock(mutex_);
   const auto found = known_.find(name);
   if (found == known_.end()) return nullptr;
-  found->second.reached = now;
-  ++found->second.orders;
-  return found->second.timeline;
+  Known& known = found->second;
+  known.reached = now;
+  ++known.orders;
+  if (known.timeline->is_passing() && now > known.began + kLongestHandOver) known.timeline->set_passing(false);
+  return known.timeline;
 }
 
 std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members members, Instant now,
@@ -112,10 +119,16 @@ std::shared_ptr<Timeline> Timelines::open(TableId table, Timeline::Members membe
   Name name{table, std::vector<PartitionId>(members.size())};
   std::ranges::transform(members, name.partitions.begin(), &Moment::Member::partition);
   const std::lock_guard lock(mutex_);
-  Known& known = known_[std::move(name)];
+  Known& known = known_[name];
   known.reached = now;
   if (known.timeline && known.timeline.get() != outdated) return known.timeline;
   auto timeline = known.timeline = std::make_shared<Timeline>(++last_id_, members);
+  known.began = now;
+  timeline->set_passing(std::ranges::any_of(known_, [&](const auto& other) {
+    const std::vector<PartitionId>& theirs = other.first.partitions;
+    return other.first.table == table && &other.second != &known && other.second.is_in_use(now) &&
+           std::ranges::find_first_of(theirs, name.partitions) != theirs.end();
+  }));
   make_room(now);
   return timeline;
 }
@@ -134,9 +147,8 @@ void Timelines::make_room(Instant now) {
   }
   for (const auto& [table, of_table] : sets) {
     const auto worth = [&](auto each) {
-      const auto& [timeline, reached, orders] = each->second;
-      const bool is_in_use = orders >= kOrdersOfASetInUse && reached + kInUseFor > now;
-      return std::tuple(timeline->id() == last_id_, is_in_use, reached);
+      const Known& known = each->second;
+      return std::tuple(known.timeline->id() == last_id_, known.is_in_use(now), known.reached);
     };
     if (of_table.size() > kMostSetsOfATable) known_.erase(std::ranges::min(of_table, {}, worth));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -17,6 +18,9 @@ class Timeline {
   Timeline(std::uint64_t id, Members members);
 
   std::uint64_t id() const { return id_; }
+  // It is new, and overlaps a set that is in use. Most likely it has the orders that a hand-over cut into parts.
+  bool is_passing() const { return is_passing_; }
+  void set_passing(bool is_passing) { is_passing_ = is_passing; }
   // Never waits for a catch-up.
   std::shared_ptr<const Moment> moment() const;
 
@@ -34,6 +38,7 @@ class Timeline {
   void take_changes(std::size_t member, const rows::TableVersion& table, std::uint64_t& position, Instant now);
 
   const std::uint64_t id_;
+  std::atomic<bool> is_passing_ = false;
   mutable std::mutex moment_mutex_;  // Held only to copy the pointer.
   std::shared_ptr<const Moment> moment_;
 
@@ -72,6 +77,9 @@ class Timelines {
     std::shared_ptr<Timeline> timeline;
     Instant reached;
     std::uint64_t orders = 0;
+    Instant began;
+
+    bool is_in_use(Instant now) const;
   };
 
   std::shared_ptr<Timeline> open(TableId table, Timeline::Members members, Instant now,
