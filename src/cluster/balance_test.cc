@@ -56,6 +56,20 @@ class Balance : public testing::Test {
   std::map<std::uint32_t, Duration> busy_;
 };
 
+TEST_F(Balance, AFirstMoveIsDroppedIfItsLeadersStayCold) {
+  bool was_announced = false;
+  for (std::uint32_t id = 1; id <= kNodes; ++id) {
+    bed.cluster(id).on_coming_partitions([&](std::span<const PartitionId> partitions) {
+      was_announced |= !partitions.empty();
+      return !partitions.empty();
+    });
+  }
+  const auto before = bed.catalog().placement;
+  bed.world.run_for(2 * bed.world.limits().slicing_patience);
+  EXPECT_TRUE(was_announced);
+  EXPECT_EQ(bed.catalog().placement, before);
+}
+
 TEST_F(Balance, TheHotPartitionsHostSoonLeadsNothingElseAndThenNoLeaderChanges) {
   bed.world.run_for(25s);
   EXPECT_EQ(partitions_led_by(bed.leader_of(kHot)), 1);

@@ -179,8 +179,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (with_samples && plan_due()) plan();
   advance();
   Govern govern = decide(before, beats);
-  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(),
-                    context_.env.limits.slicing_patience);
+  give_notice(govern.placed, beats);
   govern.time_us = timekeeper_.next(liveness_.wall_us());
   if (context_.catalog->lineage.empty()) govern.lineage_seed = context_.env.loop.random() | 1U;
   lease_.govern(govern, beats);
@@ -189,6 +188,17 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
   commit(govern);
+}
+
+// A first move by measurements may be for a small gain, which is not worth cold leaders. The planner asks again if the
+// gain is large.
+void Governor::give_notice(Moves& moves, const std::vector<Beat>& beats) {
+  const Catalog& catalog = *context_.catalog;
+  if (notice_.hold_back(catalog, moves, beats, context_.env.loop.now(), context_.env.limits.slicing_patience)) return;
+  if (!stage_is_optional_ || stages_.empty()) return;
+  log::info("the leaders stay, as their successors did not become warm");
+  stages_.front() = catalog.placement;
+  moves.clear();
 }
 
 void Governor::weigh(const std::vector<Beat>& beats) {
@@ -203,6 +213,7 @@ void Governor::weigh(const std::vector<Beat>& beats) {
   if (!review || planning_ || plan_due()) return;
   if (stages_.size() != 1 || stages_.front() != context_.catalog->placement) return;
   planning_ = true;
+  stage_is_optional_ = review->measured && review->extra_gain == 0 && review->held.empty();
   offload(
       context_.env, Pool::storage, [review = *std::move(review)] { return review.run(); },
       [this, serial = plan_serial_](const Moves& moves) {
@@ -217,6 +228,7 @@ void Governor::weigh(const std::vector<Beat>& beats) {
 void Governor::plan() {
   PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
   planning_ = true;
+  stage_is_optional_ = false;
   stages_.clear();
   plan_at_ = context_.env.loop.now() + kReplanInterval;
   offload(
