@@ -236,6 +236,7 @@ void Deployer::warm(const JobPtr& job) {
   const auto live = replaces ? std::optional(service->second.versions.back().native) : std::nullopt;
   deploy::warm_nodes(env_, bus_, std::move(nodes),
                      {.native = job->version.native, .replaces = live, .module = job->version.artifact},
+                     env_.loop.now() - job->origin.arrived.value_or(job->began),
                      [this, job, asked](const Result<std::size_t>& warmed) {
                        // A restore brings the rows back even so.
                        if (!warmed && !job->restored) return finish(job, std::unexpected(warmed.error()));

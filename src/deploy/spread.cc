@@ -14,19 +14,21 @@ constexpr Duration kAskAllAfter = 400ms;
 // Small beside the seconds that compiling has taken.
 constexpr Duration kAskAgainAfter = 250ms;
 
-// A deploy that outlasts either of the other two limits is refused, and its retry would wait in the same way.
-Duration patience_for_slices(const Limits& limits) {
-  return std::min({limits.slicing_patience, limits.compile_timeout / 2, limits.unlisted_artifact_life / 4});
+// A host's share of the year takes twice `slicing_patience` beside the peak, and a late deploy is better than a cold
+// one. But one that outlasts either of the other two limits is refused, and its retry would wait in the same way.
+Duration patience_for_slices(const Limits& limits, Duration spent) {
+  return std::min({3 * limits.slicing_patience, limits.compile_timeout - 2 * kAskAgainAfter - spent,
+                   limits.unlisted_artifact_life / 4});
 }
 
 class Warming : public std::enable_shared_from_this<Warming> {
  public:
-  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Done<std::size_t> done)
+  Warming(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Duration spent, Done<std::size_t> done)
       : env_(env),
         bus_(bus),
         unasked_(std::move(nodes)),
         request_(request),
-        patient_until_(env.loop.now() + patience_for_slices(env.limits)),
+        patient_until_(env.loop.now() + patience_for_slices(env.limits, spent)),
         done_(std::move(done)) {}
 
   void start() {
@@ -114,8 +116,9 @@ void keep_on_majority(Bus& bus, const std::vector<NodeId>& nodes, const std::vec
   }
 }
 
-void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Done<std::size_t> done) {
-  std::make_shared<Warming>(env, bus, std::move(nodes), request, std::move(done))->start();
+void warm_nodes(Env& env, Bus& bus, std::vector<NodeId> nodes, const Warm& request, Duration spent,
+                Done<std::size_t> done) {
+  std::make_shared<Warming>(env, bus, std::move(nodes), request, spent, std::move(done))->start();
 }
 
 }  // namespace th::deploy

@@ -15,7 +15,7 @@ TEST(WarmNodes, NoPatienceForSlicesOutlastsTheTimeThatADeployHas) {
   Bus& bus = world.host(env.self).make<Bus>(env);
   bus.serve<Warm>([](NodeId /*from*/, const Warm& /*warm*/, Done<Warm::Reply> done) { done(Warm::Reply{true}); });
   std::optional<std::size_t> warmed;
-  warm_nodes(env, bus, {env.self}, {.native = Digest{1}, .replaces = Digest{2}},
+  warm_nodes(env, bus, {env.self}, {.native = Digest{1}, .replaces = Digest{2}}, 0s,
              [&](const Result<std::size_t>& nodes) { warmed = nodes.value(); });
   world.run_for(Limits().slicing_patience);
   EXPECT_EQ(warmed, std::nullopt);
