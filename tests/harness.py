@@ -40,6 +40,8 @@ def tallyhost(*arguments: object, check: bool = True, **options: Any) -> subproc
     options.setdefault("timeout", 3 * PATIENCE_S)
     done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert not check or done.returncode == 0, f"{command} exited with {done.returncode}: {done.stderr}"
+    if done.returncode:
+        print(f"tallyhost exited with {done.returncode}: {done.stderr[-2000:]!a}")  # Shown if the test fails.
     return done
 
 
