@@ -117,6 +117,7 @@ outline that was written before the code.
 | [history-benchmark.md](history-benchmark.md) | the `history` mix, dd4aff7 and the peers on `share`, and how the oracle checks a year |
 | [benchmark-driver.md](benchmark-driver.md) | the benchmark's driver, its oracle and the peers |
 | [everyday.md](everyday.md) | unsafe defaults, the commands' costs, and the full-size node |
+| [every-feature.md](every-feature.md) | each feature through each interface beside DuckDB, and its gaps |
 | [readiness.md](readiness.md) | how a node notices that it is cut off |
 | [assumptions.md](assumptions.md) | the code read against RocksDB, OpenSSL, HTTP and the file system, and a second look at the defaults |
 | [baseline-comparison.md](baseline-comparison.md) | every run of the first version against the tuned one |

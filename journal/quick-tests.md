@@ -83,7 +83,7 @@ The first, with cold sanitizer builds and beside other work, had passed all but 
 | The tests of modules under ASan; its simulations and seeds | 43; 35 |
 | The system tests | 42 |
 
-## Missed: an edit to a passing `tallyhost test` in 4 s
+## An edit to a passing `tallyhost test` in 4 s
 
 It took about 10 s, down from 16: 0.5 s of our own, 1.9 s in clang's front end, 4.3 s in its optimiser and back end, and 3.3 s for native code.
 
@@ -119,3 +119,28 @@ fields, in place of a template for each struct, would save about a quarter of th
 
 Two things went wrong. The common object called its constructors through weak aliases, which are never inlined, so `risk` had 1,306 functions for 781. And ThinLTO, which was to compile the native parts side by side,
 silently became one serial compile, since clang writes no summary when its own passes are off. Each part is now linked by itself first.
+
+### What no service needs for itself
+
+We had taken the rest for the templates of the service's own types. The dominators of the call graph of clang's unoptimised output showed otherwise. Most of the template's 3,220 functions were the standard library's:
+one `push_back` or one initializer list in a template brings in 25 to 70 of them, even if its vector's type is the same for every service.
+
+| Moved into functions that are compiled once | Functions under it before, about |
+|---|---|
+| The copies, moves and destructors of `Filter`, `Plan` and `StageCall` | 400 |
+| Describing a stage for the manifest | 490 |
+| The bound of a filter, which was a vector of at most two values | 160 |
+| The memory of a `StableVector` | 230 |
+| Reading arguments, now through a table of fields | 196, of which 112 are left |
+| Sorting a tally's keys, and reading a partial's framing | 120 |
+
+| Change | CPU, before and after, in single runs on the busy Xeon |
+|---|---|
+| Those, which leave 1,415 functions | C++ to Wasm: 3.8 s; 1.8 s |
+| `immintrin.h` declares only the target's instructions | each of the eight parts of the native code: 0.85 s; 0.62 s |
+| Showing partials is switched on by a type and not by a macro, so `test` and `build` share the compiled SDK | the first `build` after a `test`: 27 s; 3.2 s |
+
+The traces of all 25 `row` functions of the four examples are unchanged, and the modules have 12 to 26% less code. In turn at a load of 60, an edit took 6.1, 11.1 and 5.4 s before, and 5.5, 5.1 and 3.7 s after.
+
+Compiling in parts had also left a flaky test behind. The tests' stand-in for clang kept every file that appeared during a command, which now included the objects of other parts. On a hit, eight `tar`s unpacked the same files,
+and one sometimes found that its file existed. That failed 2 of 121 warm compiles. An entry now has only its command's output, and none of 121 failed.

@@ -23,7 +23,7 @@ class ProcessCompiler final : public Compiler {
   // Makes running and later compiles fail at once. Call it before joining the threads that may be in compile().
   void stop() { stopped_ = true; }
   // Off by default. Eight cores cut the wait to a third, for 40% more CPU and about 120 MiB each, so turn it on from
-  // four cores on. See journal/everyday.md.
+  // four cores on. See journal/every-feature.md.
   void spread_over(std::size_t cores) { cores_ = cores; }
 
  private:
