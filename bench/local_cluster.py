@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import operator
 import os
 import shlex
 import signal
@@ -23,7 +24,7 @@ DRIVER_CORE_SHARE = 8  # the driver gets one core in eight
 PATIENCE_S = 120
 SORTING_PATIENCE_S = 600  # `hot-share` takes half of this, if its loaders were far apart
 WARM_UP_S = 5
-IDLE_CORES = 0.1
+IDLE_CORES = 0.15  # of each node
 # Each changes one thing, by options of the ledger and of the calls.
 VARIANTS = {
     "string-ids": ("--string-ids", ""),
@@ -236,10 +237,10 @@ class Cluster:
     def await_idle(self) -> None:
         """Waits for the compaction that follows a load, which would otherwise go on during the first run."""
         files = [Path(f"/proc/{node['pid']}/stat") for node in self._read("cluster.json")["nodes"]]
-        before, deadline = 0, time.monotonic() + SORTING_PATIENCE_S
+        before, deadline = [0] * len(files), time.monotonic() + SORTING_PATIENCE_S
         while time.monotonic() < deadline:
-            ticks = sum(int(field) for file in files for field in file.read_text().rsplit(")")[-1].split()[11:13])
-            if ticks - before < IDLE_CORES * os.sysconf("SC_CLK_TCK"):
+            ticks = [sum(map(int, file.read_text().rsplit(")")[-1].split()[11:13])) for file in files]
+            if max(map(operator.sub, ticks, before)) < IDLE_CORES * os.sysconf("SC_CLK_TCK"):
                 return
             before = ticks
             time.sleep(1)
