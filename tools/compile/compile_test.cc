@@ -154,6 +154,13 @@ TEST_F(CompileTest, FunctionsThatAreCompiledApartCallEachOtherAndAreNamedInTraps
               HasSubstr("in divide, called from middle"));
 }
 
+TEST_F(CompileTest, AModuleWithMuchDataIsCompiledAsOne) {
+  const Bytes wasm = service(fmt::format(R"((data "{}"))", std::string(256_KiB, 'x')));
+  const Bytes whole = compiler.compile(wasm).value();
+  compiler.spread_over(4);
+  EXPECT_TRUE(compiler.compile(wasm).value() == whole);
+}
+
 TEST_F(CompileTest, GrowthPastTheModulesOwnMaximumFailsQuietly) {
   EXPECT_EQ(run(service("",
                         "(i32.store (i32.const 0) (memory.grow (i32.const 2)))"

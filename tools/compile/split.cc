@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace th {
 namespace {
 
+// Each part repeats the module's data, so one with a large table would need a compiler's memory for it in each.
+constexpr std::size_t kMostRepeatedBytes = 1 << 20;
 constexpr std::string_view kFunctionEnd = "\n}\n";
 constexpr std::string_view kGuestSection = "\n#pragma clang section text = \"th_guest\"\n";
 
@@ -32,13 +35,14 @@ std::string with_shared_functions(std::string_view declarations) {
 // wasm2c writes declarations and static definitions, then the exports, one more function of its own, and the module's.
 std::vector<std::string> split_guest(Sources& sources, std::size_t parts) {
   std::vector<std::string> names{"guest"};
-  if (parts <= 1) return names;
-  const std::string whole = std::move(sources["guest.c"]);
-  const std::size_t exports = std::min(whole.find("\nvoid w2c_g_"), whole.find("\nu32 w2c_g_"));
+  std::string& guest = sources["guest.c"];
+  const std::size_t exports = std::min(guest.find("\nvoid w2c_g_"), guest.find("\nu32 w2c_g_"));
+  if (parts <= 1 || exports > kMostRepeatedBytes) return names;
+  const std::string whole = std::exchange(guest, {});
   const std::size_t first = end_of_function(whole, whole.find(kGuestSection));
   const std::size_t glue = whole.rfind(kFunctionEnd) + kFunctionEnd.size();
   const std::string head = with_shared_functions(std::string_view(whole).substr(0, exports));
-  sources["guest.c"] = head + whole.substr(exports, first - exports) + whole.substr(glue);
+  guest = head + whole.substr(exports, first - exports) + whole.substr(glue);
   for (std::string_view rest = std::string_view(whole).substr(first, glue - first); !rest.empty();) {
     const std::size_t end = end_of_function(rest, rest.size() / (parts - names.size()));
     names.push_back(fmt::format("part{}", names.size()));
