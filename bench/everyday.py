@@ -255,17 +255,20 @@ def time_large_keys(trial: Trial) -> None:
     trial.time("Delete that key", command=partial(trial.run, "table", "delete", "payments", "--key", "whale"))
 
 
+def time_question(trial: Trial, name: str, **ways: Callable[[], object]) -> None:
+    trial.settle()
+    trial.time(f"{name}, first", http=ways["http"])
+    trial.time(name, REPEATS, **ways)
+
+
 def time_calls(trial: Trial) -> None:
     trial.run("deploy", trial.args.build / "services/desk.wasm")
     for route, (more, sql) in CALLS.items():
         body = PERIOD | more
-        request = partial(trial.request, "POST", f"/services/desk/{route}", body)
-        trial.settle()
-        trial.time(f"Call `{route}`, first", http=request)
-        trial.time(
+        time_question(
+            trial,
             f"Call `{route}`",
-            REPEATS,
-            http=request,
+            http=partial(trial.request, "POST", f"/services/desk/{route}", body),
             command=partial(trial.run, "call", f"desk/{route}", json.dumps(body), "--deadline-ms", DEADLINE_MS),
             python=partial(trial.client.call, f"desk/{route}", body, deadline_ms=DEADLINE_MS),
             peer=partial(trial.sql, f"SELECT COLUMNS(*)::VARCHAR FROM ({sql})"),
@@ -283,13 +286,10 @@ def time_calls(trial: Trial) -> None:
 
 def time_queries(trial: Trial) -> None:
     for name, sql in QUERIES.items():
-        request = partial(trial.request, "POST", "/v1/query", {"sql": sql})
-        trial.settle()
-        trial.time(f"Query {name}, first", http=request)
-        trial.time(
+        time_question(
+            trial,
             f"Query {name}",
-            REPEATS,
-            http=request,
+            http=partial(trial.request, "POST", "/v1/query", {"sql": sql}),
             command=partial(trial.run, "query", sql, "--deadline-ms", DEADLINE_MS),
             python=partial(ask, trial, sql),
             peer=partial(trial.sql, sql),
