@@ -1,6 +1,7 @@
 #include "call/admission.h"
 
 #include <bit>
+#include <cmath>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -18,6 +19,10 @@ constexpr Duration kShortWait = 80ms;
 constexpr int kCuttingSlowness = 32;
 // Clients that retry at once also repeat calls that take long, and have less time left than their repeats say.
 constexpr int kCuttingSlownessInAStorm = 2;
+// Calls that start together end together, and such a batch makes a long turn of a full loop, for which writes and
+// refusals wait. So in an overload they start at most this much faster than a full window turns over, as in TCP.
+constexpr double kPacingGain = 1.25;
+constexpr int kReviewsInTheMean = 16;
 // A window and a few filters take half of this.
 constexpr std::size_t kMostShortArgumentBytes = 384;
 
@@ -129,11 +134,12 @@ void Admission::set_stragglers_aside(Flow& flow) {
   if (flow.started.size() == before) return;
   flow.stragglers += before - flow.started.size();
   stragglers_.Increment(static_cast<double>(before - flow.started.size()));
-  move_line(flow);
 }
 
 void Admission::move_line(Flow& flow) {
-  while (!flow.line.empty() && flow.window.has_room()) {
+  const double most_starts =
+      is_lately(flow.refused_at) ? kPacingGain * flow.window.starts_in(between_reviews_) : HUGE_VAL;
+  while (!flow.line.empty() && flow.window.has_room() && flow.starts_since_review < most_starts) {
     const auto [number, deadline] = *flow.line.begin();
     flow.line.erase(number);
     --waiting_;
@@ -146,8 +152,12 @@ void Admission::move_line(Flow& flow) {
 // Those that joined a line while it was young are judged when it no longer is. If it had stopped growing by then, it
 // is a burst. The queues behind the door drain as that ends, so its last calls need no time to spare for a full window.
 void Admission::review() {
+  const Duration gap = env_.loop.now() - std::exchange(reviewed_at_, env_.loop.now());
+  between_reviews_ += (std::min(gap, kShortWait) - between_reviews_) / kReviewsInTheMean;
   for (auto& [key, flow] : flows_) {
+    flow.starts_since_review = 0;
     set_stragglers_aside(flow);
+    move_line(flow);
     if (env_.loop.now() - flow.line_since < kShortWait || std::exchange(flow.reviewed, true)) continue;
     const bool burst = flow.window.time_to_end(flow.latecomers) < kShortWait / 2;
     while (!flow.line.empty()) {
@@ -165,6 +175,7 @@ void Admission::review() {
 
 void Admission::start(Flow& flow, Number number) {
   flow.window.start();
+  ++flow.starts_since_review;
   flow.started.emplace_hint(flow.started.end(), number, env_.loop.now());
 }
 

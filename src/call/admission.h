@@ -64,6 +64,7 @@ class Admission {
     std::map<Number, Instant> line;            // With their deadlines.
     absl::btree_map<Number, Instant> started;  // Those in the window. They start in the order of their numbers.
     std::size_t stragglers = 0;
+    unsigned starts_since_review = 0;
     Instant line_since;
     bool reviewed = true;
     std::size_t latecomers = 0;  // They joined the line in the second half of its youth, or later.
@@ -84,6 +85,8 @@ class Admission {
   Fn<void(Number, Verdict)> decided_;
   std::map<Key, Flow> flows_;
   std::size_t waiting_ = 0;
+  Instant reviewed_at_;
+  Duration between_reviews_ = 10ms;  // A moving mean.
   std::map<PrincipalId, Instant> refused_at_;
   prometheus::Gauge& waiting_gauge_;
   prometheus::Counter& refusals_;

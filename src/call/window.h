@@ -48,6 +48,8 @@ class Window {
 
   std::size_t running() const { return running_; }
   bool has_room() const { return static_cast<double>(running_) < size(places_); }
+  // How many calls a full window starts in this time.
+  double starts_in(Duration time) const { return size(places_) * time / std::max<Duration>(likely_time(), 1us); }
   // How long a call takes while the window is full.
   Duration time_when_full() const { return target_ + work_; }
   // How long the next call is likely to take.
