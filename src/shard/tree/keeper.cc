@@ -173,11 +173,10 @@ void Keeper::prepare_successor(const Digest& live, const Digest& next, Artifacts
         });
 }
 
+bool Keeper::lacks_artifact(const Recipe& recipe) const { return find_program(artifacts_, recipe.job) == nullptr; }
+
 void Keeper::start_round() {
-  const auto lacks_artifact = [this](const Recipe& recipe) { return find_program(artifacts_, recipe.job) == nullptr; };
-  shelf_.families.unseat_if(lacks_artifact);
-  awaits_artifacts_ =
-      env_.loop.now() < started_ + env_.limits.slicing_patience && std::ranges::any_of(inherited_, lacks_artifact);
+  awaits_artifacts_ = std::ranges::any_of(inherited_, std::bind_front(&Keeper::lacks_artifact, this));
   std::vector<PartitionId> partitions = held_partitions();
   std::erase_if(partitions, std::bind_front(&Keeper::rests_on_disk, this));
   if (partitions.empty() || leads_any()) return continue_round(std::move(partitions));
@@ -186,6 +185,9 @@ void Keeper::start_round() {
 
 // One partition at a time, so that its families share the decoding of its rows. The led ones come first.
 void Keeper::continue_round(std::vector<PartitionId> partitions) {
+  // The families of a replaced service would take the time and the room of the new ones for the rest of the round.
+  shelf_.families.unseat_if(std::bind_front(&Keeper::lacks_artifact, this));
+  awaits_artifacts_ = awaits_artifacts_ && env_.loop.now() < started_ + env_.limits.slicing_patience;
   cold_gauge_.Set(
       static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
   // A round can take minutes, and a restart removes the files of families that it does not know.

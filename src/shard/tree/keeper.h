@@ -42,6 +42,7 @@ class Keeper {
   bool rests_on_disk(PartitionId partition) const;
   void hurry(PartitionId partition);
   void save(PartitionId partition, Task done);
+  bool lacks_artifact(const Recipe& recipe) const;
   void start_round();
   void continue_round(std::vector<PartitionId> partitions);
   bool save_recipes();  // Returns whether there are any.
