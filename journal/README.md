@@ -32,6 +32,7 @@ outline that was written before the code.
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole |
 | [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building |
 | [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart |
+| [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups |
 | [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |

@@ -1,0 +1,64 @@
+# A host that also follows
+
+[Fifty real hosts](year-on-fifty.md) held 500 calls/s where `share` holds 9,000. A real host also follows eight partitions, in the same 4 GiB. We blamed its memory and a change of grain.
+The largest cause was neither: two ways of keeping a follower warm worked against each other.
+
+All figures are single unchecked runs of `history` on `three-shares`, on an Intel Xeon virtual machine that other work kept at a load of 40 to 200. Its speed changed by up to half between runs, so counts are firmer than times.
+Hosts 1 and 2 had a core, a control group of 4 GiB and the shared disk. Host 3 had its files in memory, for want of disk. All but the first two runs had three gateways, since with one the hosts also follow its results, for up to a quarter of their core.
+
+## The floor
+
+A host has 4,100 blocks, so it needs 4,100 passes. At 12 to 15 ms for a full one, that is 15 s of CPU for what it leads and 30 s for what it follows. It has to read 6.8 GB and write 2.8 GB, once.
+Afterwards its calls read only the 2.2 GB of blocks that it leads, which fit the page cache if the process stays under 1.7 GB.
+
+## The first run
+
+At 2,000 calls/s from no slices, calls were on time from the 49th second. After 140 s a host had made 13,000 to 19,000 passes, and no followed partition had its slices. It read 40 to 50 MB/s, and its store was full.
+
+The folders told why: each followed partition that had any files had those of 19 to 21 families, out of 51.
+A [rehearsal](rehearsal.md) runs one order at a time. Each waited for its own family's slices, so the blocks were read from the disk once for each family, at 100 to 250 passes a second.
+Those waits counted as calls that wait, so the round that makes all families in one pass rested 30 times as long as it worked. This is the quarter of a core for nine minutes that the fleet showed.
+
+## The changes
+
+| Change | By itself |
+|---|---|
+| A partition is rehearsed only once it has its slices | 3,500 passes for nine partitions, in place of 14,000 for four. It was run together with the next two |
+| Gentle work starts when the workers are idle, on threads of the lowest priority. It took a fixed quarter of the core | It gets 40-50% at 2,000 calls/s, and 3% of a full host. A followed partition takes 11 s |
+| Background reads and writes give their pages back, and leaves take a sixth of the store | After the led partitions the store has 0.6 GB in place of 1.1. Reading records back costs 2 to 4% of a full core. The pages were not measured apart |
+| New records are not stale before their first crown | One correction had them all read and written again at once. Writes in that phase fell from 70 to 37 MB/s |
+| Unchanged records move as bytes | Not timed. Decoding and encoding them was a third of a rewrite |
+| The follower that is second in line keeps its slices on the disk | 52 MB less for each of four partitions, by the store's own count |
+| A block that the scrub rewrote is made for all families when the first order meets it | 40 ms in place of 130 by calculation; not timed |
+| A chain's emits are gathered once, leaf by leaf | A sixth of the adding, or 6% of the pass. We had hoped for twice that |
+| The next block is read ahead | The cold core was busy 98% of the time in place of 90%, with the other changes of that build |
+
+The first rule came back in a later run, where a leader moved during a cold start. A node that is about to lead had prepared for no families, as there were none yet, and was exempt from waiting. It made 12,000 passes.
+It now prepares again for new families, and a rehearsed order never waits for the slices of a large partition. That rule would have been enough from the start.
+
+Two gains had a price. Every ten minutes the records of corrected blocks are written again, without the leaves that have changed, and memory no longer holds those. The round now makes such blocks again, for 2.5% of a core by calculation.
+And a round now lasts minutes, so what it decided at its start went stale: the families of a replaced service stayed standing, and took the new ones' room on the disk. It now looks before each partition.
+
+## Options for yielding
+
+| Option | Verdict |
+|---|---|
+| `SCHED_IDLE` | Such a thread holds the store's lock and the allocator's at times. By its weight it could then keep the loop waiting for 300 ms. Not built |
+| A share that follows the measured load | The measure counts waits for the disk and for this work itself. Not built |
+| **One short task at a time, started when no call is queued** | It needs no measure, and adds one task to a backlog at most |
+
+## Where the memory goes
+
+| MB | At first | Now |
+|---|---|---|
+| Slices of blocks and groups, led | 330 | 330 |
+| The same, followed | what was left | 210 |
+| Leaves | 780 | 210 |
+| Ladders, sums of windows and sheets | about 100 | up to 450 |
+| The row cache | 250 | 330 |
+| Size classes of the allocator, its free pages, and all else | 430 | 430 |
+
+**So the process is as large as it was,** but what it holds is in use. The page cache has 1.7 GB. With 832 MiB for slices, one host had 2.25 GB and read 21 MB/s where its neighbour read 28, at 4,000 calls/s.
+Their scans took the same CPU, so the default stays.
+
+We considered leaving stale records until the scrub rewrites their blocks, as key files do. That would end the rewriting and the lost leaves, but keep a deleted key in these files for hours in place of ten minutes.
