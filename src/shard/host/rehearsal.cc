@@ -231,7 +231,7 @@ void Rehearsal::step() {
   for (const RolePtr& role : roles) {
     // Orders that ran ahead of the keeper would read all blocks once for each family, where it reads them once for all.
     const bool has_slices = std::ranges::all_of(role->partitions, std::bind_front(&slices::Keeper::is_warm, &keeper_));
-    if (!(has_time && has_slices) && !is_urgent(role)) continue;
+    if (!has_slices || !(has_time || is_urgent(role))) continue;
     if (role->ask_at <= now - kQuietRest) role->samples.clear();
     if (role->samples.empty() && role->ask_at <= now) ask(role);
     if (!role->samples.empty()) ready.push_back(role);

@@ -132,7 +132,11 @@ bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
   const auto preparation = std::make_shared<Preparation>(now);
   std::vector<PartitionId> unprepared;
   for (const PartitionId partition : partitions) {
-    if (coming_.try_emplace(partition, preparation).second) unprepared.push_back(partition);
+    std::shared_ptr<Preparation>& earlier = coming_[partition];
+    if (earlier && (!earlier->done || is_warm(partition))) continue;
+    if (earlier) preparation->began = std::min(preparation->began, earlier->began);
+    earlier = preparation;
+    unprepared.push_back(partition);
   }
   if (!unprepared.empty()) {
     ask_for_recipes(unprepared[0], [this, unprepared, preparation] {

@@ -27,6 +27,13 @@ double stored_rows(const OrderRun::Setup& setup) {
   return rows;
 }
 
+// Rehearsed orders come one at a time, so their families would not share the reading of the blocks.
+bool is_left_to_the_keeper(const OrderRun::Setup& setup, const Lack& lack, const Sizes& sizes) {
+  const bool is_twin = lack.family->id() % 2 != 0;
+  return setup.job.flow == kUpkeepFlow && !is_twin && lack.partitions[0].wanted.partial().empty() &&
+         stored_rows(setup) >= sizes.atom * static_cast<double>(setup.shards.size());
+}
+
 // Without a table if the version is null or lacks it.
 Moment::Member member_of(PartitionId partition, const std::shared_ptr<const PartitionVersion>& version, TableId table) {
   return {partition, version, version ? version->find(table) : nullptr};
@@ -112,6 +119,7 @@ void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {
   }
   if (const auto* reason = std::get_if<Served>(&result)) return run_plainly(*pending, *reason);
   Lack& lack = std::get<Lack>(result);
+  if (is_left_to_the_keeper(pending->order.setup, lack, shelf_->sizes)) return give_up(*pending);
   const bool is_small = stored_rows(pending->order.setup) <= shelf_->sizes.most_read;
   if (++pending->waits <= (is_small ? kMostWaits : kMostWaitsIfLarge))
     return wait_for_builder(pending, std::move(lack));
@@ -141,12 +149,16 @@ void Slicer::wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack
   const Duration left = std::max(setup.deadline - env_.loop.now(), 0us);
   pending->expiry = env_.loop.start_timer(can_scan ? left / 2 : left, [this, pending, can_scan] {
     if (can_scan) return run_plainly(*pending, Served::too_costly);
-    std::exchange(pending->done, nullptr)(
-        {.disclosure =
-             fail(Code::deadline, "slow_partitions",
-                  "node {} is still reading this window for the first time, and a retry goes on from there", env_.self),
-         .details = std::vector<CoveredDetail>(pending->order.setup.shards.size())});
+    give_up(*pending);
   });
+}
+
+void Slicer::give_up(Pending& pending) const {
+  std::exchange(pending.done, nullptr)(
+      {.disclosure =
+           fail(Code::deadline, "slow_partitions",
+                "node {} is still reading this window for the first time, and a retry goes on from there", env_.self),
+       .details = std::vector<CoveredDetail>(pending.order.setup.shards.size())});
 }
 
 void Slicer::build(std::vector<Loaded> recipes, std::vector<PartitionId> partitions, Builder::Pace pace, Task done,

@@ -57,6 +57,7 @@ class Slicer {
 
   std::optional<Served> reason_against(const Setup& setup) const;
   void run_plainly(Pending& pending, Served reason);
+  void give_up(Pending& pending) const;
   void submit(std::shared_ptr<Pending> pending);
   void conclude(std::shared_ptr<Pending> pending, Attempt result);
   void wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack);

@@ -676,6 +676,23 @@ TEST(Slices, LeavesThatStaleRecordsLoseAreMadeAndSavedAgain) {
   EXPECT_EQ(blocks_made_in_a_round(), 0);
 }
 
+TEST(Slices, ARehearsedOrderLeavesThoseOfLargePartitionsToTheKeeper) {
+  Host host(1);
+  slice_by(host, 16);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 16;
+  for (int i = 0; i < kSpan; ++i) host.insert(0);
+  Job job = Host::job_for(kTotals, R"("k":40)");
+  job.flow = kUpkeepFlow;
+  const auto is_answered = [&] {
+    const auto order = [&](auto done) { host.order(job, 1min, /*plain=*/false, done); };
+    return host.world().await<OrderRun::Outcome>(order).disclosure.has_value();
+  };
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(is_answered());
+  EXPECT_EQ(host.count("slice_passes_total"), 0);
+  host.keep_slices();
+  EXPECT_TRUE(is_answered());
+}
+
 TEST(Slices, ThoseThatWereUnloadedAreReadAgainAndNotMade) {
   Host host(1);
   slice_by(host, 256);
