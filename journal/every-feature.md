@@ -113,7 +113,7 @@ One more run, on idle time of all cores, had larger inputs for the small operati
 
 The first version of the benchmark missed the worst gap, since it had many small files only as CSV. One Parquet file of 2,000 rows took 280 ms against 58 as CSV, which looked like a small fixed cost, and was one for each file.
 
-Compiling in parts costs 40% more CPU (12.3 s against 9.0 for `risk`), so a node with fewer than four cores still uses one compiler. We thought of giving the parts niceness 19, so that together they would weigh what one compiler does.
+Compiling in parts costs 40% more CPU (12.3 s against 9.0 for `risk`), so a node with fewer than four cores still uses one compiler. So does a module with much data, which each part would repeat. We thought of giving the parts niceness 19, so that together they would weigh what one compiler does.
 But on a full machine the longest part alone would then take longer than the whole did. Instead there are four parts, as many as the one compiler had threads, or half of the cores up to eight. What that costs the calls of a large node at its peak was not measured.
 
 ## The gaps that are left

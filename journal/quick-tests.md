@@ -141,6 +141,10 @@ one `push_back` or one initializer list in a template brings in 25 to 70 of them
 | Showing partials is switched on by a type and not by a macro, so `test` and `build` share the compiled SDK | the first `build` after a `test`: 27 s; 3.2 s |
 
 The traces of all 25 `row` functions of the four examples are unchanged, and the modules have 12 to 26% less code. In turn at a load of 60, an edit took 6.1, 11.1 and 5.4 s before, and 5.5, 5.1 and 3.7 s after.
+On eight cores of that Xeon that were idle when the runs began, an edit of `row` took 4.3, 3.9, 4.8, 4.6 and 5.7 s before, and **3.0, 3.1, 3.7, 3.6 and 4.9 s** after. Other work had priority on those cores, and both builds slowed down together.
+
+In a trace of 2.9 s, finding the cached parts takes 0.3 s, the C++ 1.3 s, linking and translating 0.2 s, and the native code 1.1 s. Its longest part is the one with the loops, which has a guarded copy of `malloc` that no `row` can use.
+Generating that part's code on three threads gained too little to tell from the noise.
 
 Compiling in parts had also left a flaky test behind. The tests' stand-in for clang kept every file that appeared during a command, which now included the objects of other parts. On a hit, eight `tar`s unpacked the same files,
 and one sometimes found that its file existed. That failed 2 of 121 warm compiles. An entry now has only its command's output, and none of 121 failed.
