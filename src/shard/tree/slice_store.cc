@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kEntryBytes = 320;
 // What is on trial may always take this share: a second of the builder's leaves, which are on the disk by then.
 constexpr std::uint64_t kOnTrialOneIn = 8;
+// What has long been on trial keeps this share: the first slices of some dozen questions over a year.
+constexpr std::uint64_t kLongOnTrialOneIn = 16;
 constexpr std::uint64_t kLeavesOneIn = 6;
 // A sweep of some thousand fleeting entries holds the lock for about a millisecond.
 constexpr std::uint32_t kAgesBetweenSweeps = 5;
@@ -92,6 +94,7 @@ Shared SliceStore::put(const Key& key, Kept kept, double cost_rows, Use use) {
   if (is_new) {
     Clock& clock = clock_of(key, use);
     place->second = clock.entries.insert(clock.entries.end(), {key, nullptr, &clock});
+    place->second->entered_at = ages_;
     if (is_fleeting(key.kind)) fleeting_.insert(key);
   }
   Entry& entry = *place->second;
@@ -174,6 +177,11 @@ void SliceStore::age(double turns, std::uint64_t other_bytes) {
     drop(entry);
   }
   for (auto& [name, clock] : clocks_) {
+    while (clock.use == Use::in_passing && clock.size_bytes > budget_bytes_ / kLongOnTrialOneIn &&
+           ages_ - clock.entries.front().entered_at >= kFleetingAges) {
+      unused.push_back(std::move(clock.entries.front().kept));
+      drop(clock.entries.begin());
+    }
     clock.steps_due += turns * static_cast<double>(clock.entries.size());
     for (; clock.steps_due >= 1 && !clock.entries.empty(); --clock.steps_due) step(clock);
   }

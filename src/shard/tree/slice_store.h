@@ -39,7 +39,8 @@ using Shared = std::shared_ptr<const Kept>;
 //
 // Each entry is charged to its family's account, and is *on trial* until a family that repeats has used it. When the
 // store is full, the account with the most bytes on trial loses its oldest, unless all those take less than an eighth
-// of the budget. So a stream of new questions pushes out nothing that is in use.
+// of the budget. So a stream of new questions pushes out nothing that is in use. After kFleetingAges most go even
+// while there is room, or the sums of windows that never repeat would take it all from the page cache.
 //
 // Otherwise the account with the most proven bytes loses one, by a generalised clock. A use gives an entry a life for
 // each row of work that it saves for each of its bytes, and the hand takes one life at each pass.
@@ -117,7 +118,8 @@ class SliceStore {
     std::uint64_t size_bytes = 0;
     std::uint8_t full_lives = 1;
     std::uint8_t lives = 1;
-    std::uint32_t used_at = 0;  // In ages.
+    std::uint32_t used_at = 0;  // In ages, like the next.
+    std::uint32_t entered_at = 0;
   };
   using Place = std::list<Entry>::iterator;
 

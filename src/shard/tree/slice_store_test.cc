@@ -56,6 +56,18 @@ TEST(SliceStore, ProvenLeavesTakeASixthAtMostThoughThereIsRoom) {
   EXPECT_EQ(store.size_bytes() / kSliceBytes, 20 + kRoom / 6);
 }
 
+TEST(SliceStore, MostOfWhatHasLongBeenOnTrialGoesThoughThereIsRoom) {
+  SliceStore store(kRoom * kSliceBytes);
+  put(store, 1, 40, lasting);
+  put(store, 2, 40, in_passing);
+  for (std::uint64_t age = 0; age < SliceStore::kFleetingAges; ++age) {
+    ASSERT_EQ(held(store, 2, 40), 40);
+    store.age(0, 0);
+  }
+  EXPECT_EQ(held(store, 1, 40), 40);
+  EXPECT_EQ(held(store, 2, 40), kRoom / 16);
+}
+
 TEST(SliceStore, SheetsGoOnceUnusedThoughThereIsRoom) {
   SliceStore store(kRoom * kSliceBytes);
   put(store, 1, 1, lasting);
