@@ -257,7 +257,7 @@ Result<> TreeSum::add_edge(const Part& block, Range window, Using slices, Terms&
   const bool is_small = leaf_rows == 0;
   const rows::Run run = TH_TRY(rows_within(block, window));
   if (slices != Using::all || is_small || run.size() == 0) return add_rows(block, run, terms), Result<>();
-  if (add_by_ladder(block, run, terms)) return {};
+  if (takes_ladders_ && add_by_ladder(block, run, terms)) return {};
 
   absl::InlinedVector<SliceStore::Key, 8> keys;
   for (const rows::Run leaf : outline_->leaves(block)) {

@@ -19,6 +19,7 @@ class TreeSum {
   double coming_rows(Range window) const;
   // From now on, add() may take a leaf that lies mostly inside the window, and remove its other rows.
   void allow_subtracting() { subtracts_ = true; }
+  void allow_ladders() { takes_ladders_ = true; }
   Result<> add(Range window, Using slices, Terms& terms);
 
   // Whether add() has cut a block whose Ladder it would have liked. The second makes those.
@@ -83,6 +84,7 @@ class TreeSum {
   const double grain_rows_ = family_.grain().rows();
   bool subtracts_ = false;
   bool is_ahead_ = false;
+  bool takes_ladders_ = false;
   bool lacks_ladders_ = false;
 };
 

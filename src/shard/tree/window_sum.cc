@@ -305,6 +305,15 @@ Result<> WindowSum::add_between(Range orders, Terms& terms) {
   return {};
 }
 
+// In each partition. A ladder has its block's floor however short the run. Those of a spanning top add up, and among
+// hosts they must leave a margin (journal/ladders.md).
+double WindowSum::least_rows_for_ladders() const {
+  if (!form_.abridges_any) return 0;
+  return shelf_.sizes.many * (form_.abridges_local && form_.tallies.size() == 1 ? 1
+                              : setup_.proof == Proof::alone                    ? 2
+                                                                                : 4);
+}
+
 Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, Using slices) {
   const Wanted none;
   const auto wanted_in = [&](std::size_t member) -> const Wanted& { return wanted_.empty() ? none : wanted_[member]; };
@@ -320,11 +329,14 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
   if (slices != Using::whole_ones) family->grain().note_use(moment_.guess_rows({window_.min, INT64_MAX}));
   std::vector<TreeSum> trees;
   trees.reserve(members.size());
+  const bool takes_ladders =
+      moment_.guess_rows(window_) >= least_rows_for_ladders() * static_cast<double>(members.size());
   Lack lack{family};
   double missing_rows = 0;
   for (std::size_t at = 0; at < members.size(); ++at) {
     TreeSum& tree = trees.emplace_back(work_, *family, members[at].partition, *members[at].table, wanted_in(at));
     if (subtracts_) tree.allow_subtracting();
+    if (takes_ladders) tree.allow_ladders();
     const double before = missing_rows;
     for (const Range range : rest) missing_rows += tree.missing_rows(range);
     for (const Range range : rest) missing_rows += setup_.defers ? tree.coming_rows(range) : 0;

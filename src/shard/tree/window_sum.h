@@ -60,6 +60,7 @@ class WindowSum {
   Result<Shared> move_kept(const Shared& old, double most_changes);
   Result<Shared> add_afresh();
   Result<> add_between(Range orders, Terms& terms);
+  double least_rows_for_ladders() const;
   Result<Plan> plan(const std::shared_ptr<Family>& family, Using slices);
   Result<std::unique_ptr<Total>> add_up(Plan plan, const std::shared_ptr<Family>& family, Using slices);
   Result<Shared> settle_whole(Total& total);
