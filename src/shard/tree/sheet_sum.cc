@@ -20,12 +20,12 @@ constexpr std::uint32_t kWishesForARoster = 4;
 // Each size takes up to 140 bytes a row, and twice as many would spare a threshold only three or four pieces.
 constexpr std::uint32_t kStepsOfTheLeastBlock = 16;
 constexpr std::uint32_t kBlocksOfALargerOne = 8;
-// So step sums take up to 16 bytes a row.
-constexpr std::uint32_t kSumsForARow = 4;
+// So step sums take up to 8 bytes a row. Twice as many make no order quicker.
+constexpr std::uint32_t kSumsForARow = 2;
 // So a threshold reads a 128th of a sheet on average, if it has slices in place of step sums.
 constexpr std::uint32_t kSlicedSteps = 64;
 // A slice of one value has few users, so its steps are this many times as long.
-constexpr std::uint32_t kStepsOfAValue = 4;
+constexpr std::uint32_t kStepsOfAValue = 16;
 // So the slices of all thresholds read each row of a sheet eight times, and not 32.
 constexpr std::uint32_t kStepsOfAStride = 8;
 
