@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
-#include <set>
 
 namespace th {
 namespace {
@@ -24,22 +24,24 @@ std::vector<NodeId> hosts_by_zone(const Catalog& catalog) {
 std::vector<std::uint32_t> set_stand_ins_apart(std::span<const Paths::Wanted> wanted,
                                                std::span<const std::uint32_t> ranks,
                                                std::span<const std::uint32_t> starts, std::span<std::uint32_t> sorted) {
-  absl::flat_hash_map<std::uint32_t, NodeId> in_place_of;
-  std::set<std::uint32_t> stand_ins;
+  std::map<std::uint32_t, std::map<NodeId, std::vector<std::uint32_t>>> legacies;  // By the stand-in's rank.
+  std::vector<bool> is_inherited;                                                  // By position.
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     if (!wanted[i].in_place_of) continue;
-    in_place_of[wanted[i].position] = wanted[i].in_place_of;
-    stand_ins.insert(ranks[i]);
+    const std::uint32_t position = legacies[ranks[i]][wanted[i].in_place_of].emplace_back(wanted[i].position);
+    if (position >= is_inherited.size()) is_inherited.resize(2 * (std::size_t{position} + 1));
+    is_inherited[position] = true;
   }
-  const auto whose = [&](std::uint32_t position) {
-    const auto found = in_place_of.find(position);
-    return found != in_place_of.end() ? found->second : NodeId();
+  const auto is_of_another = [&](std::uint32_t position) {
+    return position < is_inherited.size() && is_inherited[position];
   };
   std::vector<std::uint32_t> cuts;
-  for (const std::uint32_t rank : stand_ins) {
-    std::ranges::stable_sort(sorted.first(starts[rank + 1]).subspan(starts[rank]), {}, whose);
-    for (std::uint32_t at = starts[rank] + 1; at < starts[rank + 1]; ++at) {
-      if (whose(sorted[at]) != whose(sorted[at - 1])) cuts.push_back(at);
+  for (const auto& [rank, by_leader] : legacies) {
+    const std::span run = sorted.first(starts[rank + 1]).subspan(starts[rank]);
+    auto next = std::ranges::remove_if(run, is_of_another).begin();
+    for (const auto& [leader, positions] : by_leader) {
+      if (next != run.begin()) cuts.push_back(starts[rank] + static_cast<std::uint32_t>(next - run.begin()));
+      next = std::ranges::copy(positions, next).out;
     }
   }
   return cuts;
