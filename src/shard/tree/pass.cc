@@ -25,7 +25,7 @@ struct Walk {
       : errand(its_errand),
         progress(its_progress),
         work(shelf, *errand.program, errand.job, shelf.env.loop.now() + shelf.env.limits.longest_deadline,
-             rows::Caching::off),
+             errand.family->repeats() ? rows::Caching::off : errand.caching),
         tree(work, *errand.family, member.partition, *member.table, errand.wanted) {
     if (errand.wanted.partial().empty()) tree.work_ahead();
   }

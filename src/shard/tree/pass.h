@@ -13,6 +13,8 @@ struct Errand {
   Wanted wanted;
   bool is_ahead = false;   // No call waits for it.
   bool completes = false;  // It also makes the blocks that are incomplete. See TreeSum.
+  // Until its family repeats. One new filter is often followed by another, which reads the same columns.
+  rows::Caching caching = rows::Caching::off;
 };
 
 struct Progress {

@@ -133,10 +133,12 @@ void Slicer::wait_for_builder(const std::shared_ptr<Pending>& pending, Lack lack
   waits_.Increment();
   const Setup& setup = pending->order.setup;
   const Job job{.flow = setup.job.flow, .stage = setup.job.stage, .args = setup.job.args, .budget = setup.job.budget};
+  const rows::Caching caching = stored_rows(setup) > shelf_->sizes.cached ? rows::Caching::off : rows::Caching::on;
   std::vector<Builder::Wish> wishes;
   for (auto& [member, wanted] : lack.partitions)
-    wishes.push_back(
-        {{lack.family, setup.program, job, pending->order.question.window, std::move(wanted)}, std::move(member)});
+    wishes.push_back({{lack.family, setup.program, job, pending->order.question.window, std::move(wanted),
+                       /*is_ahead=*/false, /*completes=*/false, caching},
+                      std::move(member)});
   // The timer alone owns the order, so one that expires lets go of its versions at once.
   builder_.build(std::move(wishes), Builder::Pace::urgent, setup.deadline, [this, waiting = std::weak_ptr(pending)] {
     const auto still = waiting.lock();

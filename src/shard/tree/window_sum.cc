@@ -214,9 +214,7 @@ bool WindowSum::proves_itself(const Slice& leaders) const {
 
 Result<Shared> WindowSum::settle_whole(Total& total) {
   Slice leaders = total.abridged({}, {.forecast = setup_.forecast});
-  if (setup_.family->is_flat_throughout() && static_cast<double>(leaders.rows) >= shelf_.sizes.turn &&
-      is_steep(leaders, form_))
-    setup_.family->note_steep();
+  if (static_cast<double>(leaders.rows) >= shelf_.sizes.turn && is_steep(leaders, form_)) setup_.family->note_steep();
   return proves_itself(leaders) ? keep(std::move(leaders)) : unkept(total.unabridged());
 }
 
