@@ -140,7 +140,10 @@ one `push_back` or one initializer list in a template brings in 25 to 70 of them
 | `immintrin.h` declares only the target's instructions | each of the eight parts of the native code: 0.85 s; 0.62 s |
 | Showing partials is switched on by a type and not by a macro, so `test` and `build` share the compiled SDK | the first `build` after a `test`: 27 s; 3.2 s |
 
-The traces of all 25 `row` functions of the four examples are unchanged, and the modules have 12 to 26% less code. In turn at a load of 60, an edit took 6.1, 11.1 and 5.4 s before, and 5.5, 5.1 and 3.7 s after.
+The traces of all 25 `row` functions of the four examples are unchanged, and the modules have 12 to 26% less code. Calls pay nothing for it: in 1,500 alternating calls of three kinds on one node, the handler and reducer of the new `risk`,
+compiled in parts, took 96 to 100% of the time of the old one, compiled whole.
+
+In turn at a load of 60, an edit took 6.1, 11.1 and 5.4 s before, and 5.5, 5.1 and 3.7 s after.
 On eight cores of that Xeon that were idle when the runs began, an edit of `row` took 4.3, 3.9, 4.8, 4.6 and 5.7 s before, and **3.0, 3.1, 3.7, 3.6 and 4.9 s** after. Other work had priority on those cores, and both builds slowed down together.
 
 In a trace of 2.9 s, finding the cached parts takes 0.3 s, the C++ 1.3 s, linking and translating 0.2 s, and the native code 1.1 s. Its longest part is the one with the loops, which has a guarded copy of `malloc` that no `row` can use.
