@@ -76,9 +76,9 @@ Class I's 1,364 µs had also been measured at three times the rate that the host
 
 | Idea | Why not |
 |---|---|
-| A matrix of prefix sums for each block's leaders, in place of leaves | By the fit it saves 220 µs of a summary and 380 of a long top, or 11 for each call. But one floor for any run of a block proves no top under 250,000 rows, and rare filters would lose their whole leaves. It is still the largest step left |
+| A matrix of prefix sums for each block's leaders, in place of leaves | By the fit it saves 220 µs of a summary and 380 of a long top, or 11 for each call. But one floor for any run of a block proves no top under 250,000 rows, and rare filters would lose their whole leaves. It was [built later](ladders.md), beside the leaves |
 | Mapped files | 5 µs. A cold run would fault page by page, files are closed every ten seconds, and mapped pages count as the process's memory |
-| Compiling by a profile | Half of the time is cold code without loops. But the profile would be a generated file that every change outdates |
+| Compiling by a profile | Half of the time is cold code without loops. But the profile would be a generated file that every change outdates. [A later trial](ladders.md#what-did-not-help) gained 2-7% |
 
 ## Where the time is
 
