@@ -55,6 +55,35 @@ Result<Run> BlockReader::rows_within(Range window) {
   return run;
 }
 
+Result<Run> BlockReader::will_cut(Range window) {
+  const BlockSummary& summary = block_.summary();
+  const auto position = block_.shape().order;
+  Run run{0, summary.rows};
+  if (!position || !window.overlaps(summary.order)) return run;
+  const auto near = [this, position = *position](std::int64_t order) -> Result<std::uint32_t> {
+    if (const auto row = block_.recall_cut(order)) return *row;
+    const std::vector<std::int64_t>& firsts = TH_TRY(open_column(position))->map->firsts;
+    const std::uint32_t after =
+        std::max(first_reaching(firsts, {0, static_cast<std::uint32_t>(firsts.size())}, order), 1U);
+    const Run strip = rows_of({after - 1, after});
+    TH_TRY(will_read(position, strip));
+    return strip.begin;
+  };
+  if (window.min > summary.order.min) run.begin = TH_TRY(near(window.min));
+  if (window.max < summary.order.max) run.end = TH_TRY(near(window.max + 1));
+  return run;
+}
+
+Result<> BlockReader::will_read(std::uint32_t position, Run rows) {
+  TH_TRY(open());
+  if (!source_.file) return {};
+  const StripMap& map = *TH_TRY(open_column(position))->map;
+  const std::uint32_t begin = map.values[rows.begin / kStripRows].offset;
+  const std::uint32_t end = map.values[(rows.end + kStripRows - 1) / kStripRows].offset;
+  if (begin < end) source_.file->will_read(map.offset + begin, end - begin);
+  return {};
+}
+
 // The first row whose order is at least this, which is above the block's lowest and at most its highest.
 Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64_t order) {
   if (const auto row = block_.recall_cut(order)) return *row;

@@ -46,6 +46,10 @@ class BlockReader {
 
   // The rows whose order is in the window. It looks into one strip for each end that lies inside the block.
   Result<Run> rows_within(Range window);
+  // These two have the disk begin on what rows_within() and read_stored() would wait for. The first returns the rows to
+  // within a strip.
+  Result<Run> will_cut(Range window);
+  Result<> will_read(std::uint32_t position, Run rows);
 
   // It belongs to a long scan, and from now on marks nothing in the cache as used.
   void pass_by() { use_ = Use::in_passing; }

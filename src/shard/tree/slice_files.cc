@@ -206,6 +206,15 @@ bool SliceFiles::load(const Family& family, PartitionId partition, const Outline
   return true;
 }
 
+void SliceFiles::will_load(const Family& family, PartitionId partition, const Outline::Part& block) {
+  const Name name(partition, family.digest());
+  const auto written = find(name);
+  if (!written || !written->records.contains(block.name)) return;
+  const Record& record = written->records.at(block.name);
+  if (const auto file = env_.disk.open(path_of(name, kRecords), FileSystem::Mode::read))
+    (*file)->will_read(record.offset, record.size_bytes);
+}
+
 void SliceFiles::save_some(Saving& saving) {
   const std::lock_guard lock(changing_);
   if (saving.era != era_) return void(saving.has_ended = true);

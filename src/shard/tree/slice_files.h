@@ -42,6 +42,8 @@ class SliceFiles {
   // Gives the store the block's slice from there, and with the number of a leaf that it has, all leaves too. Returns
   // whether it could.
   bool load(const Family& family, PartitionId partition, const Outline::Part& block, std::optional<std::uint32_t> leaf);
+  // Has the disk begin on that.
+  void will_load(const Family& family, PartitionId partition, const Outline::Part& block);
 
   // Counts the calls of remove_all().
   std::uint64_t era() const { return era_; }

@@ -693,6 +693,24 @@ TEST(Slices, ARehearsedOrderLeavesThoseOfLargePartitionsToTheKeeper) {
   EXPECT_TRUE(is_answered());
 }
 
+TEST(Slices, EdgesThatAreReadAheadGiveWhatAScanGives) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(kRoutes) && !HasFailure(); ++seed) {
+    Host host(seed, 0, /*row_cache_bytes=*/64_KiB);
+    slice_by(host, 1024);
+    host.world().limits().block_rows = host.world().limits().memory_table_rows = 2500;
+    for (int i = 0; i < 5 * kSpan; ++i) host.insert(0);
+    host.make_cold();
+    const std::string filter = random_threshold(host, seed);
+    for (int step = 0; step < 30; ++step) {
+      change_rows(host, 0.3);
+      Job job = Host::job_for(seed % kRoutes, R"("k":2)" + random_window(host, kSpan) + filter);
+      job.wants_receipt = true;
+      host.expect_same_with_runner(job, host.versions());
+      if (step == 15) host.keep_slices(), host.lose_memory();
+    }
+  }
+}
+
 TEST(Slices, ThoseThatWereUnloadedAreReadAgainAndNotMade) {
   Host host(1);
   slice_by(host, 256);

@@ -188,6 +188,22 @@ const TreeSum::Part* TreeSum::next_missing(const Part& part) const {
   return &part;
 }
 
+Result<> TreeSum::will_add(Range window, Using slices) const {
+  const auto lacks = [this](const SliceStore::Key& key) {
+    return !shelf_.store.find(key, SliceStore::Use::in_passing);
+  };
+  for (const Part* block : outline_->cover(window).cut) {
+    if (outline_->leaf_rows(*block) == 0) continue;
+    const rows::Run run = TH_TRY(rows::BlockReader(*table_.layout->segments[block->segment].block).will_cut(window));
+    if (slices != Using::all || grain_rows_ > 0 || (takes_ladders_ && !lacks(ladder_key(*block)))) continue;
+    const auto leaves = outline_->leaves(*block);
+    const auto* leaf =
+        std::ranges::find_if(leaves, [run](rows::Run one) { return (one & run).size() > one.size() / 2; });
+    if (leaf != leaves.end() && lacks(key_of(*block, *leaf))) shelf_.files.will_load(family_, partition_, *block);
+  }
+  return {};
+}
+
 Result<> TreeSum::add(Range window, Using slices, Terms& terms) {
   const Outline::Cover cover = cover_of(window);
   for (const Part* part : cover.inside)

@@ -20,6 +20,8 @@ class TreeSum {
   // From now on, add() may take a leaf that lies mostly inside the window, and remove its other rows.
   void allow_subtracting() { subtracts_ = true; }
   void allow_ladders() { takes_ladders_ = true; }
+  // Has the disk begin on what add() will read, so that the edges of all partitions wait for it together.
+  Result<> will_add(Range window, Using slices) const;
   Result<> add(Range window, Using slices, Terms& terms);
 
   // Whether add() has cut a block whose Ladder it would have liked. The second makes those.

@@ -346,6 +346,10 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
     lack_ = std::move(lack);
     return not_by_slices();
   }
+  const bool may_miss_pages = work_.caching() == rows::Caching::off;
+  for (const TreeSum& tree : std::span(trees).first(may_miss_pages ? trees.size() : 0)) {
+    for (const Range range : rest) TH_TRY(tree.will_add(range, slices));
+  }
   for (TreeSum& tree : trees) {
     Terms& terms = parts.of_members.emplace_back();
     const std::uint64_t read_before = work_.read_rows();
@@ -353,6 +357,8 @@ Result<WindowSum::Plan> WindowSum::plan(const std::shared_ptr<Family>& family, U
     if (!rows_.empty()) rows_[parts.of_members.size() - 1].read += work_.read_rows() - read_before;
     parts.unsliced_rows += terms.unsliced_rows;
     lacks_ladders_ |= tree.lacks_ladders();
+    // A plan with more is often given up for another.
+    if (may_miss_pages && terms.unsliced_rows <= shelf_.sizes.scale) TH_TRY(terms.will_read());
   }
   return parts;
 }

@@ -17,6 +17,21 @@ constexpr std::uint64_t kLongerIfWhole = 8;
 // Once there is a Spill, 64 rows are enough for its vectors.
 constexpr std::uint32_t kShorterBatches = 16;
 
+Result<> will_read_columns(const Reading& reading) {
+  const auto* of_block = std::get_if<Reading::OfBlock>(&reading.source);
+  // Every family reads a row that has died, so that is in the page cache.
+  if (of_block == nullptr || of_block->run.size() <= 1) return {};
+  const rows::Block& block = *of_block->segment.block;
+  rows::BlockReader reader(block);
+  const auto will_read = [&](ColumnId id) {
+    const auto position = reading.table->layout->shape->position_of(id);
+    return position && *position < block.summary().columns ? reader.will_read(*position, of_block->run) : Result<>();
+  };
+  for (const BoundFilter& filter : reading.input->filters) TH_TRY(will_read(filter.column));
+  for (const ColumnId id : reading.input->columns) TH_TRY(will_read(id));
+  return {};
+}
+
 }  // namespace
 
 void Terms::append(Terms more) {
@@ -28,6 +43,12 @@ void Terms::append(Terms more) {
 
 bool Terms::has_abridged() const {
   return std::ranges::any_of(slices, [](const Shared& kept) { return kept->slice.abridged(); });
+}
+
+Result<> Terms::will_read() const {
+  for (const Reading& reading : added) TH_TRY(will_read_columns(reading));
+  for (const Reading& reading : removed) TH_TRY(will_read_columns(reading));
+  return {};
 }
 
 Result<> Work::read(std::span<const Reading> readings, Total& total) {

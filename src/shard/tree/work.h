@@ -25,6 +25,8 @@ struct Reading {
 struct Terms {
   void append(Terms more);
   bool has_abridged() const;
+  // Has the disk begin on the runs of blocks that it reads.
+  Result<> will_read() const;
 
   std::vector<Shared> slices;
   std::vector<Reading> added;
