@@ -91,6 +91,8 @@ outline that was written before the code.
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
 | [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up |
 | [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders |
+| [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy |
+| [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries |
 | [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |

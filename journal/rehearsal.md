@@ -109,7 +109,28 @@ A family is standing after three orders over a long window. But one call is up t
 After some failovers the hosts' lists of families were 2.5 times as long, and their files of slices had grown from 565 to 910 MB. Each new family was built on all twelve replicas, in the middle of the failover.
 An order with the last one's window but other partitions no longer counts. The lists then kept their length through three more faults. Its gain in calls was not measured apart.
 
+## Parts of a hand-over
+
+A host that had rehearsed its role for 30,000 orders still had a median of 116 to 240 ms in the second after it took over. A profile of those 1.5 s had 555 samples in the making of sheets, against 132 a little later.
+Orders that were under way are asked again in parts, and four orders are enough to make a sheet. A new timeline that overlaps one in use now makes nothing for half a second. One run then had 303 such samples and a median of 62 ms.
+But a run without the change had 235 and 33 ms, so **the gain is not proven.** In the first profile, 192 samples were the kernel compacting memory for huge pages.
+
+## Deploys
+
+A leader made a new `row` function's stored slices before the switch, but not its leaves, step sums and sums of windows. It now also runs a sample of its own orders with the new artifact. Each row is one run on `rack` from a clean start.
+
+| | Missed at the switch | Median in the worst second |
+|---|---|---|
+| No rehearsal | 621 | 543 ms |
+| Until each host has caught up, or for 45 s | about 4,800 | 467 ms |
+| The same for 15 s at most, with later changes to the store | 503 | 502 ms |
+| **Each host goes on until the deploy is live** | 0, 0 | 212 ms; no answer over 194 ms in the second run |
+
+In the third row only the two hosts that had finished first waited for slices. Their stores were full, so we think that what they had learnt was evicted while the others went on.
+A deploy that makes no new family is not rehearsed. Forecasts were known by the native code, so any deploy sent every top into more rounds at once. They now belong to the route. That is our guess at the 219 calls that
+[a handler's deploy cost on 50 machines](year-on-fifty.md), and `rack` cannot show it.
+
 ## Not done
 
-- Orders that are under way at a hand-over are asked again in parts, and each part starts a timeline of its own: five in one traced return. Their first orders took up to 50 ms. They no longer push the rehearsed timelines out, but are still made.
 - Later rounds of a top are not rehearsed. They took 12% of a new leader's CPU.
+- Nor are declared rankings and calls over several windows.
