@@ -83,3 +83,8 @@ Class J took 182 µs. Half of that goes with the number of key files that a wind
 They were not timed apart. With both hosts at once on one core, at 2,200 calls/s each and with their files in memory, the new build took 176, 169 and 171 µs where the old took 194, 188 and 192.
 In the span before those it took 229 against 192, and we did not find why. It also had a quarter of an hour's other changes. **J was not run at its target of 10,000 calls/s.**
 Files of 128 blocks would save about as much again, by estimate, but take up to 600 MB to make.
+
+## Checking them
+
+A family of the differential test seldom has enough windows to want ladders. So we ran it once on a build in which every family does: 733 cuts took a ladder, and none of 8,571 answers was wrong.
+The simulator and the random tests of slices reach them as they are.

@@ -335,6 +335,25 @@ TEST(Slices, AWindowCostsItsEdgesAndACorrectionWhatItTouches) {
   EXPECT_LT(rows / 100, kSpan / 4);
 }
 
+TEST(Slices, OnlyWindowsThatAreLongInEachPartitionTakeTheLaddersOfATop) {
+  constexpr std::uint32_t kNames = 10;
+  Host host(1);
+  slice_by(host, 1024);
+  host.world().limits().block_rows = host.world().limits().memory_table_rows = 256;
+  host.world().limits().row_cache_bytes = 16_KiB;  // So that no sheets are made.
+  for (int i = 0; i < 3 * kSpan; ++i) host.insert_for(host.below(2) * host.below(200), 1);
+  const auto cuts_by_ladders = [&](std::int64_t length) {
+    const std::uint64_t before = probe_counter("slices.by_ladder");
+    for (int i = 0; i < 100; ++i) {
+      const std::int64_t from = 2 * kSpan + host.below(kSpan / 2);
+      rows_read(host, Host::job_for(kNames, fmt::format(R"("k":1,"from":{},"to":{})", from, from + length)));
+    }
+    return probe_counter("slices.by_ladder") - before;
+  };
+  EXPECT_GT(cuts_by_ladders(kSpan), 50);
+  EXPECT_EQ(cuts_by_ladders(600), 0);
+}
+
 TEST(Slices, ThoseOfAPartitionOutliveAChangeOfTheHostsPartitions) {
   Host host(1);
   slice_by(host, 256);
