@@ -1,7 +1,7 @@
 # A cheap gateway
 
 **The problem.** A call cost a gateway 687 µs at 2,000 calls/s, of which waking threads took 202 and RocksDB 126. The targets were 150 µs at 10,000 calls/s, and 25,000 calls/s on eight cores.
-The first is missed, at 169-182 µs. The second held in three runs of 12 s.
+Two passes left the first at 169-182 µs, and [a third](#a-third-pass) halved the wake-ups that remained. The second held in three runs of 12 s.
 
 ## Method
 
@@ -67,8 +67,6 @@ The longer beat was chosen for its fifth less CPU, and costs 64 such clients a f
 | Larger thread caches in jemalloc | 187-190 µs against 168-183, and no more calls on time |
 | Patience for `apply` | 200-228 µs against 210-230, which is within the noise |
 | A beat from four requests on | 210-250 µs, and about 8% fewer calls for eight waiting clients |
-
-Not built: one task for the merge and the reducer, which saves two of the 16 passes.
 
 ## A second pass
 
@@ -140,3 +138,29 @@ that takes 500. One run of 20 s had no wrong answer.
 
 A call cost the gateway 1.1 ms in waves of 12, and 1.5 ms in waves of 5, which makes 0.8 ms a call and 3.3 ms a wave. All relays together took 1.5 ms to receive and merge its replies. These are upper bounds, as 300 processes
 shared the cores' caches. Even so, each of four gateways needs 0.55 cores at 2,000 calls/s. Longer windows were not tried, and may make larger tops.
+
+## A third pass
+
+A gateway had four cores of a shared Intel Xeon virtual machine, with its files in memory, at 10,000 calls/s for 5 s. The variants ran in turn. That machine's speed varied by a tenth, and its stalls batch calls, so the switches say more than the µs.
+
+| | µs a call | Switches a call | p50, ms |
+|---|---|---|---|
+| Before | 139, 152, 147, 156 | 1.16, 1.07, 1.01, 1.21 | 6.2-8.2 |
+| A: the last merge and the reducer are one task | 141, 169 | 1.37, 1.46 | 4.7-5.2 |
+| A and a beat of up to 5 ms | 146, 158 | 1.10, 1.31 | 5.0-6.8 |
+| A, with naps of the loop and a patience for handlers of 2 ms | 148, 164 | 1.05, 1.50 | 4.2-8.6 |
+| A and a patience of 1 ms for `apply` | 152, 150 | 1.10, 1.05 | 6.9-7.0 |
+| **All, with 120 µs of beat for each request, up to 6 ms** | 140, 143 | 0.61, 0.65 | 13.1-13.2 |
+| The same with 200 µs | 145, 134 | 0.64, 0.71 | 10.3-18.3 |
+
+**No part gains by itself, and we had expected each to.** A cut the workers' switches from 0.17 to 0.12 and the median by 2 ms. But the beat follows the number of unanswered requests, so the batches shrank, and all other threads woke more often.
+For the same reason a higher cap alone does little. And a longer batch falls apart at each nap and each patience, unless those grow with it.
+
+| Calls a second of clients that wait for each answer | 1 | 8 | 16 | 64 | 256 |
+|---|---|---|---|---|---|
+| Before | 1,997 | 4,773 | 5,791 | 9,223 | 13,338 |
+| After | 2,276 | 4,646 | 5,373 | 7,728 | 12,849 |
+
+Those are single runs of `wrk` for 2 s. So 64 such clients lose another sixth: by arithmetic they now all travel in one batch, and the stages no longer overlap.
+
+The work itself is flat. The service's own code has 13%, inserting results 9%, looking keys up 4%, merging 6%, and sending answers 6%.

@@ -100,9 +100,81 @@ Sorting each list's rows by each filtered column would end that, at over a megab
 - **That later rounds take a fifth of all CPU.** They do on three hosts. On twelve they take a fortieth.
 - **That a list's sheet would halve its order.** The estimate left out the probes of the small blocks.
 
+## A second pass
+
+The same cluster ran with `--cores 17`, as its nodes do in the comparison, and 5,000 rows/s. Other work took up to half of its six cores at times, so CPU and memory compare better than latencies do.
+
+### No caches for a role that is quickly learnt
+
+A role is a quarter of a host's share here and on `rack` alike, and has about 2 million rows on both. What differs is the cores that can learn it after a failure: one there, 17 here.
+
+| Rule | Verdict |
+|---|---|
+| Rehearse no role of many partitions | A host of one core with a hundred partitions needs it most |
+| Learn each role once, and stop if that was quick | The row cache would keep its blocks, which are two thirds of the memory |
+| Rehearse only the stacks | 200 of 700 MiB a node |
+| **Rehearse no inherited role with under a million rows for each core beyond two** | Chosen. Nodes of one or two cores behave as before, and a planned change is still rehearsed |
+
+| Build | Calls/s | On time | p50 ms | p99 ms | µs a call: all; scans | MiB |
+|---|---|---|---|---|---|---|
+| 0.6.0, after a minute of calls | 800 | 98.2% | 50 | 505 | 6,043; 3,257 | 16,228 |
+| With the rule, after 20 s | 800 | 100% | 54 | 182 | 4,492; 1,972 | 15,029 |
+| The same, five minutes later | 800 | 100% | 56 | 178 | 4,874; 2,035 | 15,916 |
+| The same, with all six cores free | 900 | 100% | 12 | 72 | 4,947; 2,041 | 15,768 |
+| | 1,700 | 100% | 20 | 76 | 3,141; 1,474 | 16,306 |
+| That with a patience for scans, as below | 2,400 | 100% | 99 | 281 | 2,329; 1,263 | 17,409 |
+
+A second pair ran on a new ledger, at a load of 120 to 216. 0.6.0 never got over its cold start there: it had under 6% on time at 300 to 2,500 calls/s, in up to 20.9 GB. The new build had 100% at 900, 99.6% at 1,300
+and 94% at 1,700, in 14.2 to 14.9 GB. That is well below the table's last rows. We put it down to the busier machine, but did not show that.
+
+**What a kill costs.** These are the calls missed in the seven seconds after it. No two runs had the same room, so they show only that the room matters more than the rehearsals.
+
+| | Calls/s | Missed |
+|---|---|---|
+| `--cores 2`, which rehearses | 450; 700 on full cores | 36; 1,331 |
+| No inherited role rehearsed | 450, amid a planned move; 700 on full cores; 1,000, twice | 95; 3,207; 736 and 1,497 |
+
+### Leaders that moved for 9%
+
+Half a minute after a start, the balancer moved 26 leaders to take the busiest host from 1.13 to 1.03 fair shares. Nearly every host got a new set of partitions. Memory grew by 4 GB, and 53% of 1,000 calls/s were on time,
+where the next run had 100% without a move. Measured load now moves no leader while the busiest host has under 1.17 shares.
+
+A price for each host whose set changes was tried first. At 15% for all hosts, three of the planner's tests failed, and at 7% two: a dead node's stand-ins were no longer relieved. A bar of 1.2 left a host that had once been slow with 49 of its 100.
+
+**That run overstates the cost.** `cluster up` had remembered a `rehearsal_percent=0` from an earlier command, so the new leaders were not rehearsed. We noticed only later, after blaming those very rehearsals for it.
+
+### The profile at 2,400 calls/s
+
+| Part | µs a call | Its floor, as above |
+|---|---|---|
+| Lists on the hosts | 700 | 200 |
+| Wide windows on the hosts, with later rounds | 570 | 65 |
+| Loops and sockets | 715 | 250 |
+| Handlers, merges and reducers | 145 | 60 |
+| Applying, compaction, the log and the result store | 155 | 60 |
+
+The target allows 1,500 in all. On 28 virtual CPUs of a machine whose host was busy, a search stopped near 7,200 calls/s, so **20,000 is missed by nearly two thirds.** That run was not profiled.
+
+| Tried | Outcome | |
+|---|---|---|
+| Step sums of 8 bytes a row in place of 16 | 0.99 ms a wide call against 0.98, for half the memory of a top's sums | kept |
+| Steps of 4,096 rows in the slices of one value, in place of 1,024 | Tops by country with their later rounds: 3.31 and 3.18 ms against 3.59 and 3.45 | kept |
+| A stand-in's partitions are set apart without sorting all that it leads | The split had 1.7% of all CPU after a kill, and 0.4% before it. Not measured again | kept |
+| Scan workers are woken a millisecond apart | 3,131 µs a call against 3,141, with no fewer switches | dropped |
+| The loop writes waves itself, and not through the IO threads | 3,142. It saves 13 switches a call, which cost no more than the loop then pays | dropped |
+| Least blocks of 1,024, 2,048, 8,192 and 16,384 rows, in place of 4,096 | +21%, +6%, -3% and +6% | dropped |
+| Half the buckets in a roster | +5%, and four times the later rounds for accounts above a risk | dropped |
+| Rosters for tops of one value; no slices under 40,000 rows; stacks made a third as often | +5%; +8%; +3% | dropped |
+
+The figures in ms and per cent are from `order_bench 12000 4000 12 4`, with six variants side by side. So the sizes of sheets lie in a flat optimum.
+
+Two ideas for lists fell by arithmetic. Fusing the adder's passes saves a quarter of its 4.7%. Kept sums for keys of 256 to 4,096 rows would spare an order 11 µs, and their look-ups would cost 5.
+
 ## What is left
 
-- Sheets belong to an exact set of partitions. On cores that are too full, leaders change, each new set makes its sheets again, and that fills the cores further. With half of its six cores taken away, the cluster answered 55 to 72% of 600 calls/s.
-- Rehearsed roles hold about half of the sheets. If they made stacks alone, a node would need some 200 MiB less. Steps twice as long for tops would save 75 more. What either costs after a failover was not measured.
-- Adding up a summary passes over a chunk about ten times. One pass would save a seventh of a list's order.
-- The four coordinators use half as much CPU again as the other eight nodes, and lead as many partitions.
+- Sheets belong to an exact set of partitions. On cores that are too full, leaders change, each new set makes its sheets again, and that fills the cores further. Offered 2,600 calls/s with about four cores to run on,
+  loops ran 300 ms late, 620 leaderships were handed over in seven seconds, and no call was on time. Doing without sheets is no cure, since a wide call then takes 28 ms.
+  A host could go on using the sheets of a set that has lost a few partitions, and subtract their rows. That was not built.
+- The balancer believes what it measures during such an overload: it then planned 56 moves. Twenty seconds later it planned 46 more by the stored rows, probably because the catalog had a new term and its model was gone.
+- Three quarters of a list's rows belong to 900 busy accounts. Sorting each one's rows by each filtered column would save about a fifth of a list's order.
+- The four coordinators use half as much CPU again as the other eight nodes, and lead as many partitions. By arithmetic their loops are full near 14,000 calls/s.

@@ -23,7 +23,7 @@ struct Caution {
 constexpr Caution kGuessed{{}, 0.03};
 constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
 // Where none has more than this many fair shares, a gain takes moves on most hosts, and each of those makes its sheets
-// and sums again. On twelve that cost half of the calls, for 9% (journal/many-partitions.md).
+// and sums again. On twelve hosts that took 4 GB, to gain 9% (journal/many-partitions.md).
 constexpr double kNearlyFair = 1.17;
 
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
