@@ -247,6 +247,11 @@ class Host {
     setup.deadline = env_.loop.now() + time_allowed;
     runner().run(std::move(setup), std::move(done));
   }
+  void merge_blocks() {
+    for (rig::Replica& replica : replicas_) {
+      while (replica.partition().compact(rows::Effort::tidy) > 0) TH_CHECK(replica.checkpoint());
+    }
+  }
   // The next scan has to read its blocks from the disk.
   void make_cold() {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.checkpoint() && replica.restore(replica.stored()));
