@@ -3,8 +3,8 @@
 After [the work on fresh windows](fresh-windows.md), a call of `history` on `share` cost its host 110-117 µs, against a target of 80. Windows without a kept sum took half of that.
 The step that was left was a matrix of prefix sums in place of leaves.
 
-**The target is still missed on a busy machine.** In one unchecked run a host had all of 10,000 calls/s on time in each second that we sampled of the last 25, at 82-86 µs. In a checked one of 60 s at a higher load,
-it had 88% on time at 103 µs, and no wrong answer. Both began with stored slices. [The manual](../docs/performance.md) has the figures of an idle machine.
+**The target is still missed on a busy machine.** In one unchecked run a host had all of 10,000 calls/s on time in each second that we sampled of the last 25, at 82-86 µs. In two checked ones of 60 s,
+it had 88% on time at 103 µs and 77% at 125, and no wrong answer. The last also asked the disk ahead for its edges, which took about 2% of the core. All began with stored slices. [The manual](../docs/performance.md) has the figures of an idle machine.
 
 The figures are from a virtual Intel Xeon that other work kept at a load of 50-220 on 32 cores, where one build varied by a third from minute to minute. So we put each change behind a switch that every order drew at random,
 and logged each order's CPU time. Both sides of a comparison then share one process and one minute. Switches that did nothing differed by up to 13% in a run of 30 s, and by about 5% in one of 60 s.
