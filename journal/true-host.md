@@ -23,21 +23,24 @@ Those waits counted as calls that wait, so the round that makes all families in 
 
 | Change | By itself |
 |---|---|
-| A partition is rehearsed only once it has its slices | 3,500 passes for nine partitions, in place of 14,000 for four. It was run together with the next two |
+| A partition is rehearsed only once it has its slices | 3,500 passes for nine partitions, in place of 14,000 for three. It was run together with the next two |
 | Gentle work starts when the workers are idle, on threads of the lowest priority. It took a fixed quarter of the core | It gets 40-50% at 2,000 calls/s, and 3% of a full host. A followed partition takes 11 s |
 | Background reads and writes give their pages back, and leaves take a sixth of the store | After the led partitions the store has 0.6 GB in place of 1.1. Reading records back costs 2 to 4% of a full core. The pages were not measured apart |
-| New records are not stale before their first crown | One correction had them all read and written again at once. Writes in that phase fell from 70 to 37 MB/s |
+| New records are not stale before their first crown | One correction had them all read and written again at once. The peak of writes fell from 70 to 37 MB/s |
 | Unchanged records move as bytes | Not timed. Decoding and encoding them was a third of a rewrite |
 | The follower that is second in line keeps its slices on the disk | 52 MB less for each of four partitions, by the store's own count |
 | A block that the scrub rewrote is made for all families when the first order meets it | 40 ms in place of 130 by calculation; not timed |
 | A chain's emits are gathered once, leaf by leaf | A sixth of the adding, or 6% of the pass. We had hoped for twice that |
+| Entries that have been on trial for a minute keep a sixteenth of the store | The sums of windows that never repeat had grown by 1.3 MB/s until it was full. It then stayed at 1.08 GB for the rest of a run |
+| A fresh window asks the disk for all its cuts and records, and then for all columns of its edges. It had waited for some forty reads in turn | From an empty page cache, workers took 14-21% less time than on a neighbour without it, and 31-37% less with the builds swapped. Their CPU was the same |
 | The next block is read ahead | The cold core was busy 98% of the time in place of 90%, with the other changes of that build |
 
 The first rule came back in a later run, where a leader moved during a cold start. A node that is about to lead had prepared for no families, as there were none yet, and was exempt from waiting. It made 12,000 passes.
 It now prepares again for new families, and a rehearsed order never waits for the slices of a large partition. That rule would have been enough from the start.
 
 Two gains had a price. Every ten minutes the records of corrected blocks are written again, without the leaves that have changed, and memory no longer holds those. The round now makes such blocks again, for 2.5% of a core by calculation.
-And a round now lasts minutes, so what it decided at its start went stale: the families of a replaced service stayed standing, and took the new ones' room on the disk. It now looks before each partition.
+And a round now lasts minutes, so what it decides at its start goes stale. It now looks before each partition whether a service has been replaced.
+We found that by reading, after a host had lacked the files of half of its 102 families. That was probably our own doing, as a second service kept the old code live. It does show that a table has room for about 100 such families, and that the oldest get it.
 
 ## Options for yielding
 
@@ -53,12 +56,24 @@ And a round now lasts minutes, so what it decided at its start went stale: the f
 |---|---|---|
 | Slices of blocks and groups, led | 330 | 330 |
 | The same, followed | what was left | 210 |
-| Leaves | 780 | 210 |
-| Ladders, sums of windows and sheets | about 100 | up to 450 |
-| The row cache | 250 | 330 |
+| Leaves | about 780 | 210 |
+| Ladders, sums of windows and sheets | about 100 | 300 |
+| The row cache | 250 | 380 |
 | Size classes of the allocator, its free pages, and all else | 430 | 430 |
 
-**So the process is as large as it was,** but what it holds is in use. The page cache has 1.7 GB. With 832 MiB for slices, one host had 2.25 GB and read 21 MB/s where its neighbour read 28, at 4,000 calls/s.
+**So the process is as large as it was,** but what it holds is in use. The page cache has 1.7 to 2.0 GB, of which a fifth held pages of rehearsed partitions after two minutes. With 832 MiB for slices, one host had 2.25 GB and read 21 MB/s where its neighbour read 28, at 4,000 calls/s.
 Their scans took the same CPU, so the default stays.
 
 We considered leaving stale records until the scrub rewrites their blocks, as key files do. That would end the rewriting and the lost leaves, but keep a deleted key in these files for hours in place of ten minutes.
+
+## Where that leaves a host
+
+| Case | Result | Target |
+|---|---|---|
+| From no slices at 2,000 calls/s | On time after 50 to 80 s in four runs. Followed partitions then take 15 to 20 s each, beside the ladders | |
+| The highest rate | All of 5,000 calls/s for 20 s in the best run, 97% of 6,000 and 82% of 7,000. The worst run had 60% of 5,000. No minute was held | 7,000: **missed** |
+| All nodes killed and started without a page cache | On time after 5, 12, 12, 15 and 30 s. In two runs one host won two thirds of the partitions and kept them, which took 30 and 50 s. In the two with 102 families it took over 80 s | 5 s for one host: **missed** |
+| A deploy that changes `row` | It went live after 45 s without its last slices, and half of the calls missed for 20 s. With a longer wait it was live after 90 s and missed none at the switch, but 1% of the calls while it waited | 60 s and no miss: **missed** |
+
+At 7,000 calls/s, background work has 2% of the core. Windows without a kept sum have 46%, of which rows take 16, whole tallies 7, records 5 and finding the cuts 5. Lists of keys and the loop have 10% each.
+A host answers some 5,900 then, at 160 µs each. What is left of the gap to `share` is mostly its reads: 18 MB/s, and the records that they decode.
