@@ -31,7 +31,7 @@ Those waits counted as calls that wait, so the round that makes all families in 
 | The follower that is second in line keeps its slices on the disk | 52 MB less for each of four partitions, by the store's own count |
 | A block that the scrub rewrote is made for all families when the first order meets it | 40 ms in place of 130 by calculation; not timed |
 | A chain's emits are gathered once, leaf by leaf | A sixth of the adding, or 6% of the pass. We had hoped for twice that |
-| Entries that have been on trial for a minute keep a sixteenth of the store | The sums of windows that never repeat had grown by 1.3 MB/s until it was full. It then stayed at 1.08 GB for the rest of a run |
+| Entries that have been on trial for a minute keep a sixteenth of the store | The sums of windows that never repeat had grown by 1.3 MB/s until it was full. It then stayed at 1.08 GB for the rest of a run. Calendar windows are exempt, as the rare ones repeat only after minutes; that was not timed |
 | A fresh window asks the disk for all its cuts and records, and then for all columns of its edges. It had waited for some forty reads in turn | From an empty page cache, workers took 14-21% less time than on a neighbour without it, and 31-37% less with the builds swapped. Their CPU was the same |
 | The next block is read ahead | The cold core was busy 98% of the time in place of 90%, with the other changes of that build |
 

@@ -730,6 +730,30 @@ TEST(Slices, EdgesThatAreReadAheadGiveWhatAScanGives) {
   }
 }
 
+TEST(Slices, TheSumOfACalendarWindowIsNotOnTrial) {
+  for (const int from : {0, 1}) {
+    Host host(1);
+    slice_by(host, 64);
+    const auto ask = [&host](std::int64_t first, std::int64_t last) {
+      rows_read(host, Host::job_for(kTotals, fmt::format(R"("k":2,"from":{},"to":{})", first, last)));
+    };
+    for (int i = 0; i < 3; ++i) ask(kSpan / 2, kSpan);
+    SliceStore& store = host.slicer().shelf()->store;
+    const auto sums = [&store] {
+      std::vector<SliceStore::Key> keys;
+      store.drop_if([&keys](const SliceStore::Key& key) {
+        if (key.kind == SliceStore::Kind::window) keys.push_back(key);
+        return false;
+      });
+      return keys;
+    };
+    for (const SliceStore::Key& key : sums()) store.drop(key);
+    ask(from, Duration(1h).count());
+    store.drop_on_trial(sums());
+    EXPECT_EQ(sums().size(), from == 0 ? 1 : 0);
+  }
+}
+
 TEST(Slices, ThoseThatWereUnloadedAreReadAgainAndNotMade) {
   Host host(1);
   slice_by(host, 256);

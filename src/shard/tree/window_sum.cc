@@ -41,6 +41,12 @@ bool seldom_loses_an_extreme(const Form& form, bool is_long) {
   });
 }
 
+// Such a window comes again, if only after minutes. Every zone is a multiple of 15 minutes from UTC.
+bool is_of_a_calendar(Range window) {
+  constexpr std::int64_t kStepUs = Duration(15min).count();
+  return window.min % kStepUs == 0 && (window.max % kStepUs == 0 || window.max % kStepUs == kStepUs - 1);
+}
+
 // The parts of the first that lie before and after the second, which it overlaps.
 std::array<Range, 2> outside(Range some, Range other) {
   return {some.min < other.min ? Range{some.min, other.min - 1} : Range(),
@@ -220,11 +226,11 @@ Result<Shared> WindowSum::settle_whole(Total& total) {
 
 Shared WindowSum::keep(Slice slice) {
   if (!setup_.scope.timeline || (!setup_.family->repeats() && !visited_)) return unkept(std::move(slice));
-  // It saves the edges of each partition. Only a second use shows that the window repeats.
+  // It saves the edges of each partition. Only a second use shows that an odd window repeats.
   const double cost_rows =
       std::min(moment_.guess_rows(window_), static_cast<double>(shelf_.sizes.leaf * moment_.members().size()));
   return shelf_.store.put(key_, {.slice = std::move(slice), .stamp = moment_.position(), .window = window_}, cost_rows,
-                          SliceStore::Use::in_passing);
+                          is_of_a_calendar(setup_.window) ? use_by(*setup_.family) : SliceStore::Use::in_passing);
 }
 
 // A window that slides or grows has left its sum under an earlier key, if an end has only just crossed into this one.
