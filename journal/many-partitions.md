@@ -124,8 +124,17 @@ A role is a quarter of a host's share here and on `rack` alike, and has about 2 
 | | 1,700 | 100% | 20 | 76 | 3,141; 1,474 | 16,306 |
 | That with a patience for scans, as below | 2,400 | 100% | 99 | 281 | 2,329; 1,263 | 17,409 |
 
-A second pair ran on a new ledger, at a load of 120 to 216. 0.6.0 never got over its cold start there: it had under 6% on time at 300 to 2,500 calls/s, in up to 20.9 GB. The new build had 100% at 900, 99.6% at 1,300
-and 94% at 1,700, in 14.2 to 14.9 GB. That is well below the table's last rows. We put it down to the busier machine, but did not show that.
+Two more pairs ran on new ledgers, with 0.6.0 first, at loads of 60 to 216. Fault runs and compilers shared the cores, unevenly, so they settle little. The rates rose every ten seconds from 900 on.
+
+| On time at | 300 | 900 | 1,300 | 1,700 | 2,100 | Cores that the nodes got from 1,300 on | Most MiB |
+|---|---|---|---|---|---|---|---|
+| 0.6.0 | 0% | 1% | 0% | 1% | 1% | 5.3-5.5 | 20,386 |
+| The new build | 100% | 100% | 99.6% | 94% | 76% | 5.1-5.8 | 15,368 |
+| 0.6.0 | 42% | 20% | 21% | 13% | 39% | 5.9 | 21,157 |
+| The new build | 100% | 93% | **9%** | **0%** | **0%** | 2.8-3.5 | 18,713 |
+
+0.6.0 never got over its cold start. In the last row loops ran late 200 times, and nodes suspected each other. No later run reached the 2,400 above: one with 5.8 cores had 81% of 2,000.
+Its profile had the same shape, and unchanged benchmarks ran 15% slower at that hour. So the machine explains a part, and **a regression is not ruled out.**
 
 **What a kill costs.** These are the calls missed in the seven seconds after it. No two runs had the same room, so they show only that the room matters more than the rehearsals.
 
