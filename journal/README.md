@@ -34,6 +34,7 @@ outline that was written before the code.
 | [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart |
 | [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups |
+| [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes |
 | [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |

@@ -77,7 +77,68 @@ That is no measurable gain over [68-121 and 122-192 ms](making-slices.md) on ano
 | `odd-zone` | 4,000/s for 20 s, after 70 s | 99.3% on time, at 199 µs of the host's CPU |
 | `string-ids` | 2,000/s for 85 s, from no slices | 64% on time, and 80% in the end. The store was full, and the process had 2.7 GB. In the seconds after it, saving records took a third of the core |
 
-`random-ids` was not measured.
+## The second attempt
+
+These runs had a load of 50 to 150. [Strings](string-keys.md) have an entry of their own.
+
+### Grains that flipped
+
+Past 128 standing families, the estimate of their memory tripled. Those with leaves turned coarse, and were made again once the crowd had gone. We found that by reading, and never showed that it was what a [real host](year-on-fifty.md) had met.
+A grain now settles after 30 s, keeps its leaves, and is stored in its recipe.
+
+### The plateau of 500 filters
+
+A trace of every order and pass showed four causes.
+
+| Cause | Figure | State |
+|---|---|---|
+| A turn had 2 ms to add up groups, however many errands it had | 1,500 families need about 10 s of that | Now 50 µs for each errand. That alone did not show in the calls on time |
+| The pass | 90-120 ms for a group and 1,100 families. Adding rows takes 36%, summaries 30%, sorting 16% and look-ups 8-19%. The roofline is about 50 ms | Left |
+| The builder gets 32-45% of the core, whatever its weight | Its turns count as long, so calls run on a second thread, and the kernel shares evenly | Left. By calculation, a larger share would miss more calls in all |
+| Late families | Rare filters keep arriving for minutes, and a family in a pass of 30 to 150 costs three to eight times as much | Left |
+
+At 1,000 calls/s, waiting ended after about 200 s, and new windows then took 0.59 of the core: 3-4 ms for a day, and 4-13 ms for the 0.6 to 1.3 million rows at the edges of a longer one.
+At 500 calls/s, 96.2% were on time in the fourth minute and 99.2% in the fifth. In the sixth, 82% of 1,000/s were. Of the fourth minute's run, 2,580 answers were checked in full, and none was wrong.
+By then the store was full, and slices were made again. In the traced run, the trees took 990 MB for a budget of 700. **The goodput is still 0.**
+We restarted that host with grains 1.4 times as coarse. From its 100th to its 160th second only 73% of 500 calls/s were on time, on a busier machine. So that was taken out again, and a restart without it was not timed.
+
+A grain for each family cannot reach 5,000 calls/s: even at the roofline of a scan, its edges would take most of the core. What remains is the first option above, a copy of the rows in bands of each filtered column.
+
+### Whole tallies in one array
+
+| Change | Gain |
+|---|---|
+| `WholeSum`: a key's sum and count share 64 bits, and close integers need no table | With the next, a new top takes 3-4 ms over a day, 11-14 over a week and 18-27 over more. It was 8, 20-25 and 25-63 |
+| Their slices hold no keys, and only atoms have any | 5 bytes a key in place of 9 |
+| A family that is flat over a million rows makes no more abridged slices | They took 20 s. All files of slices now take 60 MB |
+
+A host is warm after 70 to 80 s. Then it had 100% of 600 and of 800 calls/s on time in every sampled second, 98.9% of 1,200 and 92.7% of 1,600. The minute after a warm-up of 60 s had 98.3% of 600/s,
+with 2,580 answers checked in full and none wrong. **The target of 2,000 is missed.**
+
+A row costs 5 to 7 ns, of which reading and decoding take half, and the roofline is 3. A long window of merchants has four million rows at its edges, because each partition needs its own megabyte for each atom.
+Slices of the whole host would cut that by 2.5, but be lost at each change of its partitions, and serve no receipts. One pass for all 34 families should make them 1.6 times as fast. Neither was built.
+
+### New filters again
+
+With the files in memory, 30 days take 50-78 ms as a summary and 66-127 ms as a top, and a year 0.65-0.92 and 0.8-1.4 s. **All four targets are missed.** Of the 7.7 ns for a row, reading and checking take 1.5, decoding 1.2, copying the rows that pass 0.7, and the spill 1.8.
+
+| Tried | Result | Kept |
+|---|---|---|
+| A stricter threshold's slice, and only the rows in between | A fifth less on a warm host: 46-57 ms for 65-77, and 87-109 for 100-116. Every row is still read and decoded | No. The history has it, as "Try to make a new threshold's slices from a stricter one's" |
+| `WholeSum` in place of the spill | No difference in two turns | No |
+| The row cache, if the table fits it | On 24 million rows, later filters take 108 ms for 152-166 as a summary, 220-240 for 377 as a top of accounts, and 148 for 224-241 of merchants. The first takes 250 for 155 | Yes |
+
+### Random ids
+
+These are of 87a2ec45. The host had 65% of 5,000 calls/s on time at a load near 150, with no wrong answer among 2,523, and 41.9 bytes of disk a row.
+
+| The host's µs for a row, in bodies of 1; of 100 | New | Replaced |
+|---|---|---|
+| Ascending ids, just after a start, on the flat ledger | 271; 6.2 | 583; 50 |
+| Random ids, just after a start | 860; 29 | 969; 71 |
+| Random ids, 30 s later, while slices were being made | 1,674; 37 | 1,106; 118 |
+
+So a random key costs 3.2 to 4.7 times an ascending one after a restart. **The target of twice is missed,** and was not profiled.
 
 ## Wrong guesses
 
@@ -86,3 +147,4 @@ That is no measurable gain over [68-121 and 122-192 ms](making-slices.md) on ano
 - **That summaries could keep their leaves,** being small. With the store's 320 bytes an entry they took 370 MB.
 - **That a family covers only its own windows.** The builder makes each for the longest of any, so the trees took 1,160 MB for a budget of 870, and were made again without end.
 - Only families with leaves rode along in a pass, so at first no coarse one did.
+- **That the spill was what made a new top dear.** One addition to an array in its place gained nothing.
