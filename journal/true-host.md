@@ -62,7 +62,7 @@ We found that by reading, after a host had lacked the files of half of its 102 f
 | Size classes of the allocator, its free pages, and all else | 430 | 430 |
 
 **So the process is as large as it was,** but what it holds is in use. The page cache has 1.7 to 2.0 GB, of which a fifth held pages of rehearsed partitions after two minutes. With 832 MiB for slices, one host had 2.25 GB and read 21 MB/s where its neighbour read 28, at 4,000 calls/s.
-Their scans took the same CPU, so the default stays.
+Their scans took the same CPU. On the fleet, that and a row cache of 256 MiB cost 15% more CPU, so the defaults stay.
 
 We considered leaving stale records until the scrub rewrites their blocks, as key files do. That would end the rewriting and the lost leaves, but keep a deleted key in these files for hours in place of ten minutes.
 
@@ -70,10 +70,23 @@ We considered leaving stale records until the scrub rewrites their blocks, as ke
 
 | Case | Result | Target |
 |---|---|---|
-| From no slices at 2,000 calls/s | On time after 50 to 80 s in four runs. Followed partitions then take 15 to 20 s each, beside the ladders | |
+| From no slices at 2,000 calls/s | On time after 50 to 80 s in four runs. A fifth was stopped after 70 s. Followed partitions then take 15 to 20 s each, beside the ladders | |
 | The highest rate | All of 5,000 calls/s for 20 s in the best run, 97% of 6,000 and 82% of 7,000. The worst run had 60% of 5,000. No minute was held | 7,000: **missed** |
 | All nodes killed and started without a page cache | On time after 5, 12, 12, 15 and 30 s. In two runs one host won two thirds of the partitions and kept them, which took 30 and 50 s. In the two with 102 families it took over 80 s | 5 s for one host: **missed** |
 | A deploy that changes `row` | It went live after 45 s without its last slices, and half of the calls missed for 20 s. With a longer wait it was live after 90 s and missed none at the switch, but 1% of the calls while it waited | 60 s and no miss: **missed** |
 
 At 7,000 calls/s, background work has 2% of the core. Windows without a kept sum have 46%, of which rows take 16, whole tallies 7, records 5 and finding the cuts 5. Lists of keys and the loop have 10% each.
 A host answers some 5,900 then, at 160 µs each. What is left of the gap to `share` is mostly its reads: 18 MB/s, and the records that they decode.
+
+## The busiest partition
+
+`hot-share` was not warm after 160 s in any of three runs from no slices, which began at 2,000 calls/s. [Before these changes](hot-partition.md) it had taken 90 to 97 s.
+
+| Run | At best on time | What else happened |
+|---|---|---|
+| 1 | 84% | The load's blocks were still being sorted, on 45% of the core. Of its answers, 155 were checked exactly and none was wrong |
+| 2 | 90% from the 50th second | The host then got only 70% of its core, and its passes fell from 45 to 8 a second |
+| 3 | 90% | Other tenants took 26% of the core |
+
+In the last two, a tenth of the calls still waited for slices after more passes than the partition has full blocks. We suspect the families that began late, which need a pass of their own.
+We did not run the old build beside it, so we do not know whether this is a regression.
