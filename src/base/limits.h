@@ -134,9 +134,9 @@ struct Limits {
   Duration wave_gap = 1250us;
   Duration host_message_cost = 80us;  // Of one message, measured on one-core virtual machines.
   // A cluster with this many hosts uses relays. On 300 they took a gateway from 1.28 cores to 0.71, and p50 from 74 ms
-  // to 56. With fewer they are off, as hosts work up to a fifth more and the second hop saves little. Lower it if the
-  // coordinators' loops fill while the hosts have room: journal/relays.md.
-  std::uint64_t relay_from_hosts = 48;
+  // to 56. With fewer they are off, as 50 busy hosts answered a quarter less with them. Lower it if the coordinators'
+  // loops fill while the hosts have room: journal/relays.md.
+  std::uint64_t relay_from_hosts = 400;
   Duration doubt_host_after = 100ms;  // Of silence: look for other leaders of its partitions.
   Duration give_up_host_after = 400ms;
   Duration fence_patience = 200ms;

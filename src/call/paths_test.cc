@@ -56,7 +56,7 @@ class PathsTest : public testing::Test {
   }
 
   Catalog catalog;
-  Limits limits;
+  Limits limits{.relay_from_hosts = 48};
   Paths paths{limits, kSelf, 7};
   Targets targets;
   std::vector<Paths::Wanted> wanted;

@@ -11,6 +11,7 @@ TEST(ACutBetweenTwoZones, CostsALoneCallThroughRelaysLessThanItsDeadline) {
   constexpr std::uint32_t kZones = 3;
   constexpr NodeId kDoor{3};  // In the zone that reaches both.
   Stage stage(1, {.nodes = 51, .gateways = 3, .partitions = 96, .zones = kZones});
+  stage.bed.world().limits().relay_from_hosts = 48;
   ASSERT_TRUE(stage.set_up());
   Testbed& bed = stage.bed;
   bed.world().run_for(10s);
