@@ -252,7 +252,8 @@ class Cluster:
             with contextlib.suppress(OSError):
                 status = self.status()
                 groups = [*status["result_groups"], *status["partitions"]]
-                if all(node["reachable"] and node["ready"] for node in status["nodes"]) and all(
+                nodes = [node for node in status["nodes"] if node["state"] != "removed"]
+                if all(node["reachable"] and node["ready"] for node in nodes) and all(
                     group["leader"] == group["preferred"] and not group["lagging"] for group in groups
                 ):
                     return
