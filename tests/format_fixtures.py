@@ -16,6 +16,7 @@ import json
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +62,7 @@ OLD_TEXTS = {
 }
 # By their sources.
 OLD_FILES = {"": "k,item\n1,coffee\n1,coffee\n1,tea\n", "b": "k,item\n1,coffee\n1,coffee\n1,cake\n"}
+FILE = "a\n1\n1\n"  # Of each source of the table `files`.
 
 Question = dict[str, Any]
 
@@ -125,6 +127,7 @@ class Story:
         self.note(path="/v1/tables/kinds/rows?on_conflict=replace", body=replacement, key=name, token=token["token"])
         self.update(name)
         self.number(name)
+        self.load_files(name)
         for number in range(8):
             self.note(path="/services/risk/summary", body=ALL_TIME, key=f"{name}-{number}", token=token["token"])
         self.answers()  # Uses the keys for the first time.
@@ -150,6 +153,25 @@ class Story:
         self.cluster.insert("numbered", deleted)
         self.note(path="/v1/tables/numbered/deletions", body=deleted, key=name)
 
+    def load_files(self, name: str) -> None:
+        """One load ends and one is cut short after its rows, which are then erased."""
+
+        def until_the_rows(_method: str, path: str, _body: bytes) -> bool:
+            paths.append(path)
+            return not any("/rows" in earlier for earlier in paths[:-1])
+
+        cluster, file = self.cluster, self.cluster.dir / "file.csv"
+        paths: list[str] = []
+        cluster.create_table("files", {**NUMBERED, "partition_by": "a", "primary_key": ["a", "_digest", "_row"]})
+        file.write_text(FILE)
+        words = ("load", "files", file, "--if-alike=other")
+        cluster.cli(*words, f"--source={name}-whole")
+        with relay(cluster, until_the_rows) as url:
+            assert tallyhost(
+                *words, f"--source={name}-cut", "--url", url, "--token", cluster.token, check=False
+            ).returncode
+        assert cluster.retrying("DELETE", "/v1/tables/files/rows?key=1").ok()["deleted"] == 4
+
     def answers(self) -> str:
         return json.dumps([[question, ask(self.cluster, question)] for question in self.questions], indent=1)
 
@@ -170,6 +192,7 @@ def make(cluster: Cluster, out: Path) -> None:
     cluster.stop(1)
     cluster.up()  # Results move from their dumps into the store's own files.
     story.chapter("the_last")  # This stays in the log.
+    time.sleep(25)  # So does the entry that settles its finished load.
     (out / "data.json").write_text(story.answers())
     cluster.kill(1)
     cluster.data_dir(1).rename(out / "data")

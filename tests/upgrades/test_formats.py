@@ -4,7 +4,8 @@ import json
 import tarfile
 
 import pytest
-from format_fixtures import FIXTURES, ask
+from format_fixtures import FILE, FIXTURES, ask
+from harness import tallyhost
 from traffic import activity_row
 
 
@@ -29,6 +30,17 @@ def assert_answers(cluster, recorded):
         now = ask(cluster, question)
         assert covers(now, then), f"{question['path']} gives {now}, and gave {then}"
     assert cluster.insert("activity", [activity_row(10**6)], token=recorded[0][0]["token"])["inserted"] == 1
+    assert_loads_go_on(cluster, recorded[0][0]["token"])
+
+
+def assert_loads_go_on(cluster, token):
+    if cluster.retrying("GET", "/v1/tables/files", token=token).status == 404:  # In the fixtures before sources-0.7.0.
+        return
+    (cluster.dir / "file.csv").write_text(FILE + "1\n")
+    for source in ("first-whole", "first-cut", "second-whole", "second-cut"):
+        access = ("--url", cluster.url(1), "--token", token)
+        done = tallyhost("load", "files", cluster.dir / "file.csv", f"--source={source}", *access)
+        assert "1 inserted, 2 already there" in done.stdout
 
 
 def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
