@@ -179,7 +179,7 @@ two (694f79e): for half an hour after a move, the next must gain 30% more. The m
 
 ## Still missed
 
-[Overload](../docs/overload.md#measured) has the figures and their misses. Beyond those:
+[earlier-runs.md](earlier-runs.md#overload-on-separate-machines) has the figures and their misses. Beyond those:
 
 - Dear calls that alone need 2.5 times the hosts take over half of the same principal's cheap calls to that route with them.
 - The planner first measures hosts while their caches are cold. Ignoring windows in which a row cache grows was not built.

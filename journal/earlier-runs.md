@@ -56,7 +56,7 @@ Against dd4aff7, three runs in turn on a 32-core machine, with 12 nodes and `day
 | The worst second of that | 1; 173; 3,078 | 1,294; 102; 3,867 |
 
 The medians differ by 32%, but that is no proof of a gain: dd4aff7 waited longer for the machine's CPU in these runs, and [has reached 7,930](one-pass.md#the-timed-runs) in others. In the storm's first two pairs of runs the machine was short of CPU, so only the third is comparable. The storm was not repeated on one machine with the present admission;
-[Overload](../docs/overload.md#measured) has that on separate machines.
+[The last section](#overload-on-separate-machines) has that on separate machines.
 
 **The rest of this page was measured before slices and the present admission.** Unless a line says otherwise: commit f4f4010, with 12 nodes, 1,200 partitions, 3 replicas and `day` (109 M rows) on 28 cores of an otherwise idle
 32-core AMD EPYC (Zen 3) virtual machine. The ledger was not tuned on (`--ledger-seed 52361`), and 20,000 rows/s are being written.
@@ -222,3 +222,33 @@ A load keeps its rate as the table grows, and its memory stops growing at eight 
 | `build` | 7.7 to 10 s, in 330 MiB |
 | `deploy`; of the same file again | 3.7 to 4.3 s, nearly all compiling; 45 ms |
 | `test` of `sensors`; of the same source again | 11 s; 0.2 to 0.3 s |
+
+## Overload on separate machines
+
+The runs are of the `recent` mix on `day`, with 52 one-core hosts behind relays, three gateways of four cores, four drivers and 20,000 rows/s of writes
+([`bench/machines.py`](../bench/README.md#separate-machines), with `--start-at`). The machines are virtual (AMD EPYC Zen 5). **Their speeds vary by up to a factor of two**, from
+machine to machine and from second to second, and their network is a tunnel that uses their own cores. No checked answer was wrong; those of dd4aff7 were not checked.
+
+For 60 s, 4,000 calls/s were all on time at 2b0a2c2. At 1408c7e only 90% were, as [one machine slowed down](admission.md#stalls-on-separate-machines), and 99.6% of 3,000. No higher rate was held.
+dd4aff7 had 4,000 on time for 30 s with less latency (a median of 62 ms against 81), so its goodput is probably higher. Shares below are of 4,000.
+
+Each storm lasts 10 s, between seconds of 2,000 calls/s. A cell has three runs at 1408c7e, and after the semicolon the runs at 2b0a2c2.
+
+| Offered | On time, % (target 90) | Worst second, % (70) | Refusals' p99, ms (100) | dd4aff7, one run: the same three |
+|---|---|---|---|---|
+| 1.5x | 84, 100, 89; 110, 96 | 55, 70, 56; 72, 70 | 574, 566, 802; 802, 560 | 126%, 21%, 813 ms |
+| 1.5x, instant retries | 111, 96, 78; 102 | 59, 71, 40; 51 | 38, 803, 801; 799 | not run |
+| 3x | 95, 100, 93; 97, 90 | 75, 65, 73; 66, 75 | 26, 13, 15; 574, 553 | 62%, 6%, 833 ms |
+| 3x, instant retries | 94, 92, 87; 91 | 47, 58, 55; 68 | 43, 50, 40; 31 | 63%, 21%, 834 ms |
+| 10x | 114, 72, 96; 101 | 91, 32, 70; 69 | 40, 33, 23; 21 | 34%, 2%, 921 ms |
+| 10x, instant retries | 34, 49, 28 | 17, 23, 6 | 1,586, 1,063, 1,345 | not run |
+
+**No row meets every target in three runs of three.** A refusal is late when a call has waited in line, or was admitted and missed its deadline; at 1.5x a few hundred such calls are over 1% of the refusals.
+Except in the last row, the p99 of writes was at most 104 ms, and the last miss came at most 0.7 s after the storm.
+
+Spikes from 2,000 to 6,000 calls/s, for half a second in every five, had 273, 0 and 0 of 50,000 calls refused at 1408c7e, and 0, 343 and 117 at 2b0a2c2. dd4aff7 missed 319. The target is none.
+
+- Every call of a retry storm keeps a connection until its deadline. At 10x that is 29,000, and these gateways' limit on open files allowed 30,000. Their tunnels were full too.
+  At 1408c7e, 24,000 calls/s with retries kept 79%, and 30,000 kept 44%.
+- Pausing one of those hosts for 3 s at 2,000 calls/s missed 4,060, 2,700 and 2,110 calls, against a target of 120. The cluster had restarted under a minute before. Two or three
+  other hosts were full for 2 s each time, probably as they took over its partitions with cold caches.

@@ -53,3 +53,6 @@ now allows a quarter more than the usual time. So a backlog may reach about 730 
 ## Left
 
 After a storm of 10x, the drivers still send attempts whose deadline has passed, each claiming 800 ms. So the cluster is normal after 1.6 to 2.3 s, against a target of 2.
+
+**Pacing has no clean run on real nodes.** In the first try the hypervisor took a third of the cores: 3x held 24% and 13%, and 10x 9% and 1%. The second came 8 s after a restart that followed a resize, when the busiest partition shared its core with seven others.
+That cluster answered only 530 of 700 calls/s before the first storm. 3x held 47% and 33%, and 10x then 81% and 50%. So we cannot rule out that pacing costs goodput there. In the simulator it costs one or two points.
