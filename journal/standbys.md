@@ -99,7 +99,7 @@ The changes are in [dear-moves.md](dear-moves.md), [rehearsal.md](rehearsal.md#d
 | All nodes killed: 99.9% on time after | 4.8 s | | |
 | Class K on time, after 30 s of `desk` | 78% | | |
 
-**A rolling restart misses at the same step in four runs of five.** Host 5 shares partitions with the busiest partition's host, which inherits nothing, so host 6 gets four of its six. It then leads nine of the 23 ordinary partitions, at 85-90% of its core.
+**A rolling restart misses at the same step in three runs of five, the upgrade among them.** Host 5 shares partitions with the busiest partition's host, which inherits nothing, so host 6 gets four of its six. It then leads nine of the 23 ordinary partitions, at 85-90% of its core.
 The floor is what that core can do, so half a second of cold work takes seconds to work off. Host 6 has also just stood in for host 4, and a host that is over 75% busy rehearses nothing. Two cures were not built:
 a node that is asked to stop could first have its successors rehearse, and the standby could inherit more where no zone is lost.
 
