@@ -102,11 +102,15 @@ Sorting each list's rows by each filtered column would end that, at over a megab
 
 ## A second pass
 
-The same cluster ran with `--cores 17`, as its nodes do in the comparison, and 5,000 rows/s. Other work took up to half of its six cores at times, so CPU and memory compare better than latencies do.
+**This pass did not cure the comparison, because it measured another set-up.** We took the comparison's nodes to have all 17 cores, and never looked. `cluster up` gives each twice its share: two cores there, and four on 28.
+The rule below needs five. So in turn with 0.6.0, at 4,000 calls/s, d4328ec9 still took 24 GB against 14, and in the quiet runs its p50 was 35-37 ms against 22. One run of the benchmark's own command would have shown it.
+The rule could also let two cores do without a role of 16 or more partitions and under 4 million rows. With `--cores 2` and no rehearsals the cluster took 14,234 MiB, but a kill would cost more, as below.
+
+The same cluster ran with `--cores 17` and 5,000 rows/s. Other work took up to half of its six cores at times, so CPU and memory compare better than latencies do.
 
 ### No caches for a role that is quickly learnt
 
-A role is a quarter of a host's share here and on `rack` alike, and has about 2 million rows on both. What differs is the cores that can learn it after a failure: one there, 17 here.
+A role is a quarter of a host's share here and on `rack` alike, and has about 2 million rows on both. What differs is the cores that can learn it after a failure: one there, and 17 here, as we thought.
 
 | Rule | Verdict |
 |---|---|
