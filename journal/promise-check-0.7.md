@@ -370,3 +370,80 @@ For 15 s the node also spent a third of its core on further slices, where 0.6.0 
 | Design | Tried by | Outcome |
 |---|---|---|
 | A cut load's notes last | Loads and a folder's follower are killed, and keys erased. Then a node is emptied, all restart, and a backup is restored. Three minutes later, with a `result_retention` of 1 s, the file, a grown one or a copy is loaded | Right in 14 of 14 cases at ee8d0000. At 87a2ec45, erased rows came back in 12 |
+| A pass of the scrub lists its blocks | A partition of 3,000 blocks whose oldest 1,500 keep changing, and eight deleted secrets | All left the disk within two intervals. At 87a2ec45, six stayed for all eight intervals |
+| A grown file is read from its end | 7,000 loads of files that grow, are cut and are edited at random, beside 87a2ec45 | Equal rows, counts and refusals. Only the note on title lines is missing when nothing is new |
+| | 2 M rows and one more line | 0.10 s of CPU against 0.9. A file with a key is still parsed and sent whole |
+| Lexicons, ladders, cells of flat tops, forecasts by window | 53,756 questions of the risk service about odd data, now also with string keys whose hashes collide, and with a node down | Every answer equalled a model's. One more call, over colliding keys, was refused for its CPU |
+| | 12,021 questions about nullable strings with up to 150,000 values, and 2,847 in which 14 forms of `row` ran beside `partition` | All equal, but **one call of a top by a pair crashed every node** at 9441fff1. Fixed in 937020ff |
+
+The third check could not tell which shortcut had served a call. A preloaded library now reads the nodes' probes.
+
+At 0edbc381, 206 of the 213 reproductions were right, with the three above on cores apart from the others. Three are the known issues, two need old programs, and one is the stale leader's, which is a test now.
+The last has 18 uses of the SDK. Two take two `Rows`, and four draw the warning about marks, as they do at 87a2ec45; those four give the right answers.
+
+Every change to an existing test since 87a2ec45 that removes or alters a line was read. One bounds less than before, as its design does: the store's test limits proven leaves to a sixth, where it limited all leaves to a third.
+Three that ran through relays by default now set `relay_from_hosts` to its old 48, so they no longer cover the default.
+
+### The last records
+
+All ran at 28574ebb, the last change of code, on 16 cores that they shared with each other and with compilers.
+
+| Aimed at | Answers | Orders that slices served | Flags |
+|---|---|---|---|
+| **50 nodes and 1,200 partitions**, with relays from 9 hosts | 3,696 | 265,655 | |
+| **53 nodes and 1,200 partitions**, with relays from 48 | 2,516 | 294,642 | |
+| **53 nodes and 1,200 partitions**, with the default of direct orders | 2,646 | 180,198 | |
+| All clients, cut links, old and empty disks, S3 and `follow`; a backup and the archive restored | 7,886 | 46,508 | 1 for V1 |
+| Larger slices and spoilt derived files | 6,575 | 30,848 | |
+| Losses of power, and a restored backup | 4,915 | 30,448 | |
+| Changes of members, flipped bits, and little memory for the tails of copies | 6,291 | 58,318 | |
+| Gateways, storms and full disks | 14,225 | 80,304 | |
+| TLS, flat data and nodes of four cores | 6,636 | 51,988 | |
+
+**No record lost a confirmed row or had a wrong answer.** They hold 2.7 M checks, and 2,166 answers overlapped too many writes to be judged. The checker caught 1,701 of the 1,708 lies that were put into them; the other seven were not examined.
+The faults included 39 kills, 28 pauses, 22 reboots, 10 empty, 6 old and 3 full disks, 60 losses of unsynced bytes, 9 flipped bits and 6 storms. The trap for a change of members sprang 6 times in 7 tries.
+The nodes used a ladder 5,270 times, added up in cells 59,155 times and moved a kept whole tally 20,378 times. The cut loads, the scrub and 12,734 of the questions above ran at this commit too.
+
+### The archive that stayed behind
+
+In one record `status` was not clean two minutes after a change of members: the archive was 118 s behind. Its MinIO had died or hung six times in that span. A purge was waiting too, and the archive then announced a gap.
+It was whole again within half a minute of the flag, and restored rightly. Its code has not changed since 87a2ec45. Five nodes under writes then ran through these cases, in two clusters side by side on four cores.
+
+| MinIO is killed for 3 s in every 20 | 120 busy loops | The greatest lag, s |
+|---|---|---|
+| no | no | 0, 1 |
+| yes | no | 4, 5 |
+| no | yes | 4, 4 |
+| yes | yes | **40, 42**, and 1 as soon as both had ended |
+
+So it takes both, and the lag then outlasts several outages. The full 118 s were not reached. The second cluster had the record's small `transfer_chunk_bytes`, which was the first guess and made no difference.
+During the lag, `status` said that the archive waited for a new base. By the code it says so whenever the writer has finished no round since it started again, even if no base is needed.
+
+### Verdicts at 28574ebb
+
+The list is that of the earlier checks, compared again with the brief and [the guarantees](../docs/guarantees.md). I7 and I8 are new. The numbers are checks in the nine records.
+
+| Promises | Verdict | Checks |
+|---|---|---|
+| Durable | held | D1 45,574, which also judges D2 to D5 under their faults |
+| Fresh | held | F1 46,518; F2 66,085; F3 113,706; F4 33,116 |
+| Once | held | O1 6,974; O2 34,618; O3 557; O4 2,107; O5 directed |
+| Complete and exact | held | K1 46,518, which also judges S1; K2 1,283,909; K3 111,823; K4 24,177; K5 41,448; K6 13,402; K7 34,790; K8 6,568; K10 8; K11 2,444; K12 684; K14 4,960 |
+| K9, a wrong mark is named | no longer promised | The marks have no effect, and the answers were right |
+| Storms and skew | held | S2 7,842; S3 24,177; M3 directed |
+| S4, no rows move | held, but `bytes` can pass `call_bytes` | 1 of 284 directed checks showed 20,722 under a cap of 20,000, in a cluster after kills. See [above](#the-bytes-of-a-call) |
+| Writes | held | W1 72,777; W2 56,128; W3 491; W4 88,110; W5 889; W6 85,911; W7 13,392; W8 570; W9 58,679; W10 3,197; W11 directed; W12 999 |
+| Retention | held | T1 97; T2 485 |
+| Changes | held | C1 34,874; C2 1,899; C3 81; C4 570; C5 1,547; C6 directed |
+| Access | held | X1 8,501; X3 1,464; X4 to X6 directed |
+| Erasure | held | R1 8,999; R2 18; R3 directed; R4 34 |
+| Backups and the archive | held | B1 488; B2 2,399; B3 3; B4 3; B6 265; B7 1 |
+| Loads | held | I1 311; I2 122; I3 86; I4 61; I5 3 |
+| I7, a cut load may be finished at any time | held | 14 directed |
+| I8, a grown file without a key costs its new rows and one hash | held at 648ce5da | directed |
+| Exports, followers and SQL | held | Q1 89; Q2 1; J1 12; J2 920; Y1 9,837; Y2 726 |
+| Honest refusals, in time | held | E1 202,490; E2 70,941; P1 53,354 |
+| V1, recovery | **flagged once** in 190, for the archive's lag while its store kept failing | See above |
+| Nodes and memory | held | V5 546; V8 3; M1 9; V4 and V7 directed |
+
+**Not checked at this commit:** S5, X2, V2, V3, V6, V9, V10, B5, B8 with another count of partitions, R5, D6 to D8, G1, G2, K13, I6 and Q3; Kafka; and links that fail among 50 nodes. Their verdicts are those of the earlier checks, where they have one.
