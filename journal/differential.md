@@ -182,4 +182,4 @@ We ran the generator and the model alone for 100 seeds, with tables of 300 rows,
 | Several windows | 667 | 373 | 276 | 102 | 109 |
 
 The simulator restarts, kills and pauses a leader that is probed, one that merges a slice and one whose slice is fetched. Its service has two windows, a difference, a ratio with a condition and the lowest sums.
-It has no groups, labels or latest rows. Those meet lost nodes only in this test, at no chosen moment.
+It also has rankings within groups, sums by label and the latest rows.

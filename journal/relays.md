@@ -117,3 +117,7 @@ that did more harm than good was not tested.
 
 One attempt at the smaller clusters and the resize ran them beside three bulk loads through the same gateways. The loads starved everything else, and
 the resize missed 2.8% with writes timing out. It was repeated after the loads had ended.
+
+## Busy hosts
+
+With a year's rows on each host, [50 hosts answered far more without relays](year-on-fifty.md#the-third-run). They are now used from 400 hosts on.

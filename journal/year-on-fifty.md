@@ -111,3 +111,52 @@ So `rack`, where a kill and such a deploy cost nothing, is too kind: its rows fi
 
 `three-shares` showed the same full store, the same reads and the same endless passes on one machine, and their causes were mended there. Three hosts have no relays, no tail to speak of, and a third of each merchant's rows each.
 Do the cures carry over to 50 hosts, so that they hold 2,000 calls/s from no slices, and through a kill, a pause and a deploy? This time the answers are to be checked.
+
+## The third run
+
+The same fleet ran for 87 minutes. One host's machine vanished after 35, for a cause that we do not know. Its replicas had been made again when we looked 12 minutes later, and 49 hosts went on.
+**The cluster now serves 1,000 calls/s, mostly 1,500, and 87-93% of 2,000. The target is still missed, and so is every fault.**
+
+The load took 1,192 s, which is 5.6 M rows/s or 112,000 for each host. The busiest partition stayed where it was, and its hosts sorted blocks for five minutes more.
+
+| Build | Fan-out | State | On time of 2,000 calls/s |
+|---|---|---|---|
+| bb4735a0 | relays | from no slices, 240 s | 41%. Nearly all replicas were then warm, and the passes had ended |
+| | relays | the next 70 s; 120 s | 73%; 81% |
+| 0edbc381, with three scan workers | relays | restarted, as the host vanished; the next 60 s | 42%; 46% |
+| 2f1cb5ee, with mixed cache sizes | relays | 105 s, after a restart and 45 s at 1,000 | 70% |
+| | direct | the same, with other sizes | 99.7% |
+| | direct | the next 150 s | 85%, while two hosts were full |
+| 28574ebb | direct | 150 s, after a restart and 150 s at lower rates | 91% |
+| | direct | 180 s, after the faults below | 87% |
+| | relays | 105 s, after a restart and 45 s at 1,000 | 55%, rising to 84% |
+| | direct | the same | 93% |
+
+**Relays were the largest loss.** They were chosen on hosts that were a fifth busy. Here a relay is itself nearly full, and every call passes seven of them. Without them a gateway used 0.65 of its four cores, in place of about 0.55.
+So `relay_from_hosts` is now 400. Three hundred idle hosts had served 2,000 calls/s directly, and a thousand had not, so the limit lies between those. Neither size was run with the present code.
+We first took the 99.7% for the target met. No later run repeated it.
+
+| Tried on some hosts, beside the others | A host's CPU, in % of its core |
+|---|---|
+| Defaults | 46 |
+| A second scan worker, to work while the first waits for the disk | 47, and no shorter waits. Not kept |
+| Caches smaller by 700 MB, to leave more page cache | 54 |
+| In a second run: defaults; 420 MB more for slices; 300 MB more for rows | 47 and 51; 52; 53 |
+
+### Faults
+
+| Calls missed, at 28574ebb | Of 338,029 at 1,500 calls/s | Of 180,861 at 1,000 |
+|---|---|---|
+| A usual host killed | 2,022 | 906 |
+| Its return, 15 s later | 1,045 | 0 |
+| One paused for 3 s | 1,299 | 1,633 |
+| A deploy of another handler | 15, live in 5 s | 0 |
+| At other times, in spells of 3-6 s whose cause we did not trace | 3,266 | 1,193 |
+
+### What bounds it now
+
+- **Fresh windows.** With one class at a time, a call cost the mean host 0.2 ms in E, 0.3 in F, 0.4 in G, 0.95 in H and 2.7 in I, background work included. At 300 calls/s the long tail of H stays fresh for many minutes, which a benchmark at 9,000 calls/s never shows.
+- **Their edges miss the page cache.** One host made 3,900 reads a second, and its scan worker waited for them 29% of the time. That was before [all edges were asked for together](true-host.md).
+- **Leaders are uneven.** Hosts led from 25 to 192 M rows, beside the busiest partition. The mean host was 70% busy while the slowest five were full, and the balancer dropped moves whose successors did not become warm.
+
+Three hundred machines would have a slower slowest host, so they were not asked.
