@@ -252,3 +252,22 @@ Spikes from 2,000 to 6,000 calls/s, for half a second in every five, had 273, 0 
   At 1408c7e, 24,000 calls/s with retries kept 79%, and 30,000 kept 44%.
 - Pausing one of those hosts for 3 s at 2,000 calls/s missed 4,060, 2,700 and 2,110 calls, against a target of 120. The cluster had restarted under a minute before. Two or three
   other hosts were full for 2 s each time, probably as they took over its partitions with cold caches.
+
+## Long windows on 50 machines
+
+50 one-core hosts and two gateways of eight cores held a sixth of `month` (`--one-in 6`): 550 M rows in 200 partitions, with a sixth of the writes and of each list of keys. Each host so has the work that it would have among 300, and one has the
+busiest account. The runs are of the `history` mix at e54a3e7, in this order. **The target of 2,000 calls/s at a p99 of 100 ms is missed.**
+
+| Offered for 60 s | On time | p50 | p99 |
+|---|---|---|---|
+| 2,000 calls/s, after 40 s of warm-up on new filters | 98.6% | 71 ms | 283 ms |
+| 1,400 calls/s, before the faults below | 99.995% | about 40 ms | |
+| 2,000 calls/s on the remaining 49 hosts | 94.1% | 131 ms | 627 ms |
+
+At 1,400 calls/s, hosts used 29-65% of their core. At 2,000, most misses came in three spells of 2 to 9 s, whose cause is not known. The ledger loaded at 10.3 M rows/s.
+
+| At 1,400 calls/s, with a client that repeats a silent call after 400 ms | Missed | Target |
+|---|---|---|
+| A host killed | 10 | none |
+| A host paused for 3 s | 2,157, over 3 s | 84, over 1 s |
+| A deploy, live after 34 s | about 1,500, most as it went live, which was also as the run ended | none |

@@ -82,7 +82,7 @@ Each is 60 s of `history` with checked answers, and none had a wrong one. "Fresh
 | e54a3e7 | virtual | `share` | 2,000; 60 s | 100%, 99.999%, 100% |
 | e54a3e7 | virtual | `hot-share` | 1,000; 240 s | 99.3% |
 
-On [50 machines](../docs/scaling.md#long-windows-on-50-machines), a first run's report was lost, because we ended it while the oracle was still checking. Eight pinned hosts on one machine, at ba91036 and unchecked, missed no call at
+On [50 machines](earlier-runs.md#long-windows-on-50-machines), a first run's report was lost, because we ended it while the oracle was still checking. Eight pinned hosts on one machine, at ba91036 and unchecked, missed no call at
 2,000 a second from their 18th second on, none for a kill, and about 640 for a pause.
 
 `recent` ran in turn against dd4aff7 twice, three pairs each, on 12 nodes with `day`. Goodput was held for 8 s.
