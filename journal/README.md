@@ -143,6 +143,7 @@ outline that was written before the code.
 | [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay |
 | [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little |
 | [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it |
+| [figures-of-0.7.md](figures-of-0.7.md) | every run behind the published figures: goodputs, peers, the archive, `follow` and SQL |
 | [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |

@@ -126,7 +126,7 @@ But in pair 3 the waits were alike, and d69ee7a8 was still worse. Its memory is 
 
 ### How much of b4b186c's speed is back
 
-For `history`, all of it and more. An earlier measurement gave b4b186c a goodput of 2,472 to 2,710 calls/s on `share`. [The present 6,772](../docs/performance.md#one-host), from one run, is 2.5 to 2.7 times that.
+For `history`, all of it and more. An earlier measurement gave b4b186c a goodput of 2,472 to 2,710 calls/s on `share`. [The 6,772 of that time](earlier-runs.md#one-host-before-the-last-work-on-070), from one run, is 2.5 to 2.7 times that.
 **These two were not timed in turn**, and their searches had different options, so the ratio is rough. The miss at 6,000 calls/s above also shows that 6,772 is not reached in every run.
 b4b186c's goodput of `recent` was not compared.
 

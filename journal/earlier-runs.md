@@ -271,3 +271,36 @@ At 1,400 calls/s, hosts used 29-65% of their core. At 2,000, most misses came in
 | A host killed | 10 | none |
 | A host paused for 3 s | 2,157, over 3 s | 84, over 1 s |
 | A deploy, live after 34 s | about 1,500, most as it went live, which was also as the run ended | none |
+
+## One host, before the last work on 0.7.0
+
+**A host has a goodput of 6,772 calls/s of `history`, at 123 µs a call. The target of 10,000 calls/s at 80 µs is missed.** Holds at 7,856/s and 8,485/s had 98.5% on time.
+The host has 33.5 bytes of disk for each row, against a target of 32.
+
+| Case | Goodput | Target | p50; p99, ms | CPU a call, µs: host; gateway |
+|---|---|---|---|---|
+| `history` | 6,772 | 10,000 | 9.3; 78 | 123; 210 |
+| Class J, one merchant through an index, held for 30 s | 6,772 | 10,000 | 7.4; 48 | 120; 151 |
+| `hot-share` | 0 | 5,000 | | |
+| `500-filters` | 0 | 5,000 | | |
+| `flat` | 0 | 2,000 | | |
+
+In the last three the host was still making slices when the search gave up, two to three minutes after its start. Its probes had 43-97%, 51-71% and 71-88% on time.
+[The journal](edges.md#the-goodput) has every probe. In later unchecked runs on a busy machine, [`hot-share`](hot-partition.md) was [not warm after 160 s](true-host.md#the-busiest-partition), and had at most 90% of its calls on time.
+No variant has reached its target. These are later single runs at fixed rates, on an Intel Xeon virtual machine at a load of 50 to 190:
+
+| Variant | Warm after | On time from then on | Bytes a row; the target is 48 |
+|---|---|---|---|
+| [`string-ids`](string-keys.md) | 60-85 s | 98.9% of 4,000/s; 79% of 5,000/s | 45-51 |
+| [`flat`](many-filters.md#whole-tallies-in-one-array) | 70-80 s | 98.9% of 1,200/s; 92.7% of 1,600/s | |
+| [`500-filters`](many-filters.md#the-plateau-of-500-filters) | about 4 minutes | 99.2% of 500/s; 82% of 1,000/s | |
+| [`random-ids`](many-filters.md#random-ids) | not timed | 65% of 5,000/s after 60 s | 41.9 |
+
+After a restart, a new row with a random key costs 3.2 to 4.7 times as much as one with an ascending key. The target is twice.
+
+| Class, alone at 2,000/s | E | F | G | H | I |
+|---|---|---|---|---|---|
+| The host's CPU for a call, µs | 125 | 104 | 119 | 172 | 1,364, and it answers 704/s |
+| p99, ms | 9.2 | 5.3 | 7.8 | 11.8 | 427 |
+
+Those figures are of bf2fd4cd or earlier. Beside that build on one busy core, class I now costs 27% less and the mix about 5% less. [The journal](fresh-windows.md) has those runs and the roofline.

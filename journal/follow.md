@@ -78,7 +78,7 @@ With 120 and 1,200 partitions, the p99 from PostgreSQL was 67 and 112 ms, and a 
 A later run, with `--seconds 10 --rounds 2` on nine shared cores at a load of about 100 to 150, did not reach 20,000 changes/s. PostgreSQL had a p99 of 539 ms at 15,482, and Kafka's mock one of 79 ms at 16,906. Both ended equal after ten faults at 15,800.
 
 Six runs with `--seconds 15 --rounds 1` had ten cores of their own, but shared a disk with two bulk loads. The p99 was 170 to 1,063 ms for PostgreSQL and 336 to 794 for Kafka's mock, at 17,500 to 20,000 changes/s. We suspect the disk, and ran no control.
-All twelve tables ended equal after their faults, at 14,059 to 19,795 changes/s.
+All twelve tables ended equal after their faults, at 14,059 to 19,795 changes/s. [On an idle disk](figures-of-0.7.md#follow) both targets are met.
 
 Batches are at least 20 ms apart, so that a wide table gets at most 50 entries a second in each partition. No other gap was measured.
 
