@@ -153,6 +153,8 @@ We first took the 99.7% for the target met. No later run repeated it.
 | A deploy of another handler | 15, live in 5 s | 0 |
 | At other times, in spells of 3-6 s whose cause we did not trace | 3,266 | 1,193 |
 
+Of the run at 1,500, the oracle checked 3,100 answers, 701 of them in full, in 49 CPU-minutes. None was wrong. The other runs were not checked.
+
 ### What bounds it now
 
 - **Fresh windows.** With one class at a time, a call cost the mean host 0.2 ms in E, 0.3 in F, 0.4 in G, 0.95 in H and 2.7 in I, background work included. At 300 calls/s the long tail of H stays fresh for many minutes, which a benchmark at 9,000 calls/s never shows.
