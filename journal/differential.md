@@ -158,7 +158,8 @@ Strictly, the service was at fault. But a rule with an exception that the compil
 | 24000-24007, with all those fixes | 27,217 | 0.21 | Two seeds ended, both clean. The other six were stopped after 15 minutes, and are not counted |
 
 None gave a wrong `200`. At bf2fd4cd, seeds 50000 to 50055 checked 469,564 answers in 4.7 hours of CPU, and none was wrong. One seed's deploy timed out at a machine load of 460.
-That version still had the wrong answer of the next section, which nothing drew. Five clean hours on one version are still to be run.
+That version still had the wrong answer of the next section, which nothing drew.
+At 28574ebb, 85 fresh seeds from 140000, 141000 and 142000 checked 721,567 answers in 5.7 hours of CPU. None was wrong, and no seed failed. About ten more were stopped to free the machine, and are not counted.
 
 ## Windows with filters of their own
 
