@@ -81,8 +81,11 @@ void RowList::copy_last_source(std::size_t columns) {
     keeps_texts = true;
     text_owners_.push_back(pins_.back());
     std::ranges::transform(views, kept_bounds_.begin(), &ColumnView::bounds);
-    for (const ColumnView& view : views)
-      copied_bytes_ += view.own_codes ? view.bounds[view.fixed_codes] + view.fixed_codes * sizeof *view.bounds : 0;
+    // A lexicon is charged to the row cache for as long as it lives.
+    for (const ColumnView& view : views) {
+      if (view.own_codes && view.lexicon == nullptr)
+        copied_bytes_ += view.bounds[view.fixed_codes] + view.fixed_codes * sizeof *view.bounds;
+    }
   }
   for (ColumnView& view : views) view = copy_of(view, rows, keeps_texts);
   for (const Buffer& copy : std::span(copies_).subspan(first_copy)) copied_bytes_ += copy.size_bytes();
@@ -117,14 +120,17 @@ void RowList::number_texts(std::size_t key, std::size_t begin, std::size_t end) 
     if (!column.own_codes || column.fixed_codes == 0 || column.fixed_codes > entries.size() * kMostCodesForARow)
       return text_keys_.number_all([&](std::size_t at) { return column.text_at(entries[at].row); }, groups);
     numbered_bounds_ = column.bounds;
-    group_of_code_.assign(column.fixed_codes, UINT32_MAX);
+    group_of_code_.clear();
   }
+  // The blocks of one lexicon share its bounds, and each has the codes that it held when that block entered it.
+  if (column.fixed_codes > group_of_code_.size()) group_of_code_.resize(column.fixed_codes, UINT32_MAX);
   // Whether a code is new is a coin toss, so nothing branches on it.
   std::vector<std::uint32_t> new_codes(entries.size());
   std::size_t count = 0;
   for (std::size_t at = 0; at < entries.size(); ++at) {
     const std::uint32_t code = new_codes[count] = groups[at] =
         static_cast<std::uint32_t>(column.values[entries[at].row]);
+    TH_CHECK(code < group_of_code_.size());
     const std::uint32_t is_new = group_of_code_[code] == UINT32_MAX ? 1 : 0;
     group_of_code_[code] += is_new;
     count += is_new;
