@@ -12,6 +12,6 @@
 
 **Test:** `tests/calls/test_ended_calls.py`. No test shows the withdrawal through a relay by itself.
 
-**Cost:** A host keeps a flag for each open order, which was not timed, and a wave has a new field. An instance that is running still runs to its end.
+**Cost:** A host keeps a flag for each open order, which was not timed, and a wave has a new field. An instance that was running [still ran to its end](withdrawn-function-runs-on.md).
 
 **What failed:** The test counts how much work is done before each withdrawal arrives. Beside ten other clusters and a build it once counted 8,290 rows, against its bound of 7,500. It now runs with the serial tests.

@@ -64,7 +64,7 @@ Invocation::Invocation(const NativeCode& code, Instance& instance, const Allowan
       budget_(allowance.budget),
       logs_(allowance.logs),
       watch_(code.module(), instance, std::chrono::milliseconds(std::min(budget_.cpu_ms, kLongestCpuMs)),
-             allowance.time_left) {
+             allowance.time_left, allowance.withdrawn) {
   instance.control() = {};
 }
 
@@ -305,6 +305,7 @@ std::unexpected<Error> Invocation::stopped() const {
   if (watch_.stop() == Stop::cpu) {
     return fail(Code::budget, "cpu", "the function used more than its {} ms of CPU{}", budget_.cpu_ms, whereabouts());
   }
+  if (watch_.stop() == Stop::withdrawn) return fail(Code::deadline, "withdrawn", "the call has ended");
   return fail(Code::deadline, "slow_function", "the deadline passed while the function ran{}", whereabouts());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <span>
 
@@ -33,6 +34,8 @@ struct Allowance {
   abi::Budget budget;  // With no zeros. cpu_ms includes the RowSource's time; it and rows restart each partition.
   Duration time_left;  // After this the invocation ends with Code::deadline, once it has had 20 ms of CPU.
   bool logs = true;    // Otherwise the guest's log lines are dropped.
+  // If given, it outlives the invocation. Once another thread sets it, the invocation ends with Code::deadline.
+  const std::atomic<bool>* withdrawn = nullptr;
 
   // With no more CPU than this.
   Allowance cut_to(Duration cpu) const {

@@ -131,6 +131,11 @@ struct SignalHandlers {
     raise(signal);
   }
 
+  // The members of std::atomic would be instrumented.
+  TH_IN_HANDLER static bool is_withdrawn(const Watch& watch) {
+    return watch.withdrawn_ != nullptr && *reinterpret_cast<const volatile bool*>(watch.withdrawn_);
+  }
+
   TH_IN_HANDLER static void check_time(Watch& watch) {
     const std::int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     if (watch.first_tick_us_ == 0) watch.first_tick_us_ = cpu_us;
@@ -140,6 +145,8 @@ struct SignalHandlers {
     } else if (cpu_us - watch.first_tick_us_ >= kDeadlineGraceUs &&
                read_clock_us(CLOCK_MONOTONIC) >= watch.deadline_us_) {
       watch.stop_ = Stop::deadline;
+    } else if (is_withdrawn(watch)) {
+      watch.stop_ = Stop::withdrawn;
     }
   }
 
@@ -176,7 +183,8 @@ Result<> Watch::prepare_thread() {
               std::system_category().message(errno));
 }
 
-Watch::Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left)
+Watch::Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left,
+             const std::atomic<bool>* withdrawn)
     : module_(module),
       instance_(instance),
       control_(instance.control()),
@@ -184,7 +192,8 @@ Watch::Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Dur
       cpu_limit_us_(cpu_limit.count()),
       deadline_us_((std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()) +
                     std::min<Duration>(time_left, 24h))
-                       .count()) {
+                       .count()),
+      withdrawn_(withdrawn) {
   TH_CHECK(this_thread.timer >= 0 && this_thread.watch == nullptr);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   this_thread.watch = this;

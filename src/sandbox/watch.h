@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/result.h"
@@ -7,9 +8,9 @@
 
 namespace th {
 
-enum class Stop : std::uint8_t { none, trap, cpu, deadline };
+enum class Stop : std::uint8_t { none, trap, cpu, deadline, withdrawn };
 
-// Stops the guest that this thread runs when it faults or is out of time. One a thread at a time.
+// Stops the guest that this thread runs when it faults, is out of time or is withdrawn. One a thread at a time.
 //
 // Guest code has no checks of its own. A timer on the thread's CPU clock raises a signal every few milliseconds.
 // If a signal finds the thread in the guest's code and on its stack, where no lock is held, the handler makes start()
@@ -28,7 +29,8 @@ class Watch {
   // All that this thread has used.
   static Duration thread_cpu();
 
-  Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left);
+  Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left,
+        const std::atomic<bool>* withdrawn);
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;
   ~Watch();
@@ -53,6 +55,7 @@ class Watch {
   const std::uintptr_t stack_floor_;
   const std::int64_t cpu_limit_us_;
   const std::int64_t deadline_us_;
+  const std::atomic<bool>* const withdrawn_;  // May be null.
 
   // Shared with signal handlers on the same thread.
   volatile std::int64_t first_tick_us_ = 0;

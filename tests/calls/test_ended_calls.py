@@ -28,6 +28,15 @@ struct Slow {
   static Response reduce(const Args&, const Partial& all) { return json(all.rows); }
 };
 TH_ROUTE("POST /slow", Slow);
+struct Endless : Slow {
+  static void partition(const Args& args, Rows<amount> rows, Partial&) {
+    for (std::int64_t turn = 0; turn < args.spin; ++turn) sink = sink * 3 + 1;
+    for (auto [spent] : rows)
+      if (spent > args.most) fail("an amount is too large");
+    while (true) sink = sink + 1;
+  }
+};
+TH_ROUTE("POST /endless", Endless);
 """
 SECOND = 1_500_000_000  # About that long, in turns.
 
@@ -61,3 +70,12 @@ def test_calls_that_have_failed_leave_no_work_on_the_hosts(start_cluster: StartC
     assert ask(cluster, SECOND // 10).ok() == 100
     # Each of the other two hosts would otherwise have run every order to its end.
     assert sum(cluster.metric("shard_rows_total", node) for node in cluster.ids) < 300 * 50 // 2
+
+
+def test_a_function_that_runs_for_a_failed_call_is_stopped(start_cluster: StartCluster, wasm: Path) -> None:
+    """The call soon fails on one host. On the others it would run until its cap of 10 s ended it."""
+    cluster = serve(start_cluster, wasm)
+    body, headers = {"spin": SECOND // 2, "most": 999}, {"Tallyhost-Deadline-Ms": "60000"}
+    assert "too large" in cluster.retrying("POST", "/services/payments/endless", body, headers=headers).json()["detail"]
+    assert ask(cluster, SECOND // 10).ok() == 100  # Each host has one worker for long orders, so those have ended.
+    assert max(cluster.metric("shard_seconds_total", node) for node in cluster.ids) < 5

@@ -106,7 +106,8 @@ class OrderRun::Slice final : RowSource {
       if (setup_.warms) TH_TRY(warm());
       fresh_instance_ = true;
       first_fed_ = last_fed_ = shard_;
-      const Allowance whole{setup_.job.budget, setup_.deadline - now_};
+      const Allowance whole{
+          .budget = setup_.job.budget, .time_left = setup_.deadline - now_, .withdrawn = setup_.withdrawn.get()};
       auto output = run(setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
       if (!output) return std::unexpected(located(std::move(output).error()));
