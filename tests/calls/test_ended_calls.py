@@ -5,7 +5,7 @@ from pathlib import Path
 import payments
 import pytest
 from conftest import StartCluster
-from harness import Cluster, Response, tallyhost
+from harness import Cluster, Response, eventually, tallyhost
 from payments import Payment
 
 SERVICE = """
