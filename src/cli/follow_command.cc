@@ -33,6 +33,15 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
   command
       .add_flag("--skip-lost", options->skip_lost, "Go on though the topic has dropped messages that were not read yet")
       ->group("Kafka");
+  command
+      .add_option_function<std::string>(
+          "--replica-identity",
+          [options](const std::string& word) {
+            options->replica_identity = word == "full" ? ReplicaIdentity::full : ReplicaIdentity::key;
+          },
+          "Whether Debezium's `before` is the whole old row, or only its key; by default only the key is trusted")
+      ->check(CLI::IsMember({"full", "key"}))
+      ->group("Kafka");
   options->choices.add_flags(command);
   options->reading.file.add_flags(command);
   add_client_options(command, options->client);

@@ -21,7 +21,8 @@ Schema every_type() {
 // What a follower makes of a message is a batch that a node takes.
 void check_event(const Schema& schema, std::string_view key, std::optional<std::string_view> value) {
   const ReadOptions options;
-  JsonEvents events(schema, options, /*envelopes=*/false);
+  JsonEvents events(schema, options, key.size() % 2 == 0 ? ReplicaIdentity::full : ReplicaIdentity::key,
+                    /*envelopes=*/false);
   ChangeBatch batch;
   RowBatchBuilder rows(schema);
   for (auto& [kind, row, kept] : events.read(key, value).value_or(std::span<JsonEvents::Change>())) {

@@ -77,5 +77,7 @@ def test_a_function_that_runs_for_a_failed_call_is_stopped(start_cluster: StartC
     cluster = serve(start_cluster, wasm)
     body, headers = {"spin": SECOND // 2, "most": 999}, {"Tallyhost-Deadline-Ms": "60000"}
     assert "too large" in cluster.retrying("POST", "/services/payments/endless", body, headers=headers).json()["detail"]
-    eventually(lambda: sum(cluster.metric("shard_invocations_total", node) for node in cluster.ids) >= 3, "all orders to end")
+    eventually(
+        lambda: sum(cluster.metric("shard_invocations_total", node) for node in cluster.ids) >= 3, "all orders to end"
+    )
     assert max(cluster.metric("shard_seconds_total", node) for node in cluster.ids) < 5

@@ -106,7 +106,7 @@ class KafkaFeed(Feed):
     def __init__(self, server: Kafka, table: str, seed: int, ids: int, schema: dict[str, Any], partitions: int) -> None:
         super().__init__(table, seed, ids)
         self._server, self._partitions, self.schema = server, partitions, schema
-        self.arguments = [server.create(table, partitions)]
+        self.arguments = [server.create(table, partitions), "--replica-identity=full"]
 
     def crash(self) -> None:
         self._server.stop()

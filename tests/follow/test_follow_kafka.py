@@ -14,6 +14,7 @@ from harness import Cluster
 from servers import Kafka, following, rejects_in, report_of
 from small_tables import create
 
+FULL = "--replica-identity=full"
 UNCHANGED = "__debezium_unavailable_value"
 
 
@@ -64,7 +65,7 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
     server.send(table, 0, None, key)
     send("c", None, (3, 1, 4, "goes"))
     send("c", None, (4, 1, 1, "last"))
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         expected = [(1, 1, 3, "long"), (2, 2, 2, "moves"), (4, 1, 1, "last")]
         follower.until(lambda: sorted(table_rows(cluster, table)) == expected)
 
@@ -87,7 +88,7 @@ def test_a_repeated_delete_and_its_tombstone_spare_a_later_version(cluster: Clus
     for value in [delete, None, insert] * 2:
         server.send(table, 0, value, key={"id": 1, "account": 7})
     server.send(table, 0, {"op": "c", "after": as_object((2, 7, 1))}, key={"id": 2, "account": 7})
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         follower.until(lambda: (2, 7, 1) in stored(cluster, table))
     assert stored(cluster, table) == [(1, 7, 2), (2, 7, 1)]
 
@@ -183,13 +184,13 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     for number in (1, 2):
         server.send(table, 0, {"op": "c", "after": as_object((number, 7, 1))}, key={"id": number})
     server.send(table, 0, {"op": "d", "before": as_object((1, 7, 1))}, key={"id": 1})
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         follower.until(lambda: stored(cluster, table) == [(2, 7, 1)])
         follower.stop()
     for number in (1, 2):
         server.send(table, 0, None, key={"id": number})
     server.send(table, 0, {"op": "c", "after": as_object((3, 7, 1))}, key={"id": 3})
-    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+    with following(cluster, table, url, FULL, "--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: (3, 7, 1) in stored(cluster, table))
     (reject,) = rejects_in(tmp_path / "rejects")
     assert (reject["position"], reject["record"]) == ("offset 4 of partition 0", '{"id": 2}')
@@ -199,7 +200,7 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
 def test_a_stop_remembers_the_last_delete_of_32_partitions(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
     table, lanes = create(cluster, MOVING), range(34)
     url = server.create(table, len(lanes))
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         for lane in lanes:
             server.send(table, lane, {"op": "c", "after": as_object((lane, 7, 1))}, key={"id": lane})
         follower.until(lambda: len(stored(cluster, table)) == len(lanes))
@@ -210,7 +211,7 @@ def test_a_stop_remembers_the_last_delete_of_32_partitions(cluster: Cluster, ser
     for lane in lanes:
         server.send(table, lane, None, key={"id": lane})
         server.send(table, lane, {"op": "c", "after": as_object((100 + lane, 7, 1))}, key={"id": 100 + lane})
-    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+    with following(cluster, table, url, FULL, "--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: stored(cluster, table) == [(100 + lane, 7, 1) for lane in lanes])
     assert len(rejects_in(tmp_path / "rejects")) == 2
 
@@ -223,7 +224,7 @@ def test_a_stop_stores_no_part_of_a_batch_that_a_crash_left_open(start_cluster: 
     def read(account: int) -> Any:
         return cluster.retrying("GET", f"/v1/tables/{table}/rows?key={account}").ok()
 
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: any(cluster.metric("source_lag_seconds", n) for n in cluster.ids))
         needed = {1, cluster.status()["catalog"]["leader"]}
         away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
@@ -239,11 +240,11 @@ def test_a_stop_stores_no_part_of_a_batch_that_a_crash_left_open(start_cluster: 
             before, after = as_object((number, account, 1)), as_object((number, goal, 2))
             server.send(table, 0, {"op": "u", "before": before, "after": after})
         follower.until(lambda: read(free)["rows"] == [])
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         assert "offset 3 of partition 0" in follower.failure()
     assert read(free)["rows"] == []  # For all that the follower knows, row 2 is at its goal.
     cluster.resume(away)
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])
 
 
@@ -255,7 +256,7 @@ def test_a_crash_on_several_partitions_stores_no_moved_row_twice(start_cluster: 
     def read(account: int) -> Any:
         return cluster.retrying("GET", f"/v1/tables/{table}/rows?key={account}").ok()
 
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: any(cluster.metric("source_lag_seconds", n) for n in cluster.ids))
         needed = {1, cluster.status()["catalog"]["leader"]}
         away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
@@ -273,11 +274,11 @@ def test_a_crash_on_several_partitions_stores_no_moved_row_twice(start_cluster: 
         follower.until(lambda: read(free)["rows"] == [])
     server.send(table, 0, as_object((4, goal, 1)))
     server.flush()
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, FULL) as follower:
         assert "offset 1 of partition 1" in follower.failure()
     assert read(free)["rows"] == []  # For all that the follower knows, row 2 is at its goal.
     cluster.resume(away)
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])
 
 

@@ -12,8 +12,15 @@ namespace {
 using enum RowChange::Kind;
 using Json = JsonField::Kind;
 
-// Debezium's word for a long value that the database's log has left out, as it did not change.
-constexpr std::string_view kUnchanged = "__debezium_unavailable_value";
+// Debezium's word for a long value that the database's log has left out, as it did not change: for a text, for bytes
+// in Base64 and in hexadecimal, and for an hstore.
+constexpr std::array<std::string_view, 4> kUnchanged{
+    "__debezium_unavailable_value",
+    "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
+    R"({"__debezium_unavailable_value":"__debezium_unavailable_value"})"};
+
+constexpr std::array<std::string_view, 8> kFieldsOfEnvelopes{"before", "after", "source", "op",
+                                                             "ts_ms",  "ts_us", "ts_ns",  "transaction"};
 
 std::unexpected<Error> lacks_identity(std::string_view column) {
   return bad_value("the event does not say which {} the row had; give its table REPLICA IDENTITY FULL", column);
@@ -47,6 +54,9 @@ Result<> JsonEvents::Object::parse_unwrapped(std::string_view json) {
   const JsonField* const payload = find("payload", Json::nested);
   const bool is_wrapped =
       payload != nullptr && fields.size() == 2 && std::ranges::count(fields, "schema", &JsonField::name) == 1;
+  const JsonField* const described = is_wrapped ? find("schema", Json::nested) : nullptr;
+  JsonRecords records(described != nullptr ? text.substr(described->offset) : "");
+  schema.reset(records.next().value_or(false) ? records.object() : "");
   return is_wrapped ? parse(*this, *payload) : Result<>();
 }
 
@@ -56,15 +66,17 @@ const JsonField* JsonEvents::Object::find(std::string_view name, JsonField::Kind
   return found == fields.end() ? nullptr : &*found;
 }
 
-JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, bool envelopes)
+JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, ReplicaIdentity identity, bool envelopes)
     : schema_(as_in_files(schema)),
       of_keys_(with_optional_values(schema)),
+      identity_(identity),
       numbered_(numbering_columns(schema).has_value()),
       names_(schema_),
       partial_(options),
       rows_(schema_, options),
       patches_(schema_, partial_),
       keys_(of_keys_, options),
+      new_keys_(of_keys_, options),
       envelopes_(envelopes) {
   partial_.partial_rows = true;
 }
@@ -76,11 +88,39 @@ Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std
     return changes_;
   }
   TH_TRY(value_.parse_unwrapped(*value));
-  const JsonField* const operation = value_.find("op", Json::string);
-  const auto has = [this](const char* name) { return value_.find(name, Json::nested) != nullptr; };
-  const bool is_envelope = operation != nullptr && (has("before") || has("after") || has("source"));
-  TH_TRY(is_envelope ? read_envelope(operation->text, key) : read_row(value_));
+  const bool enveloped = TH_TRY(is_envelope());
+  TH_TRY(enveloped ? read_envelope(value_.find("op", Json::string)->text, key) : read_row(value_));
   return changes_;
+}
+
+std::span<JsonEvents::Change> JsonEvents::salvage() {
+  if (changes_.empty() || changes_.front().kind != leave) return {};
+  changes_.resize(1);
+  const auto new_key = read_key(new_keys_, after_, value_.schema, Version::may_be_a_filler);
+  if (new_key && same_key(schema_, changes_.front().row, *new_key)) return {};
+  return changes_;
+}
+
+// A row may have an `op` and a nested `source` too, which --unknown-columns=ignore leaves out.
+Result<bool> JsonEvents::is_envelope() const {
+  const auto has = [this](const char* name) { return value_.find(name, Json::nested) != nullptr; };
+  if (value_.find("op", Json::string) == nullptr || !(has("before") || has("after") || has("source"))) return false;
+  std::size_t key_columns = 0;
+  for (const JsonField& field : value_.fields) {
+    const std::optional<std::size_t> at = field.kind == Json::nested ? std::nullopt : names_.find(field.name);
+    if (at && !contains(kFieldsOfEnvelopes, field.name)) return false;
+    key_columns += at && contains(schema_.primary_key, schema_.columns[*at].id) ? 1 : 0;
+  }
+  if (key_columns + (numbered_ ? 2 : 0) < schema_.primary_key.size()) return true;
+  return bad_value("it could be a row or an envelope, since the primary key has only names of an envelope's fields");
+}
+
+Result<> JsonEvents::interpret(std::span<JsonField> fields, ConnectSchema& described) const {
+  for (JsonField& field : fields) {
+    if (const std::optional<std::size_t> at = names_.find(field.name))
+      TH_TRY(described.interpret(field, schema_.columns[*at]));
+  }
+  return {};
 }
 
 std::uint32_t JsonEvents::spelling_of(std::string_view key) {
@@ -101,16 +141,19 @@ std::uint32_t JsonEvents::spelling_of(std::string_view key) {
 // Debezium sends one after each delete, and compaction leaves only that.
 Result<> JsonEvents::read_tombstone(std::string_view key) {
   if (envelopes_ && numbered_) return {};
-  Result<> read = key_.parse_unwrapped(key);
-  if (read) read = read_key(key_, erase);
+  const Result<std::vector<Value>> row = [&]() -> Result<std::vector<Value>> {
+    TH_TRY(key_.parse_unwrapped(key));
+    return read_key(keys_, key_, key_.schema, Version::counts);
+  }();
+  if (!row) return bad_value("a message without a value deletes the row of its key, but there: {}", row.error().detail);
+  changes_.push_back({erase, *row});
   // Plain rows may be repeated singly, so there the stored version must outlast the row. Debezium sends all again from
   // some point, and the stored row may be a later one, which has to come back.
-  if (read && !envelopes_ && schema_.version_by) {
+  if (!envelopes_ && schema_.version_by) {
     const auto at = static_cast<std::uint32_t>(position_of(schema_, schema_.version_by));
     if (changes_.back().row.at(at) == Value()) changes_.back().kept = {at};
   }
-  if (read) return {};
-  return bad_value("a message without a value deletes the row of its key, but there: {}", read.error().detail);
+  return {};
 }
 
 Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view key) {
@@ -123,17 +166,20 @@ Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view 
   if (had_row && numbered_) return bad_value("a table without a key takes no update or delete");
   const JsonField* const before = value_.find("before", Json::nested);
   const JsonField* const after = value_.find("after", Json::nested);
-  if (had_row && before != nullptr) {
-    TH_TRY(before_.parse(value_, *before));
-    TH_TRY(read_key(before_, operation == "d" ? erase : leave));
-  } else if (had_row) {
-    TH_TRY(operation == "u" ? check_identity(key) : bad_value("its delete has no row `before`"));
-  }
-  if (operation == "d") return {};
+  if (operation == "d")
+    return before != nullptr ? read_before(*before, key, erase) : bad_value("its delete has no row `before`");
   if (after == nullptr) return bad_value("it has no row `after`");
   TH_TRY(after_.parse(value_, *after));
+  if (had_row && before != nullptr) {
+    TH_TRY(read_before(*before, key, leave));
+  } else if (const Column* const missing = had_row ? missing_from(key) : nullptr) {
+    // Debezium turns a change of a message's key into a delete and an insert. So an update has moved no row if that key
+    // includes the primary key.
+    return lacks_identity(missing->name);
+  }
   for (JsonField& field : after_.fields) {
-    const bool may_be_before = had_row && before != nullptr && field.text == kUnchanged;
+    const bool may_be_before =
+        had_row && before != nullptr && identity_ == ReplicaIdentity::full && contains(kUnchanged, field.text);
     if (const JsonField* const old = may_be_before ? before_.find(field.name, Json::string) : nullptr)
       field.text = old->text;
   }
@@ -144,16 +190,34 @@ Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view 
   return {};
 }
 
+Result<> JsonEvents::read_before(const JsonField& before, std::string_view key, RowChange::Kind kind) {
+  const bool is_whole = identity_ == ReplicaIdentity::full;
+  if (const Column* const missing = is_whole ? nullptr : missing_from(key)) {
+    if (identity_ == ReplicaIdentity::key) return lacks_identity(missing->name);
+    return fail(
+        Code::conflict, "unknown_identity",
+        "the message's key lacks {}, and its `before` has the true value only if the source's table has REPLICA "
+        "IDENTITY FULL. If it has, give --replica-identity=full. Otherwise give it that identity, and pass the "
+        "earlier events as bad records with --replica-identity=key",
+        missing->name);
+  }
+  TH_TRY(before_.parse(value_, before));
+  const Version version = is_whole ? Version::counts : Version::may_be_a_filler;
+  changes_.push_back({kind, TH_TRY(read_key(keys_, before_, value_.schema, version))});
+  return {};
+}
+
 Result<> JsonEvents::read_row(Object& object) {
   Change& change = changes_.emplace_back();
   std::erase_if(object.fields, [&](const JsonField& field) {
-    const std::optional<std::size_t> at =
-        &object == &after_ && field.text == kUnchanged ? names_.find(field.name) : std::nullopt;
+    const std::optional<std::size_t> at = contains(kUnchanged, field.text) ? names_.find(field.name) : std::nullopt;
     if (at && !contains(change.kept, *at) && !contains(schema_.primary_key, schema_.columns[*at].id))
       change.kept.push_back(static_cast<std::uint32_t>(*at));
     return at.has_value();
   });
   if (!change.kept.empty()) change.kind = patch;
+  if (change.kind == patch && numbered_) return lacks_identity(schema_.columns[change.kept.front()].name);
+  TH_TRY(interpret(object.fields, value_.schema));
   const ReadRow row = TH_TRY((change.kind == patch ? patches_ : rows_).read(object.fields, object.text, 1));
   change.row.assign(row.values.begin(), row.values.end());
   for (std::size_t at = 0; const Column& column : schema_.columns) {
@@ -167,29 +231,28 @@ Result<> JsonEvents::read_row(Object& object) {
 
 // The other fields may be ones that no row could hold, as Debezium fills in zeros and empty texts where the log has
 // none.
-Result<> JsonEvents::read_key(const Object& object, RowChange::Kind kind) {
+Result<std::vector<Value>> JsonEvents::read_key(JsonRows& reader, const Object& object, ConnectSchema& described,
+                                                Version version) {
   std::vector<JsonField> fields;
-  std::ranges::copy_if(object.fields, std::back_inserter(fields), [this](const JsonField& field) {
+  std::ranges::copy_if(object.fields, std::back_inserter(fields), [&](const JsonField& field) {
     const std::optional<std::size_t> at = names_.find(field.name);
     const ColumnId id = at ? schema_.columns[*at].id : ColumnId();
-    return id && (contains(schema_.primary_key, id) || (id == schema_.version_by && field.text != "0"));
+    return id && (contains(schema_.primary_key, id) || (id == schema_.version_by && version == Version::counts));
   });
-  const ReadRow row = TH_TRY(keys_.read(fields, object.text, 1));
-  changes_.push_back({kind, {row.values.begin(), row.values.end()}});
-  return {};
+  TH_TRY(interpret(fields, described));
+  const ReadRow row = TH_TRY(reader.read(fields, object.text, 1));
+  return std::vector(row.values.begin(), row.values.end());
 }
 
-// Debezium turns a change of a message's key into a delete and an insert. So an update has moved no row if that key
-// includes the primary key.
-Result<> JsonEvents::check_identity(std::string_view key) {
-  if (!key_.parse_unwrapped(key)) {
-    return schema_.primary_key.size() == 1 ? Result<>() : lacks_identity(schema_.find(schema_.partition_by)->name);
-  }
+const Column* JsonEvents::missing_from(std::string_view key) {
+  // A key that is no object is the bare value of a single column.
+  if (!key_.parse_unwrapped(key))
+    return !key.empty() && schema_.primary_key.size() == 1 ? nullptr : schema_.find(schema_.partition_by);
   for (const ColumnId id : schema_.primary_key) {
     const auto names_it = [&](const JsonField& field) { return names_.find(field.name) == position_of(schema_, id); };
-    if (std::ranges::none_of(key_.fields, names_it)) return lacks_identity(schema_.find(id)->name);
+    if (std::ranges::none_of(key_.fields, names_it)) return schema_.find(id);
   }
-  return {};
+  return nullptr;
 }
 
 }  // namespace th::follow

@@ -1,12 +1,17 @@
 #pragma once
 
+#include "cli/follow/connect_schema.h"
+#include "cli/follow/options.h"
 #include "ingest/formats/json_rows.h"
 #include "partition/change_batch.h"
 
 namespace th::follow {
 
-// Reads the messages of a topic: rows as JSON, tombstones, or the envelopes of Debezium. No table can hold a nested
-// value, so no row looks like an envelope. Safe on any bytes. One thread.
+// Reads the messages of a topic: rows as JSON, tombstones, or the envelopes of Debezium. Safe on any bytes. One thread.
+//
+// An envelope's `before` has all columns, but those outside the source's replica identity hold their defaults or zeros,
+// and nothing in the envelope tells those from data. So without the user's word for the full identity, only the columns
+// of the message's key count.
 class JsonEvents {
  public:
   struct Change {
@@ -16,10 +21,13 @@ class JsonEvents {
   };
 
   // `envelopes` is whether the topic has had any. The options outlive it.
-  JsonEvents(const Schema& schema, const ReadOptions& options, bool envelopes);
+  JsonEvents(const Schema& schema, const ReadOptions& options, ReplicaIdentity identity, bool envelopes);
 
   // Up to two changes, which last until the next call. In a table without a key, the caller numbers the row.
+  // Code::conflict if the message can be read only on the user's word, and Code::bad_request for a bad record.
   Result<std::span<Change>> read(std::string_view key, std::optional<std::string_view> value);
+  // After a bad record, what holds of it all the same: a row has left its old key, which no later message will name.
+  std::span<Change> salvage();
   bool has_seen_envelopes() const { return envelopes_; }
   // A hash of all but the values of a message's key. It is 0 unless that has only columns of the primary key, so two
   // keys of one row that have the same spelling are the same bytes.
@@ -35,24 +43,33 @@ class JsonEvents {
     const JsonField* find(std::string_view name, JsonField::Kind kind) const;
 
     JsonFields parser;
+    ConnectSchema schema;  // Of the wrapper, if there was one.
     std::string_view text;
     std::vector<JsonField> fields;
   };
 
+  Result<bool> is_envelope() const;
+  Result<> interpret(std::span<JsonField> fields, ConnectSchema& described) const;
   Result<> read_tombstone(std::string_view key);
   Result<> read_envelope(std::string_view operation, std::string_view key);
+  Result<> read_before(const JsonField& before, std::string_view key, RowChange::Kind kind);
   Result<> read_row(Object& object);
-  Result<> read_key(const Object& object, RowChange::Kind kind);
-  Result<> check_identity(std::string_view key);
+  enum class Version : std::uint8_t { counts, may_be_a_filler };
+  Result<std::vector<Value>> read_key(JsonRows& reader, const Object& object, ConnectSchema& described,
+                                      Version version);
+  // A column of the primary key that the message's key lacks, or null.
+  const Column* missing_from(std::string_view key);
 
   const Schema schema_;
   const Schema of_keys_;
+  const ReplicaIdentity identity_;
   const bool numbered_;
   const ColumnNames names_;
   ReadOptions partial_;
   JsonRows rows_;
   JsonRows patches_;
   JsonRows keys_;
+  JsonRows new_keys_;
   bool envelopes_;
   Object key_;
   Object value_;

@@ -118,7 +118,7 @@ class Session {
         id_(follower.id()),
         numbering_(numbering_columns(follower.table().schema())),
         note_(decode<Note>(follower.state().note).value_or(Note())),
-        events_(follower.table().schema(), options, note_.envelopes),
+        events_(follower.table().schema(), options, follower.options().replica_identity, note_.envelopes),
         order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), now_us()),
         sink_(follower, /*by_version=*/true, spell_position) {}
 
@@ -159,12 +159,16 @@ class Session {
     if (!message.value && deleted == mark_of(message.key)) return {};
     Result<std::span<JsonEvents::Change>> changes = events_.read(message.key, message.value);
     if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) save_note();
+    if (!changes && changes.error().code == Code::conflict)
+      return fail(Code::conflict, changes.error().reason, "{}: {}", spell_position(lane, position),
+                  changes.error().detail);
     if (const Result<> ordered = changes ? check_order(message, *changes) : Result<>(); !ordered)
-      changes = std::unexpected(ordered.error());
+      return sink_.reject(lane, position, ordered.error(), std::string(message.value.value_or(message.key)));
     if (!changes) {
       std::string& cause = changes.error().detail;
       if (cause.starts_with("line 1, ") || cause.starts_with("line 1: ")) cause.erase(0, cause.find(' ', 5) + 1);
-      return sink_.reject(lane, position, changes.error(), std::string(message.value.value_or(message.key)));
+      TH_TRY(sink_.reject(lane, position, changes.error(), std::string(message.value.value_or(message.key))));
+      changes = events_.salvage();
     }
     for (auto& [kind, row, kept] : *changes) {
       if (kind == RowChange::Kind::clear) return sink_.truncate(lane, position);

@@ -4,6 +4,9 @@
 
 namespace th::follow {
 
+// Which columns of an old row the source's log has. No event of Debezium says so.
+enum class ReplicaIdentity : std::uint8_t { unknown, key, full };
+
 struct Options {
   ClientOptions client;
   std::string table;
@@ -18,6 +21,7 @@ struct Options {
   // For Kafka.
   std::string kafka_config;
   bool skip_lost = false;
+  ReplicaIdentity replica_identity = ReplicaIdentity::unknown;
   // For a folder.
   load::Choices choices;
 

@@ -1,0 +1,75 @@
+#include "cli/follow/connect_schema.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include <nlohmann/json.hpp>
+
+#include "ingest/formats/bad_input.h"
+
+namespace th::follow {
+namespace {
+
+using nlohmann::json;
+
+std::optional<absl::Duration> unit_of(std::string_view type) {
+  if (type == "io.debezium.time.Date" || type == "org.apache.kafka.connect.data.Date") return absl::Hours(24);
+  if (type == "io.debezium.time.Timestamp" || type == "org.apache.kafka.connect.data.Timestamp")
+    return absl::Milliseconds(1);
+  if (type == "io.debezium.time.MicroTimestamp") return absl::Microseconds(1);
+  if (type == "io.debezium.time.NanoTimestamp") return absl::Nanoseconds(1);
+  return std::nullopt;
+}
+
+std::string text_of(const json& object, const char* name) {
+  const auto found = object.find(name);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+std::span<const json> fields_of(const json& structure) {
+  const auto found = structure.find("fields");
+  if (found == structure.end() || !found->is_array()) return {};
+  return found->get_ref<const json::array_t&>();
+}
+
+}  // namespace
+
+void ConnectSchema::reset(std::string_view json) {
+  times_.clear();
+  if (json == json_) return;
+  json_ = json;
+  logical_types_.clear();
+  const auto note_types = [this](const nlohmann::json& row) {
+    for (const nlohmann::json& field : fields_of(row)) {
+      if (std::string type = text_of(field, "name"); !type.empty() && fields_of(field).empty())
+        logical_types_[text_of(field, "field")] = std::move(type);
+    }
+  };
+  const auto schema = nlohmann::json::parse(json, nullptr, /*allow_exceptions=*/false);
+  note_types(schema);
+  for (const nlohmann::json& field : fields_of(schema)) {
+    if (const std::string name = text_of(field, "field"); name == "before" || name == "after") note_types(field);
+  }
+}
+
+Result<> ConnectSchema::interpret(JsonField& field, const Column& column) {
+  const auto found = logical_types_.find(field.name);
+  if (found == logical_types_.end()) return {};
+  const std::string& type = found->second;
+  if (type == "org.apache.kafka.connect.data.Decimal" && field.kind == JsonField::Kind::string) {
+    return bad_value("column {}: {} is a decimal in Base64; set decimal.handling.mode=string in the connector",
+                     column.name, quoted_text(field.text));
+  }
+  if (column.type != ColumnType::timestamp || field.kind != JsonField::Kind::number) return {};
+  const std::optional<absl::Duration> unit = unit_of(type);
+  std::int64_t count = 0;
+  if (!unit || !absl::SimpleAtoi(std::string(field.text), &count))
+    return bad_value("column {}: {} of the type {} is no time", column.name, quoted_text(field.text),
+                     quoted_text(type));
+  field.kind = JsonField::Kind::string;
+  field.text = times_.emplace_back(
+      absl::FormatTime("%E4Y-%m-%dT%H:%M:%E*SZ", absl::UnixEpoch() + count * *unit, absl::UTCTimeZone()));
+  return {};
+}
+
+}  // namespace th::follow

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "ingest/formats/json_fields.h"
+#include "rows/column/schema.h"
+
+namespace th::follow {
+
+// The `schema` that Kafka Connect may send beside a key or a value. Only that says in which unit a number counts time,
+// as Debezium chooses it by each column's precision. Safe on any bytes. One thread.
+class ConnectSchema {
+ public:
+  // Takes that of the next message, or the empty text if it has none.
+  void reset(std::string_view json);
+
+  // Makes a field of the message's row mean for this column what the schema says: a count becomes the text of its time,
+  // which lasts until the next reset().
+  Result<> interpret(JsonField& field, const Column& column);
+
+ private:
+  std::string json_;
+  std::map<std::string, std::string, std::less<>> logical_types_;  // By field.
+  std::deque<std::string> times_;
+};
+
+}  // namespace th::follow

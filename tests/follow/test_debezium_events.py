@@ -1,0 +1,100 @@
+"""What Debezium fills in, leaves out and counts is never taken for the source's data."""
+
+import base64
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from exports import table_rows
+from feeds import MOVING, as_object, stored
+from harness import Cluster
+from servers import Kafka, following, rejects_in
+from small_tables import create
+from test_follow_kafka import FULL, UNCHANGED, server
+
+__all__ = ["server"]
+
+KEY = {"id": 1, "account": 7}
+LAST = (9, 7, 1)
+
+
+def with_columns(**types: str) -> dict[str, Any]:
+    more = [{"name": name, "type": kind, "nullable": True} for name, kind in types.items()]
+    return {**MOVING, "columns": MOVING["columns"] + more}
+
+
+def follow_to_the_end(cluster: Cluster, server: Kafka, table: str, *arguments: object) -> None:
+    server.send(table, 0, {"op": "c", "after": as_object(LAST)}, {"id": 9, "account": 7})
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+
+
+def test_a_filler_is_no_version_of_a_delete(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = server.create(table, 1)
+    server.send(table, 0, {"op": "c", "after": as_object((1, 7, 2))}, KEY)
+    server.send(table, 0, {"op": "d", "before": as_object((1, 7, 1))}, KEY)
+    follow_to_the_end(cluster, server, table, url)
+    assert stored(cluster, table) == [LAST]
+
+
+def test_a_filler_is_no_part_of_a_key(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    arguments = [server.create(table, 1), "--rejects", tmp_path / "rejects"]
+    server.send(table, 0, {"op": "c", "after": as_object((1, 7, 1))}, {"id": 1})
+    server.send(table, 0, {"op": "d", "before": as_object((1, 0, 0))}, {"id": 1})
+    with following(cluster, table, *arguments) as follower:
+        assert "--replica-identity=full" in follower.failure()
+    follow_to_the_end(cluster, server, table, *arguments, "--replica-identity=key")
+    assert [reject["position"] for reject in rejects_in(tmp_path / "rejects")] == ["offset 1 of partition 0"]
+
+
+@pytest.mark.parametrize("flattened", [False, True])
+def test_no_spelling_of_the_placeholder_is_stored(cluster: Cluster, server: Kafka, flattened: bool) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = server.create(table, 1)
+    server.send(table, 0, {**KEY, "step": 0, "note": "long"}, KEY)
+    word, hstore = UNCHANGED.encode(), json.dumps({UNCHANGED: UNCHANGED}, separators=(",", ":"))
+    for step, note in enumerate([UNCHANGED, base64.b64encode(word).decode(), word.hex(), hstore], start=1):
+        row = {**KEY, "step": step, "note": note}
+        server.send(table, 0, row if flattened else {"op": "u", "after": row}, KEY)
+    follow_to_the_end(cluster, server, table, url)
+    assert min(table_rows(cluster, table)) == (1, 7, 4, "long")
+
+
+def test_each_count_has_the_unit_of_its_schema(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, with_columns(micro="timestamp", milli="timestamp", day="timestamp"))
+    url = server.create(table, 1)
+    types = {"micro": "MicroTimestamp", "milli": "Timestamp", "day": "Date"}
+    fields = [{"field": name, "name": f"io.debezium.time.{kind}"} for name, kind in types.items()]
+    day = 2_932_896  # 9999-12-31
+    row = {**KEY, "step": 1, "micro": day * 86_400_000_000, "milli": day * 86_400_000, "day": day}
+    schema = {"fields": [{"field": "after", "fields": fields}]}
+    server.send(table, 0, {"schema": schema, "payload": {"op": "c", "after": row}}, KEY)
+    follow_to_the_end(cluster, server, table, url, "--epoch=us")
+    rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key=7").ok()["rows"]
+    assert {each[name] for each in rows if each["id"] == 1 for name in types} == {"9999-12-31T00:00:00Z"}
+
+
+def test_a_row_with_the_fields_of_an_envelope_is_a_row(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, with_columns(op="string"))
+    url = server.create(table, 1)
+    for number, side in enumerate("mt"):
+        server.send(table, 0, {"id": number, "account": 7, "step": 1, "op": side, "source": {"desk": 4}})
+    follow_to_the_end(cluster, server, table, url, "--unknown-columns=ignore")
+    assert stored(cluster, table) == [(0, 7, 1), (1, 7, 1), LAST]
+
+
+def test_a_rejected_move_leaves_the_old_key(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    histories: dict[int, list[tuple[int, object]]] = {1: [(7, 1), (8, "bad"), (8, 3)], 2: [(7, 1), (7, "bad")]}
+    for number, history in histories.items():
+        before = None
+        for account, step in history:
+            after = {"id": number, "account": account, "step": step}
+            server.send(table, 0, {"op": "u" if before else "c", "before": before, "after": after}, {"id": number})
+            before = after
+    follow_to_the_end(cluster, server, table, url, FULL, "--rejects=/dev/null")
+    assert stored(cluster, table) == [(1, 8, 3), (2, 7, 1), LAST]
