@@ -109,8 +109,7 @@ void put_strings(const ColumnValues& column, Bytes& out) {
 bool get_texts(abi::Reader& reader, std::uint32_t rows, ColumnValues& column) {
   const auto count = reader.get<std::uint32_t>();
   Numbers lengths;
-  if (count > rows || !get_frames(reader, count, lengths) || !all_within(lengths, {0, abi::kMaxStringBytes}))
-    return false;
+  if (count > rows || !get_frames(reader, count, lengths) || !all_within(lengths, {0, kMaxCellBytes})) return false;
   std::size_t total_bytes = 0;
   for (const std::int64_t length : lengths) total_bytes += length;
   const auto text = get_text(reader, total_bytes);

@@ -16,10 +16,10 @@ static_assert(kMaxColumns <= 256);
 
 std::size_t bitmap_bytes(std::size_t columns) { return (columns + 7) / 8; }
 
-bool read_cell(abi::Reader& reader, ColumnType type, Value& cell) {
+bool read_cell(abi::Reader& reader, ColumnType type, std::uint32_t most_text_bytes, Value& cell) {
   switch (type) {
     case ColumnType::string:
-      return cell.emplace<std::string_view>(reader.get<std::string_view>()).size() <= abi::kMaxStringBytes;
+      return cell.emplace<std::string_view>(reader.get<std::string_view>()).size() <= most_text_bytes;
     case ColumnType::float64:
       cell = reader.get<double>();
       return true;
@@ -35,13 +35,13 @@ bool read_cell(abi::Reader& reader, ColumnType type, Value& cell) {
 }
 
 // Leaves the cells of nulls as they are.
-bool read_row(abi::Reader& reader, std::span<const Column> columns, Value* cells) {
+bool read_row(abi::Reader& reader, std::span<const Column> columns, std::uint32_t most_text_bytes, Value* cells) {
   const std::string_view nulls = reader.bytes(bitmap_bytes(columns.size()));
   if (!reader.ok()) return false;
   for (std::size_t byte = 0; byte < nulls.size(); ++byte) {
     for (unsigned present = static_cast<std::uint8_t>(~nulls[byte]); present != 0; present &= present - 1) {
       const std::size_t at = byte * 8 + std::countr_zero(present);
-      if (at < columns.size() && !read_cell(reader, columns[at].type, cells[at])) return false;
+      if (at < columns.size() && !read_cell(reader, columns[at].type, most_text_bytes, cells[at])) return false;
     }
   }
   return reader.ok();
@@ -90,7 +90,8 @@ void GivenColumns::append(std::span<const std::uint8_t> given) {
   }
 }
 
-Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view bytes, std::size_t slice_cells) {
+Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view bytes, std::size_t slice_cells,
+                                      std::uint32_t most_text_bytes) {
   EncodedRows rows;
   const std::size_t columns = rows.head_.columns = schema.columns.size();
   if (bytes.empty()) return rows;
@@ -113,7 +114,8 @@ Result<EncodedRows> EncodedRows::open(const Schema& schema, std::string_view byt
       unkept.resize(columns);
       rows.starts_.push_back(static_cast<std::uint32_t>(start));
     }
-    if (!read_row(reader, rows.stored_, in_head ? &head[head.size() - columns] : unkept.data())) return malformed();
+    if (!read_row(reader, rows.stored_, most_text_bytes, in_head ? &head[head.size() - columns] : unkept.data()))
+      return malformed();
     for (std::size_t byte = 0; byte < bitmap_bytes(stored); ++byte) {
       rows.nulls_[byte] |= static_cast<std::uint8_t>(bytes[start + byte]);
     }
@@ -137,7 +139,8 @@ std::span<const Value> EncodedRows::row(std::uint32_t index, std::vector<Value>&
 void EncodedRows::decode(std::uint32_t first, std::uint32_t count, std::vector<Value>& cells) const {
   cells.assign(count * head_.columns, Value());
   abi::Reader reader(bytes_.substr(starts_[first - head_rows_]));
-  for (std::size_t row = 0; row < count; ++row) TH_CHECK(read_row(reader, stored_, &cells[row * head_.columns]));
+  for (std::size_t row = 0; row < count; ++row)
+    TH_CHECK(read_row(reader, stored_, kMaxCellBytes, &cells[row * head_.columns]));
 }
 
 }  // namespace th

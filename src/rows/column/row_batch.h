@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "rows/column/schema.h"
+#include "tallyhost/abi/chunk.h"
 
 namespace th {
 
@@ -59,7 +60,8 @@ class EncodedRows {
   // Columns that were added after the rows were encoded are null. Values are checked against their types, but any may
   // be null. Rows of a later version of the schema are Code::unavailable, and malformed ones Code::bad_request. A slice
   // has at most `slice_cells` cells, or one row. The schema and the bytes outlive the result.
-  static Result<EncodedRows> open(const Schema& schema, std::string_view bytes, std::size_t slice_cells);
+  static Result<EncodedRows> open(const Schema& schema, std::string_view bytes, std::size_t slice_cells,
+                                  std::uint32_t most_text_bytes = abi::kMaxStringBytes);
 
   std::uint32_t rows() const { return head_rows_ + static_cast<std::uint32_t>(starts_.size()); }
   bool has_null(std::size_t position) const;

@@ -16,6 +16,8 @@ using abi::ColumnType;
 inline constexpr std::size_t kMaxColumns = 256;
 // Each takes about half as much disk as its table.
 inline constexpr std::size_t kMaxIndexes = 8;
+// Of a string in a block. A user's table has none above abi::kMaxStringBytes, but a partition's own tables do.
+inline constexpr std::uint32_t kMaxCellBytes = 65536;
 
 struct Column {
   ColumnId id;  // From 1; never reused within a table.

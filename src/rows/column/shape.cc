@@ -9,8 +9,9 @@ namespace th::rows {
 namespace {
 
 // `relative` is another version of the table, if there is one.
-std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, const Shape* relative) {
-  auto shape = std::make_shared<Shape>(Shape{.table = table, .schema = schema});
+std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, std::uint32_t most_text_bytes,
+                                        const Shape* relative) {
+  auto shape = std::make_shared<Shape>(Shape{.table = table, .schema = schema, .most_text_bytes = most_text_bytes});
   shape->partition = shape->position_of(schema.partition_by).value_or(0);
   shape->order = shape->position_of(schema.order_by);
   shape->version = shape->position_of(schema.version_by);
@@ -36,7 +37,7 @@ std::optional<std::uint32_t> Shape::position_of(ColumnId id) const {
   return static_cast<std::uint32_t>(column - schema.columns.data());
 }
 
-std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema) {
+std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema, std::uint32_t most_text_bytes) {
   const std::lock_guard lock(mutex_);
   std::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<const Shape> newest;  // It holds every dictionary that an older one does.
@@ -46,7 +47,7 @@ std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema) {
       newest = std::move(shape);
     }
   }
-  auto shape = make_shape(table, schema, newest.get());
+  auto shape = make_shape(table, schema, most_text_bytes, newest.get());
   known_.emplace(table, shape);
   return shape;
 }

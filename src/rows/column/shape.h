@@ -8,6 +8,7 @@
 
 #include "rows/column/schema.h"
 #include "rows/column/shared_dictionary.h"
+#include "tallyhost/abi/chunk.h"
 
 namespace th::rows {
 
@@ -24,6 +25,7 @@ struct UnusedVersion {
 struct Shape {
   TableId table;
   Schema schema;
+  std::uint32_t most_text_bytes = abi::kMaxStringBytes;  // Of one cell, for its writers and its readers alike.
   std::uint32_t partition = 0;
   std::optional<std::uint32_t> order;
   std::optional<std::uint32_t> version;
@@ -42,7 +44,8 @@ struct Shape {
 class Shapes {
  public:
   // The schema has passed validate().
-  std::shared_ptr<const Shape> get(TableId table, const Schema& schema);
+  std::shared_ptr<const Shape> get(TableId table, const Schema& schema,
+                                   std::uint32_t most_text_bytes = abi::kMaxStringBytes);
 
  private:
   std::mutex mutex_;

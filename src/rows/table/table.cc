@@ -119,7 +119,8 @@ void Table::add_new(std::span<const Value> row) {
 }
 
 Result<EncodedRows> Table::open_rows(std::string_view bytes) const {
-  return EncodedRows::open(shape().schema, bytes, std::size_t{2} * home_->env.limits.block_rows);
+  return EncodedRows::open(shape().schema, bytes, std::size_t{2} * home_->env.limits.block_rows,
+                           shape().most_text_bytes);
 }
 
 Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflict, std::int64_t today_us,
