@@ -193,6 +193,8 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
   if (auto earlier = TH_TRY(contents.writes.recall(claim.write)))
     return earlier->empty() ? encode(Result<Bytes>()) : *std::move(earlier);  // A reserved id has no note.
   Bytes encoded = encode(Result<Bytes>(claim.note));
+  if (encoded.size() > kMaxCellBytes)
+    return encode(Outcome(fail(Code::too_large, "wide_key", "a key's note is too long")));
   if (!claim.note.empty()) contents.writes.remember(claim.write, encoded, contents.restored.place_of(index));
   return encoded;
 }
@@ -212,12 +214,18 @@ Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex inde
 Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex index) {
   const auto table = contents.tables.find(use.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, use.table);
-  const WriteId write =
-      std::holds_alternative<ChangeSources>(use.request) || std::holds_alternative<TakeFeed>(use.request) ? use.write
-                                                                                                          : WriteId();
-  if (auto earlier = TH_TRY(contents.writes.recall(write))) return *std::move(earlier);
-  Bytes encoded = encode(TH_TRY(contents.sources_of(table->second).apply(use.request)));
-  contents.writes.remember(write, encoded, contents.restored.place_of(index));
+  SourceTable& sources = contents.sources_of(table->second);
+  const auto* const take = std::get_if<TakeFeed>(&use.request);
+  const WriteId write = take != nullptr || std::holds_alternative<ChangeSources>(use.request) ? use.write : WriteId();
+  // Release 0.7.0 reads no block with a cell above a user's string. So a longer answer, which only a taken feed has,
+  // is remembered as a success without its record.
+  const Bytes no_records = encode(SourceTable::Answer());
+  if (auto earlier = TH_TRY(contents.writes.recall(write)))
+    return take != nullptr && *earlier == no_records ? encode(TH_TRY(sources.taken(*take))) : *std::move(earlier);
+  Bytes encoded =
+      encode(TH_TRY(sources.apply(use.request, *use.long_records ? kLongRecordBytes : abi::kMaxStringBytes)));
+  contents.writes.remember(write, encoded.size() <= abi::kMaxStringBytes ? encoded : no_records,
+                           contents.restored.place_of(index));
   return encoded;
 }
 

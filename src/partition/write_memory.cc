@@ -42,7 +42,7 @@ std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
                               .partition_by = ColumnId(1),
                               .order_by = ColumnId(3),
                               .primary_key = {ColumnId(1), ColumnId(2)}};
-  return shapes.get(TableId(), kSchema);
+  return shapes.get(TableId(), kSchema, kMaxCellBytes);
 }
 
 // The place of a write of an earlier release is null, which reads as zero.
@@ -99,6 +99,7 @@ Result<std::optional<Bytes>> WriteMemory::recall(const WriteId& write) {
 }
 
 void WriteMemory::remember(const WriteId& write, std::string_view outcome, std::int64_t place) {
+  TH_CHECK(outcome.size() <= kMaxCellBytes);
   if (!is_blank(write))
     (write.keyed ? keyed_ : unkeyed_).add_new(row_of(write, date_of(write, clock_us_), outcome, place));
 }

@@ -32,7 +32,8 @@ class WriteMemory {
   // The encoded outcome for a repeat of this write; nothing for a new one. A repeat that may be resent for longer than
   // its id was to be kept puts that off.
   Result<std::optional<Bytes>> recall(const WriteId& write);
-  // recall() has just found nothing. `place` rises with the log, also across a restore.
+  // recall() has just found nothing. `place` rises with the log, also across a restore. The outcome takes at
+  // most kMaxCellBytes, as does a note.
   void remember(const WriteId& write, std::string_view outcome, std::int64_t place);
   // Binds an id to its fingerprint and leaves its write to come. recall() gives an empty outcome for it until put().
   void reserve(const WriteId& write) { remember(write, {}, 0); }
