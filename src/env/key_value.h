@@ -42,7 +42,8 @@ class KeyValueStore {
   virtual Result<> flush() = 0;
   // If the disk is short of room, frees that of a range which was erased before the last flush() and stays empty.
   virtual Result<> reclaim(std::string_view /*from*/, std::string_view /*to*/) { return {}; }
-  // Rewrites the files that hold what the keys with these prefixes had before their last flushed change.
+  // Rewrites the files that hold what the keys with these prefixes had before their last flushed change. It fails
+  // while one of them is still on the disk.
   virtual Result<> forget_history(const std::vector<Bytes>& /*prefixes*/) { return {}; }
 
   // Whether the disk has refused a read of one of its files, which has not been read whole since. Quick.

@@ -20,6 +20,8 @@
 #include "base/log.h"
 #include "os/disk/posix_files.h"
 #include "os/disk/rocks_faults.h"
+#include "os/disk/rocks_flusher.h"
+#include "os/disk/rocks_history.h"
 #include "results/records.h"
 
 #if __has_feature(thread_sanitizer)
@@ -191,10 +193,6 @@ rocksdb::Status write_batch(rocksdb::DB& database, rocksdb::WriteBatch& batch) {
   return status.IsIOError() && resume(database) ? database.Write(options, &batch) : status;
 }
 
-rocksdb::Status flush_memory(rocksdb::DB& database) {
-  return flush_or_resume(database, [&] { return database.Flush({}); });
-}
-
 // An iterator of RocksDB 7.8 that heeds erased ranges can pass over a file that it cannot read, and still report
 // success. So the keys come from one that ignores those ranges. The other only spares a look-up for each key that is
 // not erased.
@@ -223,7 +221,7 @@ rocksdb::Status scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snaps
 }
 
 // Deletes the files inside an erased range. This needs no room, but leaves those that hold anything else, and level 0.
-rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::Slice to) {
+rocksdb::Status drop_files(rocksdb::DB& database, RocksFlusher& flusher, rocksdb::Slice from, rocksdb::Slice to) {
   const std::uint64_t before_bytes = file_bytes(database);
   rocksdb::Status status =
       rocksdb::DeleteFilesInRange(&database, database.DefaultColumnFamily(), &from, &to, /*include_end=*/false);
@@ -232,37 +230,7 @@ rocksdb::Status drop_files(rocksdb::DB& database, rocksdb::Slice from, rocksdb::
   rocksdb::WriteBatch again;
   status = add_erasure(again, from, to);
   if (status.ok()) status = write_batch(database, again);
-  return status.ok() ? flush_memory(database) : status;
-}
-
-// Whether a file in the range may hold a change up to this one that has yet to meet what it replaced. When they meet,
-// in the last level, RocksDB drops the older and sets the number of the other to zero.
-bool has_history(const std::vector<rocksdb::LiveFileMetaData>& files, std::string_view first, std::string_view last,
-                 rocksdb::SequenceNumber through) {
-  return std::ranges::any_of(files, [&](const rocksdb::LiveFileMetaData& file) {
-    return file.smallestkey <= last && first <= file.largestkey && file.largest_seqno != 0 &&
-           file.smallest_seqno <= through;
-  });
-}
-
-// A compaction for one prefix rewrites whole files, and so mostly does the work of many.
-rocksdb::Status compact_prefixes(rocksdb::DB& database, const std::vector<Bytes>& prefixes) {
-  const rocksdb::SequenceNumber through = database.GetLatestSequenceNumber();
-  rocksdb::CompactRangeOptions options;
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-  std::vector<rocksdb::LiveFileMetaData> files;
-  database.GetLiveFilesMetaData(&files);
-  for (const Bytes& prefix : prefixes) {
-    const Bytes beyond = prefix + '\xff';
-    if (!has_history(files, prefix, beyond, through)) continue;
-    const rocksdb::Slice first(prefix);
-    const rocksdb::Slice last(beyond);
-    rocksdb::Status status = flush_or_resume(database, [&] { return database.CompactRange(options, &first, &last); });
-    if (!status.ok()) return status;
-    files.clear();
-    database.GetLiveFilesMetaData(&files);
-  }
-  return {};
+  return status.ok() ? flusher.flush(database) : status;
 }
 
 }  // namespace
@@ -353,8 +321,10 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   rocksdb::DB* opened = nullptr;
   rocksdb::Options options = database_options(limits_, refused_);
   options.compaction_filter_factory = dead_;
+  options.listeners.push_back(flusher_ = std::make_shared<RocksFlusher>());
   const rocksdb::Status status = rocksdb::DB::Open(options, folder_, &opened);
   database_.reset(opened);
+  history_ = std::make_unique<RocksHistory>();
   ++opened_count_;
   compactions_paused_ = true;
   if (database_) pace_compactions(*database_);
@@ -428,7 +398,7 @@ Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
 Result<> RocksStore::flush() {
   return with_database(IfAbsent::skip, [this](rocksdb::DB& database) {
     pace_compactions(database);
-    return flush_memory(database);
+    return flusher_->flush(database);
   });
 }
 
@@ -475,7 +445,7 @@ Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
   const std::lock_guard lock(reclaim_mutex_);
   dead_->ends[Bytes(from)] = to;
   const Result<> reclaimed = with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
-    const rocksdb::Status dropped = drop_files(database, from, to);
+    const rocksdb::Status dropped = drop_files(database, *flusher_, from, to);
     return dropped.ok() ? rewrite_dead(database) : dropped;
   });
   if (reclaimed || reclaimed.error().code == Code::corrupt) return reclaimed;
@@ -485,11 +455,14 @@ Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {
 
 Result<> RocksStore::forget_history(const std::vector<Bytes>& prefixes) {
   // A compaction keeps whatever a scan that began earlier could still read.
-  std::unique_lock earlier_scans(scans_mutex_);
-  earlier_scans.unlock();
+  await_scans();
   const std::lock_guard lock(reclaim_mutex_);
-  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return compact_prefixes(database, prefixes); });
+  TH_TRY(with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return history_->rewrite(database, prefixes); }));
+  await_scans();  // One that ran beside the compaction keeps the files that it replaced.
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return history_->check_deleted(database); });
 }
+
+void RocksStore::await_scans() { const std::lock_guard after_them(scans_mutex_); }
 
 // Rewrites the files of the dead ranges if enough is gained, the smallest first, so that each makes room for the next.
 rocksdb::Status RocksStore::rewrite_dead(rocksdb::DB& database) {

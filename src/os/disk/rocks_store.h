@@ -17,6 +17,9 @@ class Status;
 
 namespace th {
 
+class RocksFlusher;
+class RocksHistory;
+
 // The real KeyValueStore: RocksDB without its write-ahead log, since the Raft log already holds every change.
 //
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
@@ -55,6 +58,7 @@ class RocksStore final : public KeyValueStore {
   Result<> open(IfAbsent if_absent);
   // With `mutex_` held.
   Result<> move_away(std::string_view cause);
+  void await_scans();
   std::uint64_t free_bytes() const;
   // Returns whether they are paused.
   bool pace_compactions(rocksdb::DB& database);
@@ -65,6 +69,8 @@ class RocksStore final : public KeyValueStore {
   RefusedFiles refused_{folder_};
   std::shared_mutex mutex_;  // Exclusive to open or close.
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<RocksFlusher> flusher_;  // Of `database_`, like the next.
+  std::unique_ptr<RocksHistory> history_;  // Guarded by `reclaim_mutex_`.
   bool absent_ = false;
   std::optional<Error> refusal_;  // Of the last attempt to open, which stands while the store is suspect.
   std::uint64_t opened_count_ = 0;
