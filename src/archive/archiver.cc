@@ -15,6 +15,11 @@ constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
 constexpr Duration kLongestBase = 24h;
 constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
+constexpr const char* kAdviceOnALostPlace =
+    "; bring the archive back there, or run `tallyhost archive stop --abandon` and start a new one";
+
+// A new keeper learns how far the archive goes only from its head.
+bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us && !report.trouble.empty(); }
 
 // Has a node label the place, or only look for the label.
 struct VisitArchive {
@@ -34,9 +39,11 @@ std::unexpected<Error> out_of_reach(std::string_view why) {
 }
 
 std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
-  if (report && Duration(report->lag_us) <= kNotableLag) return {};
+  if (report && !is_lag_unknown(*report) && Duration(report->lag_us) <= kNotableLag) return {};
   if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
-  const std::string what = fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
+  const std::string what = is_lag_unknown(*report)
+                               ? "The archive is an unknown number of seconds behind"
+                               : fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
   if (!report->trouble.empty()) {
     return {{"warning", fmt::format("{}: {}", what, report->trouble),
              fmt::format("Later writes would be lost with the cluster. Every group needs a leader, and every node must "
@@ -91,8 +98,10 @@ void Archiver::prepare(const std::string& place, Done<> done) {
     return fail(cause.code == Code::bad_request ? cause.code : Code::conflict, "bad_destination",
                 "node {} cannot use {}: {}{}", node, place, cause.detail, advice);
   };
-  auto check_everywhere = [this, place, refusal, done = std::move(done)](const Result<>& claimed) mutable {
-    if (!claimed) return done(refusal(context_.env.self, claimed.error(), ""));
+  // A running archive's place is never labelled again: an empty folder there may be a mount point without its share.
+  const bool is_new = context_.cluster.catalog()->archive != place;
+  auto check_everywhere = [this, place, is_new, refusal, done = std::move(done)](const Result<>& claimed) mutable {
+    if (!claimed) return done(refusal(context_.env.self, claimed.error(), is_new ? "" : kAdviceOnALostPlace));
     cluster::ask_all(context_.bus, context_.cluster.catalog()->current_nodes(), VisitArchive{place}, kAskTimeout / 2,
                      [refusal, done = std::move(done)](const cluster::Replies<VisitArchive>& replies) mutable {
                        for (const auto& [node, reply] : replies) {
@@ -105,7 +114,7 @@ void Archiver::prepare(const std::string& place, Done<> done) {
                        done({});
                      });
   };
-  context_.bus.ask(context_.env.self, VisitArchive{place, /*claims=*/true}, kAskTimeout, std::move(check_everywhere));
+  context_.bus.ask(context_.env.self, VisitArchive{place, /*claims=*/is_new}, kAskTimeout, std::move(check_everywhere));
 }
 
 void Archiver::start_over(Done<> done) {
@@ -183,10 +192,11 @@ std::optional<ArchiveReport> Archiver::report() const {
 }
 
 void Archiver::export_lag() const {
+  const ArchiveReport shown = report().value_or(ArchiveReport());
   context_.env.metrics.gauge("archive_lag_seconds", "How far the archive is behind, on the node that keeps it.")
-      .Set(static_cast<double>(report().value_or(ArchiveReport()).lag_us) / 1e6);
+      .Set(is_lag_unknown(shown) ? std::numeric_limits<double>::infinity() : static_cast<double>(shown.lag_us) / 1e6);
   context_.env.metrics.gauge("archive_recent_loss", "1 for a day after something went missing from the archive.")
-      .Set(report().value_or(ArchiveReport()).loss.empty() ? 0 : 1);
+      .Set(shown.loss.empty() ? 0 : 1);
 }
 
 std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report) {

@@ -15,7 +15,7 @@ class Archiver {
   Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store);
   ~Archiver();
 
-  // Labels the place as this cluster's archive. Fails if a node that answers does not find the label there.
+  // Labels a new place as this cluster's archive. Fails if a node that answers does not find the label there.
   void prepare(const std::string& place, Done<> done);
   // On any node. Succeeds once the archive, if there is one, holds nothing from before this call.
   void start_over(Done<> done);

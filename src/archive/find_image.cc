@@ -101,6 +101,7 @@ Result<Interval> find_interval(ObjectStore& store, const Span& span, const std::
 Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& segments, const Interval& interval,
                            std::int64_t time_us) {
   const auto is_in_time = [&](const LoggedCommand& command) {
+    if (command.epoch <= interval.before.epoch) return true;  // It was slow to commit, so its date may be much earlier.
     if (interval.admits(command.time_us)) return command.time_us <= time_us;
     const std::uint64_t early_us = interval.after.epoch.value - command.epoch.value;
     const auto dated_us = static_cast<std::int64_t>(static_cast<std::uint64_t>(interval.after.time_us) - early_us);
@@ -175,8 +176,14 @@ Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us
   image.through = span.until.epoch;
   if (image.time_us != span.until.time_us) {
     const Interval interval = TH_TRY(find_interval(store, span, image.segments, image.time_us));
-    image.segments.resize(interval.end);
-    image.through = TH_TRY(choose_epoch(store, image.segments, interval, image.time_us));
+    // A point gives the image that it gave while it was the span's end, or a restore of it could not be taken up.
+    if (image.time_us == interval.before.time_us) {
+      image.segments.resize(interval.first);
+      image.through = interval.before.epoch;
+    } else {
+      image.segments.resize(interval.end);
+      image.through = TH_TRY(choose_epoch(store, image.segments, interval, image.time_us));
+    }
   }
   const std::uint64_t commands = TH_TRY(replay_catalog(store, span, image));
   image.id = fmt::format("{:016x}", checksum(fmt::format("{} {}", span.base, commands), label.id));

@@ -54,7 +54,9 @@ Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStor
       [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::tuple<Label, Head, bool>> {
         const Label label = TH_TRY(read_own_label(objects, cluster));
         const bool has_bases = !TH_TRY(objects.list(kBases)).empty();  // First, as a head precedes every base.
-        return std::tuple(label, TH_TRY(read_head(objects)), has_bases);
+        const Result<Head> head = read_head(objects);
+        if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), has_bases);
+        return std::tuple(label, TH_TRY(head), has_bases);
       },
       [this](std::tuple<Label, Head, bool> found) { std::apply(std::bind_front(&Writer::resume, this), found); });
 }

@@ -14,25 +14,25 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = 200ms;
 // For how long the archive may be held up before a command stops waiting.
 constexpr Duration kPatienceOfStart = 60s;
-constexpr Duration kPatienceOfStop = 5s;
+constexpr Duration kPatienceOfStop = 15s;
 
 struct Arguments {
   ClientOptions client;
   std::string destination;
+  bool abandon = false;
 };
 
 // Waits until the archive holds all that was acknowledged before the call, and returns its latest time.
-Result<std::string> catch_up(Client& client, Duration patience, bool awaits_base) {
+Result<std::string> catch_up(Client& client, Duration patience) {
   const auto began = Clock::now();
   for (auto give_up = began + patience;; std::this_thread::sleep_for(kPollInterval)) {
     const auto waited = Clock::now() - began;
     const std::optional<ClusterView::Archive> archive = TH_TRY(view_cluster(client, kPatienceOfStart)).archive;
     if (!archive) return fail(Code::conflict, "no_archive", "it has been stopped");
     if (archive->following && archive->lag <= waited) return archive->until;
-    if (archive->trouble.empty() && awaits_base) give_up = Clock::now() + patience;
+    if (archive->trouble.empty()) give_up = Clock::now() + patience;
     if (Clock::now() < give_up) continue;
-    return fail(Code::failed, "archive_behind", "{}",
-                archive->trouble.empty() ? "it had not caught up" : printable(archive->trouble));
+    return fail(Code::failed, "archive_behind", "{}", printable(archive->trouble));
   }
 }
 
@@ -44,7 +44,7 @@ Result<> start(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   TH_TRY(client.change({"PUT", "/v1/archive", {}, Json{{"destination", place}}.dump()}));
   client.outlast_restarts();
-  const Result<std::string> until = catch_up(client, kPatienceOfStart, /*awaits_base=*/true);
+  const Result<std::string> until = catch_up(client, kPatienceOfStart);
   if (!until) {
     return fail(until.error().code, until.error().reason, "the archive is not whole yet: {}; see `tallyhost status`",
                 until.error().detail);
@@ -55,14 +55,22 @@ Result<> start(const Arguments& arguments) {
 
 Result<> stop(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
-  const Result<std::string> until = catch_up(client, kPatienceOfStop, /*awaits_base=*/false);
+  if (arguments.abandon) {
+    TH_TRY(client.change({"DELETE", "/v1/archive"}));
+    fmt::print("The cluster keeps no archive now. What it kept may lack the latest writes.\n");
+    return {};
+  }
+  const Result<std::string> until = catch_up(client, kPatienceOfStop);
+  if (!until && until.error().reason != "no_archive") {
+    return fail(until.error().code, until.error().reason,
+                "the archive was not stopped, as it may lack the latest writes: {}; mend that, or give --abandon",
+                until.error().detail);
+  }
   TH_TRY(client.change({"DELETE", "/v1/archive"}));
   if (until) {
     fmt::print("The archive ends at {}. Its files stay, and no purge reaches them any more.\n", *until);
-  } else if (until.error().code == Code::conflict) {
-    fmt::print("The cluster keeps no archive.\n");
   } else {
-    fmt::print("The archive is stopped, and lacks the latest writes: {}.\n", until.error().detail);
+    fmt::print("The cluster keeps no archive.\n");
   }
   return {};
 }
@@ -76,7 +84,8 @@ void add_archive_command(CLI::App& app) {
   add_action(command, "start", "Have the cluster keep an archive, and wait until it is whole", arguments, start)
       .add_option("dest", arguments->destination, "A folder that every node has at this path, or s3://BUCKET/PREFIX")
       ->required();
-  add_action(command, "stop", "Add no more to the archive", arguments, stop);
+  add_action(command, "stop", "Wait until the archive has every confirmed write, and add no more", arguments, stop)
+      .add_flag("--abandon", arguments->abandon, "Stop at once, whatever the archive lacks");
 }
 
 }  // namespace th

@@ -72,6 +72,14 @@ Result<> await_service(LocalCluster& cluster) {
   });
 }
 
+Result<> leave_archive_to_original(const LocalCluster& cluster) {
+  if (!std::filesystem::exists(cluster.copy_mark())) return {};
+  Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
+  if (TH_TRY(view_cluster(client, kRequestPatience)).archive) TH_TRY(client.change({"DELETE", "/v1/archive"}));
+  std::filesystem::remove(cluster.copy_mark());
+  return {};
+}
+
 Result<> up(const std::string& dir, const LocalRequest& request) {
   LocalCluster cluster = TH_TRY(LocalCluster::prepare(dir, request));
   std::vector<NodeId> ids;
@@ -86,6 +94,7 @@ Result<> up(const std::string& dir, const LocalRequest& request) {
     if (serving.error().reason != "no_leader") std::ignore = stop_nodes(started);
     return serving;
   }
+  TH_TRY(leave_archive_to_original(cluster));
   fmt::print("{} nodes are up with {} partitions, at {} and the URLs in {}\n", ids.size(),
              cluster.settings().partitions, cluster.file().nodes.front().url,
              (cluster.dir() / "cluster.json").string());

@@ -235,9 +235,11 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
   // A copy's nodes would dial the original's, at their own former addresses. With another secret, none is let in.
   if (copied_ || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
   if (std::exchange(copied_, false)) {
+    TH_TRY(write_private_file(copy_mark(), ""));
     for (const auto& node : file_.nodes)
       TH_TRY(unless_empty(adopt_data_folder(node.data_dir, /*original_is_gone=*/true)));
   }
+  setenv(kCopyMarkVariable, copy_mark().c_str(), 1);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
   // Unlike its nodes, this folder knows that the cluster has never grown.
   if (file_.nodes.size() - settings_.gateways.size() <= std::max(settings_.replicas / 2, 1U)) {
     setenv(kVouchedVariable, "1", 1);  // NOLINT(concurrency-mt-unsafe): the command has one thread.

@@ -40,6 +40,8 @@ class LocalCluster {
   const ClusterFile& file() const { return file_; }
   const LocalSettings& settings() const { return settings_; }
   std::filesystem::path secret_file() const { return dir_ / "secret"; }
+  // Exists from a copy's first start until its catalog no longer names the original's archive.
+  std::filesystem::path copy_mark() const { return dir_ / "copied"; }
   Result<ClusterFile::Node> find(NodeId id) const;
   // Whether any node has entered a cluster.
   bool formed() const;

@@ -96,6 +96,7 @@ Result<> dump_range(Env& env, const Keys& keys, DumpWriter& writer) {
 Result<bool> is_published_by(KeyValueStore& store, const Keys& keys, std::string_view key, std::string_view value,
                              Epoch epoch) {
   if (keys.is_key_record(key)) return TH_TRY(decode<KeyRecord>(value)).published <= epoch;
+  if (keys.is_long_key_record(key)) return true;  // Only earlier releases made these.
   if (keys.is_result(key)) return TH_TRY(decode<StoredResult>(value)).published <= epoch;
   if (!keys.is_piece(key)) return false;
   const auto owner = TH_TRY(get_record<StoredResult>(store, key.substr(0, keys.result({}).size())));

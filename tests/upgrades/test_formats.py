@@ -2,8 +2,10 @@
 
 import json
 import tarfile
+from pathlib import Path
 
 import pytest
+from conftest import StartCluster
 from format_fixtures import FILE, FIXTURES, ask
 from harness import tallyhost
 from traffic import activity_row
@@ -59,7 +61,16 @@ def test_a_backup_gives_the_same_answers(start_cluster, fixture):
         assert_restores(start_cluster, fixture, fixture / "archive", "--key-file", fixture / "archive.key")
 
 
-def assert_restores(start_cluster, fixture, *source):
+def test_a_backup_of_a_restored_backup_gives_the_same_answers(
+    start_cluster: StartCluster, fixture: Path, tmp_path: Path
+) -> None:
+    first = start_cluster(partitions=4)
+    first.cli("restore", fixture / "backup", "--keep-tokens")
+    first.cli("backup", tmp_path / "again")
+    assert_restores(start_cluster, fixture, tmp_path / "again", restores=2)
+
+
+def assert_restores(start_cluster, fixture, *source, restores=1):
     recorded = json.loads((fixture / "backup.json").read_text())
     cluster = start_cluster(partitions=4)
     cluster.cli("restore", *source, "--keep-tokens")
@@ -67,5 +78,6 @@ def assert_restores(start_cluster, fixture, *source):
     admin = next(
         each for each in cluster.retrying("GET", "/v1/principals").ok()["principals"] if each["name"] == "admin"
     )
-    cluster.cli("token", "revoke", "admin", admin["tokens"][-1]["id"])
+    for token in admin["tokens"][-restores:]:
+        cluster.cli("token", "revoke", "admin", token["id"])
     assert_answers(cluster, recorded)

@@ -35,7 +35,8 @@ Result<> check_sources(OldPartitions& old, const std::string& name, TableId tabl
       if (!TH_TRY(is_under_way(old, table, record))) continue;
       return fail(Code::conflict, "source_under_way",
                   "table {} had stored a part of a load or a batch of {}. Let loads end and stop followers before "
-                  "the backup, or choose such a time in the archive",
+                  "the backup, or choose such a time in the archive. For a load that will never end, run "
+                  "`tallyhost source forget` before the backup, if need be after a restore into the same number",
                   name, record.name);
     }
     if (page.size() < ListSources::kPage) break;

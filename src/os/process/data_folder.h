@@ -30,5 +30,7 @@ Result<> vouch_for_data_folder(const std::filesystem::path& folder);
 bool take_word(const std::filesystem::path& folder);
 // Whoever starts a node gives the word for that start by setting this variable.
 inline constexpr const char* kVouchedVariable = "TALLYHOST_VOUCHED";
+// Names a file. While that exists, the node is of a copied cluster whose catalog may name the original's archive.
+inline constexpr const char* kCopyMarkVariable = "TALLYHOST_COPY_MARK";
 
 }  // namespace th

@@ -76,6 +76,10 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
   options.open_store = [key = resources.archive_key](const std::string& place) -> Result<std::shared_ptr<ObjectStore>> {
+    const char* const mark = std::getenv(kCopyMarkVariable);  // NOLINT(concurrency-mt-unsafe): never set here.
+    if (std::error_code error; mark != nullptr && (std::filesystem::exists(mark, error) || error))
+      return fail(Code::conflict, "copied",
+                  "a copy of a cluster keeps no archive until `tallyhost cluster up` succeeds");
     constexpr Duration kPatience = 3s;  // After that the archiver shows the cause, and tries again itself.
     if (place.starts_with('/') || is_s3(place)) return with_key(TH_TRY(open_object_store(place, kPatience)), key);
     return fail(Code::bad_request, "bad_destination",

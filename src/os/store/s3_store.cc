@@ -129,7 +129,7 @@ class S3Store final : public ExternalStore {
       for (std::size_t at = first; at < std::min(first + kKeysOfADelete, objects.size()); ++at)
         keys.append_child("Object").append_child("Key").text() = (prefix_ + objects[at].name).c_str();
       const std::string body = text_of(document);
-      TH_TRY(run({"POST", "", {{"delete", ""}}, {md5_header(body)}, body}));
+      TH_TRY(confirm({"POST", "", {{"delete", ""}}, {md5_header(body)}, body}, "DeleteResult"));
     }
     return name.empty() ? Result<>() : run({"DELETE", prefix_ + name});
   }
@@ -151,6 +151,13 @@ class S3Store final : public ExternalStore {
     return {};
   }
 
+  // S3 sends the status of a POST before it does the work, so only the answer's body tells that it was done.
+  Result<> confirm(const S3Client::Request& request, const char* root) {
+    pugi::xml_document answer;
+    std::ignore = TH_TRY(ask(request, root, answer));
+    return {};
+  }
+
   // Returns the answer's root, which lives in `document`.
   Result<pugi::xml_node> ask(const S3Client::Request& request, const char* root, pugi::xml_document& document) {
     const Bytes body = TH_TRY(client_->send(request)).body;
@@ -159,7 +166,7 @@ class S3Store final : public ExternalStore {
   }
 
   std::unexpected<Error> strange_answer() const {
-    return fail(Code::io, "s3", "the answer for {} is not that of S3; check AWS_ENDPOINT_URL",
+    return fail(Code::io, "s3", "the answer for {} is cut short, or is not that of S3; check AWS_ENDPOINT_URL",
                 client_->url_of(prefix_));
   }
 
@@ -176,7 +183,7 @@ class S3Store final : public ExternalStore {
       part.append_child("PartNumber").text() = number.c_str();
       part.append_child("ETag").text() = etag.c_str();
     }
-    return run({"POST", key, {{"uploadId", upload}}, {}, text_of(document)});
+    return confirm({"POST", key, {{"uploadId", upload}}, {}, text_of(document)}, "CompleteMultipartUploadResult");
   }
 
   // Unless it is deep, a folder stands for its objects, and ends with a slash.

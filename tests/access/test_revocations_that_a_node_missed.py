@@ -1,0 +1,30 @@
+"""A revocation that was confirmed holds on a node that was down at the time."""
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster
+
+
+def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str]:
+    cluster = start_cluster(nodes=3, partitions=1)
+    cluster.cli("principal", "put", "leaver", "--admin")
+    token = cluster.retrying("POST", "/v1/principals/leaver/tokens", {}).ok()["token"]
+    cluster.retrying("GET", "/v1/cluster", token=token, node=3).ok()
+    cluster.stop(3)
+    cluster.cli("principal", "remove", "leaver")
+    cluster.kill(1, 2)
+    cluster.start(3)
+    return cluster, token
+
+
+@pytest.mark.xfail(reason="a node without a lease trusts its own catalog", raises=AssertionError, strict=False)
+def test_a_revoked_token_does_not_read_the_status(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    assert cluster.request("GET", "/v1/cluster", token=token, node=3).status != 200
+
+
+@pytest.mark.xfail(reason="a rescued catalog keeps its old tokens", raises=AssertionError, strict=True)
+def test_a_rescue_revives_no_removed_admin(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    cluster.cli("declare-lost", 1, 2, "--yes")
+    assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401

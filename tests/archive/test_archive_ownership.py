@@ -1,0 +1,95 @@
+"""One cluster writes an archive, where it began, and no command or status claims more than the archive has."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from archives import EXPIRING, QUICK_EXPIRY, RETENTION_S, await_expiry, row, rows_of
+from conftest import StartCluster
+from harness import Cluster, eventually
+from test_archive import archived, note, restored
+
+
+def test_a_repeated_start_labels_no_empty_mount_point(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    folder.rename(tmp_path / "away")
+    folder.mkdir()
+    source.start(1)
+    source.insert("notes", [note(1)])
+    assert source.cli("archive", "start", folder, check=False).returncode != 0
+    assert not list(folder.iterdir())
+    source.cli("archive", "stop", "--abandon")
+    source.cli("archive", "start", folder)
+
+
+def without_its_folder(start_cluster: StartCluster, folder: Path) -> Cluster:
+    source = archived(start_cluster, folder)
+    source.stop(1)
+    folder.rename(folder.with_name("away"))
+    source.start(1)
+    source.insert("notes", [note(1)])
+    return source
+
+
+def test_a_stop_leaves_an_archive_running_that_lacks_writes(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = without_its_folder(start_cluster, folder := tmp_path / "archive")
+    refused = source.cli("archive", "stop", check=False)
+    assert refused.returncode != 0 and "--abandon" in refused.stderr
+    (tmp_path / "away").rename(folder)
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+def test_a_keeper_that_has_read_no_head_warns_at_once(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = without_its_folder(start_cluster, tmp_path / "archive")
+    eventually(lambda: "unknown number of seconds behind" in str(source.status()["problems"]), "the warning")
+    assert source.metric("archive_lag_seconds", 1) == float("inf")
+
+
+def test_a_damaged_head_brings_a_new_base(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    for head in (folder / "heads").iterdir():
+        head.write_bytes(b"")
+    source.start(1)
+    source.insert("notes", [note(1)])
+    eventually(lambda: "The archive has lost" in str(source.status()["problems"]), "the warning")
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+def test_a_copy_of_a_cluster_starts_without_the_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.down()
+    before = sorted(folder.rglob("*"))
+    shutil.copytree(source.data_dir(1).parent, tmp_path / "copy")
+    copy = Cluster(tmp_path / "copy")
+    try:
+        copy.up()
+        assert copy.status()["archive"] is None
+        copy.cli("archive", "start", tmp_path / "own")
+    finally:
+        copy.close()
+    assert sorted(folder.rglob("*")) == before
+
+
+@pytest.mark.xfail(reason="restored rows expire before the operator can keep them", raises=AssertionError, strict=True)
+def test_a_restore_erases_no_row_unasked(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = start_cluster(nodes=1, partitions=1, limits={"expire_rows_interval": "1000h"})
+    for table in ("notes", "events"):
+        source.create_table(table, EXPIRING)
+    source.insert("events", [row(0, 2 * RETENTION_S, 1)])
+    source.cli("backup", tmp_path / "backup")
+    target = start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY)
+    target.cli("restore", tmp_path / "backup")
+    target.create_table("notes", EXPIRING)
+    await_expiry(target)
+    assert len(rows_of(target, "events")) == 1
+
+
+@pytest.mark.xfail(reason="the figure counts from the keeper's election", raises=AssertionError, strict=True)
+def test_an_unknown_lag_has_no_figure(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = without_its_folder(start_cluster, tmp_path / "archive")
+    eventually(lambda: "unknown number of seconds behind" in str(source.status()["problems"]), "the warning")
+    assert source.status()["archive"]["lag_us"] is None
