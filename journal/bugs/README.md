@@ -5,18 +5,44 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
+- [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
+- [A float16 that is too coarse for a decimal column is stored](coarse-half-float-is-stored.md)
+- [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
+- [`table delete --source` leaves the rows that brought their own numbers](deleted-source-keeps-numbered-rows.md)
+- [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
+- [An interrupted restore into another number of partitions leaves rows in the clear](interrupted-restore-leaves-plain-rows.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
+- [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
+- [`TallyhostNoLeader` cannot fire for a group with no running replica](no-alert-without-a-running-replica.md)
+- [`--propose-schema` merges 4599.1 and 4599.10 after 4,096 other codes](proposal-merges-late-codes.md)
+- [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
+- [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
+- [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [A table that is made again with another `order_by` changes a `key` function's answer](remade-table-changes-a-sequence.md)
+- [After a shared certificate has expired, the advice of `status` takes the renewed node out of service](renewed-node-refuses-its-peers.md)
+- [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
+- [Restored rows expire before the operator can keep them](restored-rows-expire-unasked.md)
+- [A simulated storm of retries passes its bounds once the cluster forms at level 2](retry-storm-passes-its-bounds.md)
+- [A revoked token reads the status of a node that missed the revocation](revoked-token-reads-the-status.md)
+- [The job for rotated logs stops if logs open with the same row](rotation-stops-at-an-equal-first-row.md)
+- [`load` and `table delete --rows` take a title for the header](title-is-taken-for-the-header.md)
 
 ## Fixed in part
 
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
+- [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
+- [An abandoned load blocked a change of the number of partitions](cut-load-blocks-repartitioning.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
+- [One long record of a source made a partition unreadable on every replica](long-source-record-ruins-a-partition.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
+- [A restore of a running archive could not be taken up with its printed time](restore-of-a-live-archive-cannot-be-resumed.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 
 ## Fixed
@@ -28,9 +54,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
+- [`archive stop` exited with 0 while the archive lacked confirmed writes](archive-stop-succeeds-without-confirmed-writes.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
+- [A backup dropped the keys of calls that were answered before 0.7.0](backup-drops-call-keys-of-earlier-releases.md)
 - [A backup failed if a node had only a few MiB free](backup-fails-on-a-short-disk.md)
 - [During a backup, the relief of a short disk ate its whole reserve](backup-lets-rewrites-eat-the-reserve.md)
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
@@ -38,6 +66,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
 - [A backup could save a table's definition from after its rows](backup-saves-a-later-catalog.md)
 - [A backup saved narrowed rights without the writes that had used the wider ones](backup-saves-later-rights.md)
+- [A backup succeeded though S3 had not completed an upload](backup-succeeds-without-an-object.md)
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
@@ -76,11 +105,16 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
 - [Cutting a standing line took goodput below 70% in its worst second](cutting-a-line-takes-all-the-slack.md)
 - [A damaged gzip file leaves wrong rows in the table](damaged-gzip-stores-rows.md)
+- [A damaged head stopped the archive for good](damaged-head-stops-the-archive.md)
 - [Damage in a block that only a backup held took an only replica out of service](damaged-held-block-stops-a-partition.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
 - [A dead node was never replaced while the catalog's leader changed now and then](dead-node-never-replaced.md)
 - [Requests were refused long after their deadline, or never](deadlines-are-overrun-at-the-door.md)
+- [A Debezium delete missed its row, since a filler was taken for a part of its key](debezium-filler-is-taken-for-a-key.md)
+- [A Debezium delete was dropped as stale, since its filler was taken for a version](debezium-filler-is-taken-for-a-version.md)
+- [Debezium's placeholder overwrote a long `bytea` or `hstore`](debezium-placeholder-overwrites-bytes.md)
+- [A far date in milliseconds was stored as a day in 1978](debezium-times-have-one-unit.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
@@ -135,6 +169,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
+- [After one failed flush, later ones did not wait, so results were lost and erased ones stayed](flush-stops-waiting-after-a-full-disk.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
@@ -200,6 +235,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue, a node that was still copying a partition counts as behind, though it has every entry](learner-stays-behind-after-a-rescue.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
+- [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
@@ -284,6 +320,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
 - [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
+- [A plain row with `op` and `source` emptied the table](plain-row-is-taken-for-a-truncation.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
@@ -319,11 +356,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node ended when the system refused it one more thread](refused-thread-ends-the-node.md)
 - [A write that got `422` or `413` stored some of its rows](refused-write-stores-some-rows.md)
 - [An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all](reigns-take-an-only-node-past-its-memory.md)
+- [A rejected update from Debezium that moved its row left it twice](rejected-move-doubles-a-row.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
 - [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
+- [A restore into another number of partitions ran out of open files](repartition-runs-out-of-files.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
 - [The Python client still reports a stored write as refused, and a refused `HEAD` call as open](repeat-is-still-reported-as-refused.md)
@@ -334,6 +373,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A repeated deletion by content removed rows that were loaded since](repeated-deletion-takes-later-rows.md)
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
+- [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
@@ -369,6 +409,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A restore that outlasted a rescue ended well without its rows](restore-outlasts-a-rescue.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
+- [`restore --to` lacked a write that was slow to commit](restore-to-a-time-lacks-a-slow-write.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
@@ -504,6 +545,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [One flow's waiting calls shut out every write of over 1 MiB at their node](waiting-calls-shut-out-writes.md)
 - [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
 - [Wide rows that were sent again in another order held their partition for minutes](wide-rows-sent-again.md)
+- [A function went on running after its call had failed](withdrawn-function-runs-on.md)
 - [Witnesses pass a leader whose folder has run elsewhere](witnesses-pass-outdated-leader.md)
 - [After a burst of writes the cluster stored and answered nothing](write-burst-collapses-the-cluster.md)
 - [A node that missed a table's change lost a write, or stored it in another column](write-by-an-old-table-gets-200.md)

@@ -1,6 +1,6 @@
 # A copy of a local cluster wrote into the original's archive
 
-**Status:** Fixed.
+**Status:** Fixed in part
 
 **Found by:** the archive tester, at 3032c238.
 

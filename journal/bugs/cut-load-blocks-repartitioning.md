@@ -1,6 +1,6 @@
 # An abandoned load blocked a change of the number of partitions
 
-**Status:** Fixed.
+**Status:** Fixed in part
 
 **Found by:** the known-issues tester, at 3032c238.
 

@@ -1,6 +1,6 @@
 # After a restore, rows that a longer retention had saved expired before that change was sent again
 
-**Status:** Fixed.
+**Status:** Fixed in part
 
 **Found by:** the `operator` tester, at d7bdfce.
 

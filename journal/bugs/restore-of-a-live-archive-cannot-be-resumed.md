@@ -1,6 +1,6 @@
 # A restore of a running archive could not be taken up with its printed time
 
-**Status:** Fixed.
+**Status:** Fixed in part
 
 **Found by:** the archive tester, at 3032c238.
 

@@ -1,0 +1,13 @@
+# `load` and `table delete --rows` take a title for the header
+
+**Status:** Open
+
+**Found by:** the files tester, at e132d73b.
+
+**How it showed:** With `--unknown-columns=ignore`, a title such as `Account,HQ,,` made a deletion erase another client's row, and a replacing load null stored values. Both exited with 0.
+
+**Cause:** `find_header` stops at the first line that names all needed columns, and these need only the key. `CsvShapes::is_header` then misses the real header.
+
+**Fix:** None has been tried.
+
+**Test:** `test_a_deletion_takes_no_title_for_the_header` and `test_a_load_takes_no_title_for_the_header`, which are expected to fail.
