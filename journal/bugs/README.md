@@ -5,6 +5,8 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
+- [A followed folder skips a new file's values for known keys](folder-skips-new-values-of-known-keys.md)
 - [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
 - [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
 - [A float16 that is too coarse for a decimal column is stored](coarse-half-float-is-stored.md)

@@ -13,3 +13,5 @@
 **Test:** `test_a_rejected_move_leaves_the_old_key`.
 
 **Cost:** None.
+
+The tester's script now ends in a stop, as it does not state the identity. A copy with `--replica-identity=full` gives the right rows, and the review tester found it as strict.
