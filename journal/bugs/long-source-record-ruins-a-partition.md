@@ -1,6 +1,6 @@
 # One long record of a source made a partition unreadable on every replica
 
-**Status:** Fixed in part
+**Status:** Fixed.
 
 **Found by:** the guards tester, and the limits tester with a topic of 512 partitions.
 
@@ -11,10 +11,10 @@ got `503`.
 one of 4,096 bytes. A partition's note of 512 lanes' positions could pass that too, which stopped every replica at the same entry.
 
 **Fix:** A table's shape has the limit of its strings, and a partition's own tables allow 64 KiB, so struck blocks open. A long answer is
-remembered without its record, which keeps new blocks readable for 0.7.0.
+remembered without its record, which keeps new blocks readable for 0.7.0. From level 2 on a record may take 32 KiB, which holds any
+positions of 512 lanes.
 
 **Test:** `LongRecords.*` in `partition/long_records_test.cc`.
 
-**Cost:** None. A node that still runs 0.7.0 can be struck until it is upgraded.
-
-**What is left:** A record above 4,096 bytes is refused, so the follower of a very wide topic with large offsets can stop. More room needs [a new level](retry-storm-passes-its-bounds.md).
+**Cost:** One field in `UseSources`, at level 2. Until `upgrade finish`, a record above 4,096 bytes is refused, and a node that still runs
+0.7.0 can be struck until it is upgraded.

@@ -3,7 +3,7 @@
 namespace th {
 
 const Release& this_release() {
-  static const Release kThis{.name = TH_VERSION, .oldest = 1, .newest = 1};
+  static const Release kThis{.name = TH_VERSION, .oldest = 1, .newest = 2};
   return kThis;
 }
 

@@ -194,8 +194,8 @@ void Ingest::look_up(const JobPtr& job) {
 void Ingest::check_source(const JobPtr& job) {
   const std::optional<SourcePlace>& place = job->write.place();
   if (!place) return parse(job);
-  Proposal question =
-      use_sources(job->table().id, job->catalog->partitions, AdvanceSource{place->name_hash, place->ticket});
+  Proposal question = use_sources(env_.level, job->table().id, job->catalog->partitions,
+                                  AdvanceSource{place->name_hash, place->ticket});
   submit(job, {std::move(question)}, [this, job](const auto& outcomes) {
     const Result<SourceRecords> records = decode_sources(outcomes.front());
     if (!records) return finish_if_current(job, std::unexpected(records.error()));

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/level.h"
 #include "partition/change_batch.h"
 #include "partition/old_claim.h"
 #include "partition/source_record.h"
@@ -109,6 +110,7 @@ struct UseSources {
   TableId table;
   SourceRequest request;
   WriteId write;  // Only for ChangeSources and TakeFeed, whose late copy could make a forgotten record again.
+  Since<2, bool> long_records;  // Whether a record may take kLongRecordBytes.
 };
 
 // Says how far the records of some sources have come. See TakenRows.

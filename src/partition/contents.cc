@@ -222,7 +222,8 @@ Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex in
   const Bytes no_records = encode(SourceTable::Answer());
   if (auto earlier = TH_TRY(contents.writes.recall(write)))
     return take != nullptr && *earlier == no_records ? encode(TH_TRY(sources.taken(*take))) : *std::move(earlier);
-  Bytes encoded = encode(TH_TRY(sources.apply(use.request)));
+  Bytes encoded =
+      encode(TH_TRY(sources.apply(use.request, *use.long_records ? kLongRecordBytes : abi::kMaxStringBytes)));
   contents.writes.remember(write, encoded.size() <= abi::kMaxStringBytes ? encoded : no_records,
                            contents.restored.place_of(index));
   return encoded;

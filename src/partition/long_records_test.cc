@@ -20,8 +20,10 @@ class LongRecords : public testing::Test {
     const Command entry{replica_.partition().version()->index().next(), bytes};
     return TH_TRY(decode<Result<Outcome>>(TH_TRY(replica_.partition().apply({&entry, 1})).front()));
   }
-  Result<SourceRecords> use(SourceRequest request, const WriteId& write = {}) {
-    return run<SourceRecords>(UseSources{kTable, std::move(request), write});
+  Result<SourceRecords> use(Level level, SourceRequest request, const WriteId& write = {}) {
+    UseSources command{kTable, std::move(request), write};
+    command.long_records.set(level, true);
+    return run<SourceRecords>(command);
   }
   bool restart() { return replica_.checkpoint() && replica_.restore(replica_.stored()); }
 
@@ -35,9 +37,9 @@ class LongRecords : public testing::Test {
 TEST_F(LongRecords, AFeedWithTheLongestNameIsTakenOnceAndLeavesBlocksThatTheLastReleaseReads) {
   const TakeFeed take{std::string(abi::kMaxStringBytes, 'n'), {7, 1}};
   const WriteId write{.id = {1}, .keyed = true};
-  const SourceRecords first = use(take, write).value();
+  const SourceRecords first = use(kFirstLevel, take, write).value();
   ASSERT_TRUE(restart());
-  EXPECT_EQ(use(take, write).value(), first);
+  EXPECT_EQ(use(kFirstLevel, take, write).value(), first);
   for (const auto& weak : replica_.partition().blocks()) {
     const auto block = weak.lock();
     for (std::uint32_t at = 0; at < block->shape().columns(); ++at) {
@@ -45,9 +47,9 @@ TEST_F(LongRecords, AFeedWithTheLongestNameIsTakenOnceAndLeavesBlocksThatTheLast
       for (const std::string_view text : column.texts) EXPECT_LE(text.size(), abi::kMaxStringBytes);
     }
   }
-  ASSERT_TRUE(use(ChangeSources{{{.expected = first.front()}}}));
-  EXPECT_EQ(use(take, write).error().reason, kSourceChanged);
-  EXPECT_TRUE(use(ListSources{}).value().empty());
+  ASSERT_TRUE(use(kFirstLevel, ChangeSources{{{.expected = first.front()}}}));
+  EXPECT_EQ(use(kFirstLevel, take, write).error().reason, kSourceChanged);
+  EXPECT_TRUE(use(kFirstLevel, ListSources{}).value().empty());
 }
 
 TEST_F(LongRecords, ALongOutcomeInABlockIsReadAndKeptLonger) {
@@ -58,6 +60,29 @@ TEST_F(LongRecords, ALongOutcomeInABlockIsReadAndKeptLonger) {
     EXPECT_EQ(run<Bytes>(ClaimKey{{.id = {1}, .keyed = true, .resend_us = resend_us}, kTable}).value(), note);
   }
   EXPECT_EQ(run<Bytes>(ClaimKey{{.id = {2}}, kTable, Bytes(kMaxCellBytes, 'n')}).error().code, Code::too_large);
+}
+
+TEST_F(LongRecords, TheFullestStateOfAFeedFitsFromLevelTwoOn) {
+  const std::string name(abi::kMaxStringBytes, 'n');
+  AdvanceFeed advance{hash_of_source_name(name),
+                      {UINT64_MAX, 1},
+                      {1,
+                       UINT64_MAX,
+                       {kMostLanes, kFarthest},
+                       {},
+                       INT64_MAX,
+                       UINT64_MAX,
+                       UINT64_MAX,
+                       true,
+                       Bytes(FeedState::kMostNoteBytes, 'n')}};
+  for (std::uint32_t lane = 0; lane < kMostLanes; ++lane) advance.state.sent[lane] = kFarthest;
+  ASSERT_TRUE(use(kFirstLevel, TakeFeed{name, advance.ticket}));
+  EXPECT_TRUE(use(kFirstLevel, advance).error().detail.contains("upgrade finish"));
+  ASSERT_TRUE(use(2, advance));
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    ASSERT_TRUE(restart());
+    EXPECT_EQ(use(2, TakeFeed{name, {UINT64_MAX, 2}}, {.id = {1}}).value().at(0).feed, advance.state);
+  }
 }
 
 TEST_F(LongRecords, APartitionNotesTheFarthestPositionOfEveryLane) {

@@ -30,9 +30,11 @@ struct FeedPosition {
 
   auto operator<=>(const FeedPosition&) const = default;
 };
-inline constexpr std::size_t kMostLanes = 512;  // Their positions must fit one string, of 4,096 bytes.
+inline constexpr std::size_t kMostLanes = 512;
 
 struct FeedState {
+  static constexpr std::size_t kMostNoteBytes = 8192;  // So much fits kLongRecordBytes beside any positions.
+
   std::uint64_t saves = 0;              // Of this state. A late copy of an earlier one changes nothing.
   std::uint64_t era = 0;                // It rises when the positions start again.
   std::vector<FeedPosition> positions;  // By lane. Every partition has acknowledged the changes up to there.
@@ -98,6 +100,9 @@ struct SourceRecord {
   bool operator==(const SourceRecord&) const = default;
 };
 
+// The most that an encoded record takes without its name, from level 2 on. Until then it must fit a user's string.
+inline constexpr std::uint32_t kLongRecordBytes = 32768;
+
 // The name of a record that only says that the files which earlier releases loaded have records too.
 inline constexpr std::string_view kAdoptionMark;
 
@@ -115,7 +120,7 @@ struct FindSources {
 
 // Gives the next kPage records by the hashes of their names.
 struct ListSources {
-  static constexpr std::size_t kPage = 1000;  // At most 8 MiB, which fits any message.
+  static constexpr std::size_t kPage = 1000;  // At most 36 MiB, which fits any message.
 
   std::uint64_t from_hash = 0;
 };

@@ -26,18 +26,6 @@ std::unexpected<Error> sources_changed() {
   return fail(Code::conflict, kSourceChanged, "another command has just changed the table's sources");
 }
 
-Result<> check(const SourceChange& change) {
-  if (!change.expected && !change.wanted) return fail(Code::bad_request, "bad_source", "a change names no source");
-  if (!change.wanted) return {};
-  SourceRecord fullest = *change.wanted;
-  if (fullest.position > fullest.rows || (change.expected && change.expected->name != fullest.name))
-    return fail(Code::bad_request, "bad_source", "a change of a source is malformed");
-  fullest.position = fullest.rows;
-  if (std::max(fullest.name.size(), encode_rest(fullest).size()) <= abi::kMaxStringBytes) return {};
-  return fail(Code::bad_request, "bad_source", "the name and the options of a source may each take {} bytes",
-              abi::kMaxStringBytes);
-}
-
 bool same_but_for_position(std::optional<SourceRecord> one, const std::optional<SourceRecord>& other) {
   if (one && other) one->position = other->position;
   if (one && other && one->feed && other->feed) one->feed = other->feed;
@@ -60,10 +48,11 @@ std::shared_ptr<const rows::Shape> SourceTable::shape(rows::Shapes& shapes) {
                               .partition_by = ColumnId(1),
                               .primary_key = {ColumnId(1)}};
   // No table of a user gets this id.
-  return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max() - 1), kSchema);
+  return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max() - 1), kSchema, kLongRecordBytes);
 }
 
-Result<SourceTable::Answer> SourceTable::apply(const SourceRequest& request) {
+Result<SourceTable::Answer> SourceTable::apply(const SourceRequest& request, std::uint32_t most_record_bytes) {
+  most_record_bytes_ = most_record_bytes;
   return std::visit([this](const auto& one) { return run(one); }, request);
 }
 
@@ -71,6 +60,22 @@ Result<SourceTable::Answer> SourceTable::taken(const TakeFeed& take) {
   std::optional<SourceRecord> record = TH_TRY(read(hash_of_source_name(take.name)));
   if (!record || record->ticket != take.ticket) return Answer(sources_changed());
   return Answer(SourceRecords{*std::move(record)});
+}
+
+Result<> SourceTable::check(const SourceChange& change) const {
+  if (!change.expected && !change.wanted) return fail(Code::bad_request, "bad_source", "a change names no source");
+  if (!change.wanted) return {};
+  SourceRecord fullest = *change.wanted;
+  if (fullest.position > fullest.rows || (change.expected && change.expected->name != fullest.name))
+    return fail(Code::bad_request, "bad_source", "a change of a source is malformed");
+  fullest.position = fullest.rows;
+  if (fullest.name.size() > abi::kMaxStringBytes)
+    return fail(Code::bad_request, "bad_source", "the name of a source may take {} bytes", abi::kMaxStringBytes);
+  const std::size_t size_bytes = encode_rest(fullest).size();
+  if (size_bytes <= most_record_bytes_) return {};
+  return fail(Code::bad_request, "bad_source", "the options and positions of a source may take {} bytes, not {}{}",
+              most_record_bytes_, size_bytes,
+              size_bytes <= kLongRecordBytes ? ", until `tallyhost upgrade finish` has been run" : "");
 }
 
 Result<SourceTable::Answer> SourceTable::run(const FindSources& find) {

@@ -19,7 +19,7 @@ class SourceTable {
 
   // The outer error is a local fault, and the inner one a refusal. Records come in an order that replicas agree on.
   using Answer = Result<SourceRecords>;
-  Result<Answer> apply(const SourceRequest& request);
+  Result<Answer> apply(const SourceRequest& request, std::uint32_t most_record_bytes = abi::kMaxStringBytes);
   // What a repeat of a request that has taken its feed is told.
   Result<Answer> taken(const TakeFeed& take);
 
@@ -40,6 +40,7 @@ class SourceTable {
   Result<Answer> run(const AdvanceSource& advance);
   Result<Answer> run(const TakeFeed& take);
   Result<Answer> run(const AdvanceFeed& advance);
+  Result<> check(const SourceChange& change) const;
   Result<Answer> put_feed(const SourceRecord& record);
   Result<FeedStates> read_feeds();
 
@@ -52,6 +53,7 @@ class SourceTable {
   Result<> erase(std::vector<std::int64_t> name_hashes);
 
   rows::Table table_;
+  std::uint32_t most_record_bytes_ = 0;      // For the request that is being applied.
   std::shared_ptr<const FeedStates> feeds_;  // Null if they have to be read.
 };
 

@@ -57,7 +57,7 @@ class Shares {
 }  // namespace
 
 struct Feeds::Rounds {
-  static Result<Rounds> plan(const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
+  static Result<Rounds> plan(Level level, const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
                              std::string_view body);
 
   Proposal advance;
@@ -65,8 +65,8 @@ struct Feeds::Rounds {
   ChangesOutcome total;
 };
 
-Result<Feeds::Rounds> Feeds::Rounds::plan(const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
-                                          std::string_view body) {
+Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, std::uint32_t partitions,
+                                          ApplyChanges command, std::string_view body) {
   const Result<FeedRequest> request = decode<FeedRequest>(body);
   if (!request || std::ranges::count(request->batch.changes, RowChange::Kind::clear, &RowChange::kind) > 1)
     return fail(Code::bad_request, "bad_batch", "this body is not one that `tallyhost follow` sends");
@@ -96,7 +96,7 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(const TableInfo& table, std::uint32_t 
     all.add(partition, change, row);
     if (change.kind == RowChange::Kind::leave) leaves.add(partition, change, row);
   }
-  return Rounds{use_sources(table.id, partitions, request->advance),
+  return Rounds{use_sources(level, table.id, partitions, request->advance),
                 {std::move(leaves).finish(), std::move(all).finish()}};
 }
 
@@ -124,8 +124,8 @@ void Feeds::apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutco
   const Pool pool = body.size() > kSmallBodyBytes ? Pool::storage : Pool::request;
   offload(
       env_, pool,
-      [catalog, &info = named->second, command, body = std::move(body)] {
-        return Rounds::plan(info, catalog->partitions, command, body);
+      [level = Level{env_.level}, catalog, &info = named->second, command, body = std::move(body)] {
+        return Rounds::plan(level, info, catalog->partitions, command, body);
       },
       [this, deadline, finish = std::move(finish)](Result<Rounds> planned) mutable {
         if (!planned) return finish(std::unexpected(planned.error()));

@@ -41,9 +41,11 @@ PartitionId keeper_of_sources(TableId table, std::uint32_t partitions) {
   return partition_for(std::int64_t{table.value}, partitions);
 }
 
-Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write) {
-  return {group_of(keeper_of_sources(table, partitions)),
-          encode(PartitionCommand(UseSources{table, std::move(request), write}))};
+Proposal use_sources(Level level, TableId table, std::uint32_t partitions, SourceRequest request,
+                     const WriteId& write) {
+  UseSources use{table, std::move(request), write};
+  use.long_records.set(level, true);
+  return {group_of(keeper_of_sources(table, partitions)), encode(PartitionCommand(std::move(use)))};
 }
 
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
@@ -52,17 +54,18 @@ Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
 }
 
 Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
-    : cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan), settler_(env, cluster) {}
+    : env_(env), cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan), settler_(env, cluster) {}
 
 void Sources::use(TableId table, SourceRequest request, const WriteId& write, Instant deadline,
                   Done<SourceRecords> done) {
   const bool advances = std::holds_alternative<AdvanceSource>(request);
-  cluster_.proposer().submit({use_sources(table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
-                             [=, this, done = std::move(done)](const auto& outcomes) mutable {
-                               Result<SourceRecords> records = decode_sources(outcomes.front());
-                               if (advances && records) settler_.note(table, records->at(0));
-                               done(std::move(records));
-                             });
+  cluster_.proposer().submit(
+      {use_sources(env_.level, table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
+      [=, this, done = std::move(done)](const auto& outcomes) mutable {
+        Result<SourceRecords> records = decode_sources(outcomes.front());
+        if (advances && records) settler_.note(table, records->at(0));
+        done(std::move(records));
+      });
 }
 
 // A deletion fences the source's loads in the partition first, or a late piece could follow the scan.

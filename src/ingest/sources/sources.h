@@ -13,7 +13,8 @@ inline constexpr std::size_t kMostSoughtSources = 256;
 
 // The partition that keeps the records of the table's sources.
 PartitionId keeper_of_sources(TableId table, std::uint32_t partitions);
-Proposal use_sources(TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write = {});
+Proposal use_sources(Level level, TableId table, std::uint32_t partitions, SourceRequest request,
+                     const WriteId& write = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
@@ -58,6 +59,7 @@ class Sources {
   void find(const FindSourceRows& request, Instant deadline, Done<Swept> done);
   void erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done);
 
+  Env& env_;
   Cluster& cluster_;
   LeaderReads<FindSourceRows> reads_;
   Settler settler_;
