@@ -222,6 +222,13 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }
 
+Result<std::int64_t> parse_written_date(std::string_view text, const ReadOptions& options) {
+  std::ignore = TH_TRY(parse_timestamp(text, options));
+  Cursor cursor{text};
+  const Date date = TH_TRY(read_date(cursor, options));
+  return absl::ToUnixMicros(absl::FromCivil(absl::CivilDay(date.year, date.month, date.day), absl::UTCTimeZone()));
+}
+
 // absl::FormatTime() would take more than all the rest of an exported row.
 void append_timestamp(std::string& out, std::int64_t time_us) {
   using namespace std::chrono;

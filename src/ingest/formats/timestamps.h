@@ -7,6 +7,8 @@ namespace th {
 // Microseconds since 1970, from a date, perhaps with a time and an offset. A date alone is its midnight, in UTC unless
 // the options name a zone.
 Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& options);
+// From the same texts: the midnight, in UTC, of the date that is written, whatever time and offset follow it.
+Result<std::int64_t> parse_written_date(std::string_view text, const ReadOptions& options);
 
 // Seconds east of UTC, from Z, UTC, GMT, +05:30, -0800, +01 or UTC+2.
 std::optional<int> parse_offset(std::string_view text);

@@ -35,13 +35,13 @@ class Binder {
     TH_TRY(bind_keys());
     TH_TRY(bind_outputs());
     GroupPlan& groups = bound_.groups;
-    const Place after{.aliases = select_.items.size(), .prefers_keys = true};
+    const Place after = of_groups(ColumnWins::if_key);
     if (select_.having)
       groups.having = TH_TRY(grouped(TH_TRY(terms_.condition(TH_TRY(bind(*select_.having, after)), "HAVING"))));
     for (const auto& [value, descending, nulls_first] : select_.sorts) {
       std::optional<std::size_t> item = TH_TRY(ordinal(value, "ORDER BY"));
-      if (!item && value.kind == Form::column) item = find_alias(value, select_.items.size());
-      const TermId term = item ? groups.outputs[*item].term : TH_TRY(grouped(TH_TRY(bind(value, after))));
+      if (!item && value.kind == Form::column) item = TH_TRY(find_alias(value, select_.items.size()));
+      const TermId term = item ? groups.outputs[*item].term : TH_TRY(bind_sort(value));
       groups.sorts.push_back({term, descending, nulls_first});
     }
     groups.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
@@ -51,14 +51,18 @@ class Binder {
   }
 
  private:
+  // When a name that both a column and an alias have means the column.
+  enum class ColumnWins : std::uint8_t { always, if_read_by_a_key, if_key };
+
   // Where an expression stands.
   struct Place {
     std::string_view clause;    // Set where no aggregate may stand.
     std::size_t aliases = 0;    // How many items it may name.
-    bool prefers_keys = false;  // Then a name is a column's only if that is a key, or no alias has it.
+    ColumnWins column_wins = ColumnWins::always;
   };
 
   Place of_rows(std::string_view clause) const { return {clause, select_.items.size()}; }
+  Place of_groups(ColumnWins wins) const { return {.aliases = select_.items.size(), .column_wins = wins}; }
 
   static std::unexpected<Error> lists_rows() {
     return unsupported("a SELECT of rows, without an aggregate or GROUP BY (export gives rows),");
@@ -73,6 +77,7 @@ class Binder {
       const TermId key =
           TH_TRY(item ? bind(select_.items[*item].value, {clause, *item}) : bind(select_.groups[at], of_rows(clause)));
       if (!contains(bound_.keys, key)) bound_.keys.push_back(TH_TRY(storable(key)));
+      note_part_of_key(key);
     }
     return {};
   }
@@ -86,6 +91,15 @@ class Binder {
       bound_.groups.outputs.push_back({std::move(name), term});
     }
     return {};
+  }
+
+  // An expression that repeats a key means that key, even if the key's alias hides its column. The aliases are tried
+  // only if the groups have no value for the columns.
+  Result<TermId> bind_sort(const Syntax& value) {
+    const auto bind_at = [&](Place place) -> Result<TermId> { return grouped(TH_TRY(bind(value, place))); };
+    if (select_.distinct) return bind_at(of_groups(ColumnWins::always));
+    const Result<TermId> of_columns = bind_at(of_groups(ColumnWins::if_read_by_a_key));
+    return of_columns ? of_columns : bind_at(of_groups(ColumnWins::if_key));
   }
 
   // Such as amount, sum(amount) and count(*).
@@ -102,11 +116,13 @@ class Binder {
   }
 
   Result<std::optional<std::size_t>> ordinal(const Syntax& value, std::string_view clause) {
-    if (value.kind != Form::literal) return std::nullopt;
+    const Syntax* bare = &value;
+    while (bare->kind == Form::sign && bare->args.size() == 1) bare = bare->args.data();
+    if (bare->kind != Form::literal) return std::nullopt;
     const Result<std::int64_t> number =
         whole_number(terms_, TH_TRY(bind(value, {})), std::ssize(select_.items), clause);
-    if (number.value_or(0) > 0) return *number - 1;
-    return bad_sql("a constant in {} must be the number of a column, from 1 to {}", clause, select_.items.size());
+    if (bare == &value && number.value_or(0) > 0) return *number - 1;
+    return bad_sql("a constant in {} must be the number of a column, from 1 to {}, without a sign", clause, select_.items.size());
   }
 
   Result<std::optional<std::uint64_t>> count_at(const std::optional<Syntax>& value, std::string_view clause) {
@@ -159,18 +175,31 @@ class Binder {
     return terms;
   }
 
-  std::optional<std::size_t> find_alias(const Syntax& name, std::size_t among) const {
+  Result<std::optional<std::size_t>> find_alias(const Syntax& name, std::size_t among) const {
+    std::optional<std::size_t> found;
     for (std::size_t at = 0; at < among && name.owner.empty(); ++at) {
-      if (absl::EqualsIgnoreCase(select_.items[at].alias, name.name)) return at;
+      if (!absl::EqualsIgnoreCase(select_.items[at].alias, name.name)) continue;
+      if (found) return bad_sql("{} fits two aliases, as the case of a name does not count", quoted_text(name.name));
+      found = at;
     }
-    return std::nullopt;
+    return found;
+  }
+
+  bool means_column(TermId input, ColumnWins wins) const {
+    if (wins != ColumnWins::if_read_by_a_key) return wins == ColumnWins::always || contains(bound_.keys, input);
+    return parts_of_keys_.contains(input);
+  }
+
+  void note_part_of_key(TermId id) {
+    if (!parts_of_keys_.insert(id).second) return;
+    for (const TermId arg : terms_[id].args) note_part_of_key(arg);
   }
 
   Result<TermId> bind_name(const Syntax& name, Place place) {
     const std::string& table = select_.table_alias.empty() ? select_.table : select_.table_alias;
     if (!name.owner.empty() && !absl::EqualsIgnoreCase(name.owner, table))
       return bad_sql("the table in FROM is not called {}", quoted_text(name.owner));
-    const std::optional<std::size_t> alias = find_alias(name, place.aliases);
+    const std::optional<std::size_t> alias = TH_TRY(find_alias(name, place.aliases));
     std::optional<std::size_t> position = names_.find(name.name);
     // The names of files may differ in their underscores too, but here that is no reason to hide an alias.
     if (position && alias && !absl::EqualsIgnoreCase(schema_.columns[*position].name, name.name)) position.reset();
@@ -180,14 +209,14 @@ class Binder {
                                               .type = type_of(column.type, column.scale),
                                               .nullable = column.nullable,
                                               .low = {static_cast<std::int64_t>(*position)}}));
-      if (!alias || !place.prefers_keys || contains(bound_.keys, input)) return input;
+      if (!alias || means_column(input, place.column_wins)) return input;
     }
     if (alias) return bind(select_.items[*alias].value, {place.clause, *alias});
     return bad_sql("the table has no column {}; text goes in single quotes", quoted_text(name.name));
   }
 
   Result<TermId> bind_in(const Syntax& value, Place place) {
-    const TermId subject = TH_TRY(bind(value.args[0], place));
+    TermId subject = TH_TRY(bind(value.args[0], place));
     std::vector<Constant> items;
     std::vector<TermId> others;
     for (const Syntax& item : std::span(value.args).subspan(1)) {
@@ -200,6 +229,11 @@ class Binder {
       std::optional<Constant> constant = terms_.constant_at(term);
       constant ? items.push_back(*std::move(constant)) : others.push_back(term);
     }
+    Kind kind = terms_.type(subject).kind;
+    for (const TermId other : others) kind = kind_for_quoted(kind, terms_.type(other).kind);
+    for (const Constant& item : items) kind = kind_for_quoted(kind, item.type.kind);
+    for (Constant& item : items) item = TH_TRY(read_as(std::move(item), kind));
+    subject = TH_TRY(terms_.reread(subject, kind));
     TermId any = TH_TRY(terms_.listed(subject, std::move(items)));
     for (const TermId other : others)
       any = TH_TRY(terms_.join(Op::any, any, TH_TRY(terms_.compare("=", subject, other))));
@@ -283,8 +317,9 @@ class Binder {
       case Form::negation:
         return terms_.negate(args[0]);
       case Form::between: {
-        const TermId from = TH_TRY(terms_.compare(">=", args[0], args[1]));
-        return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", args[0], args[2])));
+        const std::vector<TermId> read = TH_TRY(terms_.reread_together(args));
+        const TermId from = TH_TRY(terms_.compare(">=", read[0], read[1]));
+        return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", read[0], read[2])));
       }
       case Form::like:
         return like(terms_, args[0], args[1]);
@@ -339,10 +374,14 @@ class Binder {
   }
 
   Result<TermId> choose(std::optional<TermId> subject, std::span<const TermId> args) {
-    TermId result = args.back();
+    std::vector<TermId> results;
+    for (std::size_t at = 1; at < args.size(); at += 2) results.push_back(args[at]);
+    results.push_back(args.back());
+    results = TH_TRY(terms_.reread_together(results));
+    TermId result = results.back();
     for (std::size_t end = args.size() - 1; end > 0; end -= 2) {
       const TermId condition = subject ? TH_TRY(terms_.compare("=", *subject, args[end - 2])) : args[end - 2];
-      result = TH_TRY(terms_.choose(condition, args[end - 1], result));
+      result = TH_TRY(terms_.choose(condition, results[end / 2 - 1], result));
     }
     return result;
   }
@@ -355,6 +394,7 @@ class Binder {
   Bound bound_;
   Terms& terms_ = bound_.terms;
   std::set<TermId> grouped_;
+  std::set<TermId> parts_of_keys_;
   std::size_t visits_ = 0;
   int depth_ = 0;
 };

@@ -38,9 +38,10 @@ Result<Constant> read_number(std::string_view text) {
   return Constant{{Kind::real}, ordered(number)};
 }
 
-Result<Constant> read_time(std::string_view text) {
-  const Result<std::int64_t> time_us = parse_timestamp(trimmed(text), {.timezone = absl::UTCTimeZone()});
-  if (time_us) return Constant{{Kind::time}, *time_us};
+Result<Constant> read_time(std::string_view text, Kind kind) {
+  const auto parse = kind == Kind::date ? parse_written_date : parse_timestamp;
+  const Result<std::int64_t> time_us = parse(trimmed(text), {.timezone = absl::UTCTimeZone()});
+  if (time_us) return Constant{{kind}, *time_us};
   return bad_sql(
       "{} is not a time such as '2026-01-31' or '2026-01-31T12:00:00Z', with up to six digits after the point",
       quoted_text(text));
@@ -88,11 +89,16 @@ Result<Constant> constant_of(const Literal& literal) {
   return literal.is_text ? Constant{{Kind::text}, 0, literal.text} : read_number(literal.text);
 }
 
+Kind kind_for_quoted(Kind one, Kind other) {
+  const bool yields = one == Kind::text || one == Kind::unknown || (one == Kind::date && other == Kind::time);
+  return yields ? other : one;
+}
+
 Result<Constant> read_as(Constant constant, Kind kind) {
   if (constant.type.kind != Kind::text || !constant.value || kind == Kind::text || kind == Kind::unknown)
     return constant;
   if (Type{kind}.is_number()) return read_number(constant.text);
-  if (Type{kind}.is_time()) return read_time(constant.text);
+  if (Type{kind}.is_time()) return read_time(constant.text, kind);
   if (kind == Kind::interval) return read_interval(constant.text);
   bool truth = false;
   if (!absl::SimpleAtob(constant.text, &truth)) return bad_sql("{} is not true or false", quoted_text(constant.text));

@@ -17,7 +17,9 @@ std::string_view name_of(Type type);
 // A number is exact unless it has an exponent or too many digits.
 Result<Constant> constant_of(const Literal& literal);
 // A text stands for the kind of value that its place wants, as '2026-01-31' does beside a time. Any other constant
-// stays as it is. A time without an offset is in UTC.
+// stays as it is. A time without an offset is in UTC. A date is the one that is written, whatever follows it.
 Result<Constant> read_as(Constant constant, Kind kind);
+// What a text is read as if it stands beside values of both kinds.
+Kind kind_for_quoted(Kind one, Kind other);
 
 }  // namespace th::query

@@ -41,14 +41,16 @@ Result<TermId> date_trunc(Terms& terms, Args args) {
   return bucket(terms, *width, TH_TRY(terms.time(args[1], "date_trunc")), {Kind::time});
 }
 
+Result<TermId> date_of(Terms& terms, TermId time) {
+  time = TH_TRY(terms.reread(time, Kind::date));
+  return bucket(terms, {{Kind::interval}, kDayUs}, TH_TRY(terms.time(time, "a cast to a date")), {Kind::date});
+}
+
 Result<TermId> time_bucket(Terms& terms, Args args) {
   const Constant width = TH_TRY(read_as(terms.constant_at(args[0]).value_or(Constant()), Kind::interval));
   const TermId time = TH_TRY(terms.convert(args[1], {Kind::time}, "time_bucket"));
-  return bucket(terms, width, time, {Kind::time});
-}
-
-Result<TermId> date_of(Terms& terms, TermId time) {
-  return bucket(terms, {{Kind::interval}, kDayUs}, TH_TRY(terms.time(time, "a cast to a date")), {Kind::date});
+  const TermId start = TH_TRY(bucket(terms, width, time, {Kind::time}));
+  return terms.type(args[1]).kind == Kind::date ? date_of(terms, start) : start;
 }
 
 Result<TermId> extract(Terms& terms, const std::string& unit, TermId time) {
@@ -125,8 +127,9 @@ Result<TermId> call_function(Terms& terms, const std::string& name, Args args, s
     return terms.choose(are_equal, TH_TRY(terms.null()), args[0]);
   }
   if (!TH_TRY(is({"coalesce", "least", "greatest"}, 1, SIZE_MAX))) return unsupported("the function " + name);
-  TermId result = args.back();
-  for (const TermId arg : args | std::views::reverse | std::views::drop(1))
+  const std::vector<TermId> read = TH_TRY(terms.reread_together(args));
+  TermId result = read.back();
+  for (const TermId arg : read | std::views::reverse | std::views::drop(1))
     result = TH_TRY(name == "coalesce" ? terms.coalesce(arg, result)
                                        : extreme(terms, name == "least" ? "<" : ">", arg, result));
   return result;

@@ -107,6 +107,14 @@ Result<TermId> Terms::reread(TermId id, Kind kind) {
   return constant(TH_TRY(read_as(constant_at(id).value_or(Constant()), kind)));
 }
 
+Result<std::vector<TermId>> Terms::reread_together(std::span<const TermId> ids) {
+  Kind kind = Kind::unknown;
+  for (const TermId id : ids) kind = kind_for_quoted(kind, type(id).kind);
+  std::vector<TermId> read;
+  for (const TermId id : ids) read.push_back(TH_TRY(reread(id, kind)));
+  return read;
+}
+
 Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
   id = TH_TRY(reread(id, type.kind));
   const Type from = this->type(id);

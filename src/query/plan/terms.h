@@ -21,6 +21,10 @@ class Terms {
   Result<TermId> integer(Int128 value) { return constant({Type(), value}); }
   Result<TermId> null() { return constant({}); }
 
+  // See read_as().
+  Result<TermId> reread(TermId id, Kind kind);
+  // Of values that need one type, as the arguments of `least` do: the quoted ones get it before any two meet.
+  Result<std::vector<TermId>> reread_together(std::span<const TermId> ids);
   // To a type that holds every value. `what` is for the error.
   Result<TermId> convert(TermId id, Type type, std::string_view what);
   Result<TermId> condition(TermId id, std::string_view what) { return convert(id, {Kind::boolean}, what); }
@@ -44,7 +48,6 @@ class Terms {
 
  private:
   Result<Term> fold(Term term) const;
-  Result<TermId> reread(TermId id, Kind kind);
   Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> shift(TermId time, TermId interval, int sign);
   Result<TermId> within(TermId id, Int128 low, Int128 high);
