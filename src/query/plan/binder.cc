@@ -56,8 +56,8 @@ class Binder {
 
   // Where an expression stands.
   struct Place {
-    std::string_view clause;    // Set where no aggregate may stand.
-    std::size_t aliases = 0;    // How many items it may name.
+    std::string_view clause;  // Set where no aggregate may stand.
+    std::size_t aliases = 0;  // How many items it may name.
     ColumnWins column_wins = ColumnWins::always;
   };
 
@@ -122,7 +122,8 @@ class Binder {
     const Result<std::int64_t> number =
         whole_number(terms_, TH_TRY(bind(value, {})), std::ssize(select_.items), clause);
     if (bare == &value && number.value_or(0) > 0) return *number - 1;
-    return bad_sql("a constant in {} must be the number of a column, from 1 to {}, without a sign", clause, select_.items.size());
+    return bad_sql("a constant in {} must be the number of a column, from 1 to {}, without a sign", clause,
+                   select_.items.size());
   }
 
   Result<std::optional<std::uint64_t>> count_at(const std::optional<Syntax>& value, std::string_view clause) {

@@ -41,6 +41,22 @@ void append_value(std::string& out, Type type, Int128 value, const EmittedTexts&
   append_json(out, {.type = ColumnType::string}, std::string_view(time).substr(0, time.find('T')));
 }
 
+struct Fraction {
+  TermId numerator = 0;
+  TermId denominator = 0;
+};
+
+// The exact numbers of which a term is the quotient wherever it is not null.
+std::optional<Fraction> fraction_of(std::span<const Term> terms, TermId id) {
+  const Term& term = terms[id];
+  if (term.op == Op::choose && terms[term.args[2]].op == Op::null) return fraction_of(terms, term.args[1]);
+  if (term.op != Op::divide) return std::nullopt;
+  const auto operand = [&](TermId arg) { return terms[arg].op == Op::to_real ? terms[arg].args[0] : arg; };
+  const Fraction fraction{operand(term.args[0]), operand(term.args[1])};
+  const auto is_exact = [&](TermId part) { return terms[part].type.kind == Kind::exact; };
+  return is_exact(fraction.numerator) && is_exact(fraction.denominator) ? std::optional(fraction) : std::nullopt;
+}
+
 class Reducer {
  public:
   Reducer(const RowPlan& rows, const GroupPlan& plan, std::span<const abi::TallyView> partial,
@@ -53,7 +69,9 @@ class Reducer {
         evaluator_(plan.terms, meter_),
         keys_(rows.tallies[0].keys),
         listed_(partial.empty() ? 0 : partial[0].size()),
-        groups_(keys_.empty() ? 1 : listed_) {}
+        groups_(keys_.empty() ? 1 : listed_) {
+    for (const GroupPlan::Sort& sort : plan.sorts) fractions_.push_back(fraction_of(plan.terms, sort.term));
+  }
 
   Result<std::string> run() {
     TH_TRY(hold(0));
@@ -69,8 +87,9 @@ class Reducer {
 
  private:
   Result<> hold(std::uint64_t text_bytes) {
+    const std::uint64_t fractions = std::ranges::count_if(fractions_, [](auto each) { return each.has_value(); });
     const std::uint64_t columns =
-        keys_.size() + plan_.aggregates.size() + plan_.sorts.size() + plan_.outputs.size() + 1;
+        keys_.size() + plan_.aggregates.size() + plan_.sorts.size() + 2 * fractions + plan_.outputs.size() + 1;
     const std::uint64_t cells =
         groups_ * columns + std::min<std::uint64_t>(groups_, abi::kChunkRows) * plan_.terms.size();
     const std::uint64_t size_bytes = cells * (sizeof(Int128) + 1) + text_bytes;
@@ -181,6 +200,9 @@ class Reducer {
     std::vector<TermId> wanted;
     if (plan_.having) wanted.push_back(*plan_.having);
     for (const GroupPlan::Sort& sort : plan_.sorts) wanted.push_back(sort.term);
+    for (const std::optional<Fraction>& fraction : fractions_) {
+      if (fraction) wanted.insert(wanted.end(), {fraction->numerator, fraction->denominator});
+    }
     for (const GroupPlan::Output& output : plan_.outputs) wanted.push_back(output.term);
     results_.resize(plan_.terms.size());
     std::vector<Cells<Int128>> batch(inputs_.size());
@@ -215,12 +237,29 @@ class Reducer {
     return chosen;
   }
 
+  abi::Score score_of(Fraction fraction, std::uint32_t group) const {
+    return abi::score_of(by_ratio_, results_[fraction.numerator].values[group],
+                         results_[fraction.denominator].values[group]);
+  }
+
+  // A quotient sorts by its exact value, as hosts rank it. By its float, a LIMIT would change which group is first.
+  std::weak_ordering compare_groups(std::size_t sort, std::uint32_t a, std::uint32_t b) const {
+    if (const std::optional<Fraction>& fraction = fractions_[sort]) {
+      const abi::Score one = score_of(*fraction, a);
+      const abi::Score other = score_of(*fraction, b);
+      if (one.denominator != 0 && other.denominator != 0) return one <=> other;
+    }
+    const TermId term = plan_.sorts[sort].term;
+    return compare(results_[term].values[a], results_[term].values[b], plan_.terms[term].type, dictionaries_.texts());
+  }
+
   bool comes_before(std::uint32_t a, std::uint32_t b) const {
-    for (const auto [term, descending, nulls_first] : plan_.sorts) {
-      const auto& [values, flags] = results_[term];
+    for (std::size_t at = 0; at < plan_.sorts.size(); ++at) {
+      const auto [term, descending, nulls_first] = plan_.sorts[at];
+      const std::vector<std::uint8_t>& flags = results_[term].flags;
       if (flags[a] != flags[b]) return (flags[a] != 0) == nulls_first;
       if (flags[a] != 0) continue;
-      const auto order = compare(values[a], values[b], plan_.terms[term].type, dictionaries_.texts());
+      const auto order = compare_groups(at, a, b);
       if (order != 0) return (order < 0) != descending;
     }
     const abi::TallyView& tally = partial_[0];
@@ -283,7 +322,9 @@ class Reducer {
   TextList texts_;            // Of the inputs.
   Dictionaries dictionaries_;
   std::vector<Values> inputs_;
-  std::vector<Values> results_;  // By term, for those that the plan names.
+  std::vector<Values> results_;                     // By term, for those that the plan names.
+  std::vector<std::optional<Fraction>> fractions_;  // By sort.
+  const abi::Ordering by_ratio_{.formula = abi::Formula::ratio};
 };
 
 }  // namespace
