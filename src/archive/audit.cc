@@ -1,5 +1,8 @@
 #include "archive/audit.h"
 
+#include "catalog/commands.h"
+#include "catalog/machine.h"
+
 namespace th::archive {
 namespace {
 
@@ -19,12 +22,32 @@ Names segments_in(const Head& head, std::uint64_t folder) {
 
 }  // namespace
 
+std::set<Digest> listed_modules(const Catalog& catalog) {
+  std::set<Digest> modules;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) modules.insert(version.artifact);
+  }
+  return modules;
+}
+
+std::set<Digest> deployed_modules(const LogPage& of_catalog) {
+  std::set<Digest> modules;
+  for (const LoggedCommand& logged : of_catalog.commands) {
+    const Result<CatalogCommand> command = decode<CatalogCommand>(logged.bytes);
+    const auto* request = command ? std::get_if<RequestChange>(&*command) : nullptr;
+    const auto* activate = request != nullptr ? std::get_if<ActivateService>(&request->change) : nullptr;
+    if (activate != nullptr && !activate->only_a_repeat) modules.insert(activate->version.artifact);
+  }
+  return modules;
+}
+
 std::vector<Audit::Object> Audit::objects_of(const Span& span, const Base& base, const std::set<Digest>& modules) {
   std::vector<Object> objects;
   for (const Digest& hash : modules) objects.push_back({.name = artifact_name(hash), .module = hash});
   for (std::size_t group = 0; group < base.groups.size(); ++group) {
     for (const CheckpointFile& file : base.groups[group].files)
-      objects.push_back({fmt::format("{}/{}/{}", name_in(kBlocks, span.era), group, file.name), file.sum});
+      objects.push_back({fmt::format("{}/{}/{}", name_in(kBlocks, span.era), group, file.name), file.sum, std::nullopt,
+                         /*is_catalog=*/group == kCatalogGroup.value});
   }
   return objects;
 }
@@ -61,8 +84,10 @@ Result<Lack> Audit::read_on(ObjectStore& store, const Head& head, const std::set
     if (unread_.empty() && reading_.first_segment < reading_.end_segment)
       unread_.push_back({head.segment_name(reading_.first_segment++)});
     if (span < head.spans.size() && !head.spans[span].has_lost && !unread_.empty()) {
-      if (!TH_TRY(is_sound(store, unread_.back()))) return Lack{unread_.back().name, span};
+      const Result<std::set<Digest>> needed = check(store, unread_.back());
+      if (is_lost(needed)) return Lack{unread_.back().name, span};
       unread_.pop_back();
+      for (const Digest& hash : TH_TRY(needed)) unread_.push_back({.name = artifact_name(hash), .module = hash});
       continue;
     }
     const std::size_t next = spans_read_++ % head.spans.size();
@@ -75,13 +100,16 @@ Result<Lack> Audit::read_on(ObjectStore& store, const Head& head, const std::set
   return Lack();
 }
 
-Result<bool> Audit::is_sound(ObjectStore& store, const Object& object) {
-  const Result<Bytes> bytes = store.get(object.name);
-  if (is_lost(bytes)) return false;
-  if (!bytes) return std::unexpected(bytes.error());
-  allowed_bytes_ -= std::ssize(*bytes);
-  if (object.module) return sha256(*bytes) == *object.module;
-  return object.sum ? checksum(*bytes) == *object.sum : !is_lost(unseal(object.name, *bytes));
+Result<std::set<Digest>> Audit::check(ObjectStore& store, const Object& object) {
+  const Bytes bytes = TH_TRY(store.get(object.name));
+  allowed_bytes_ -= std::ssize(bytes);
+  if ((object.module && sha256(bytes) != *object.module) || (object.sum && checksum(bytes) != *object.sum))
+    return fail(Code::corrupt, "checksum", "{} is damaged", object.name);
+  if (object.is_catalog) return listed_modules(TH_TRY(decode_catalog_file(bytes)));
+  if (object.module || object.sum) return {};
+  const Segment segment = TH_TRY(decode<Segment>(TH_TRY(unseal(object.name, bytes))));
+  const auto page = std::ranges::find(segment.pages, kCatalogGroup, &LogPage::group);
+  return page == segment.pages.end() ? std::set<Digest>() : deployed_modules(*page);
 }
 
 }  // namespace th::archive

@@ -3,8 +3,13 @@
 #include <set>
 
 #include "archive/format.h"
+#include "catalog/catalog.h"
 
 namespace th::archive {
+
+std::set<Digest> listed_modules(const Catalog& catalog);
+// The catalog may list them no longer, but a restore to their time needs them.
+std::set<Digest> deployed_modules(const LogPage& of_catalog);
 
 // An object that is missing or damaged.
 struct Lack {
@@ -24,16 +29,18 @@ class Audit {
   Result<Lack> step(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
 
  private:
-  // A file of a base, a module, or else a sealed object.
+  // A file of a base, a module, or else a segment.
   struct Object {
     std::string name;
     std::optional<std::uint64_t> sum;
     std::optional<Digest> module;
+    bool is_catalog = false;
   };
 
   Result<std::string> list_latest(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
   Result<Lack> read_on(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
-  Result<bool> is_sound(ObjectStore& store, const Object& object);
+  // Returns the modules that the object names, which a restore that uses it may need.
+  Result<std::set<Digest>> check(ObjectStore& store, const Object& object);
   static std::vector<Object> objects_of(const Span& span, const Base& base, const std::set<Digest>& modules);
 
   Epoch base_;

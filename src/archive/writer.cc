@@ -3,7 +3,6 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
-#include "catalog/commands.h"
 #include "ingest/formats/timestamps.h"
 
 namespace th::archive {
@@ -20,26 +19,6 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
 Result<> check_label(ObjectStore& store, const Label& label) {
   if (TH_TRY(read_own_label(store, label.cluster)).id == label.id) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
-}
-
-std::set<Digest> listed_modules(const Catalog& catalog) {
-  std::set<Digest> modules;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) modules.insert(version.artifact);
-  }
-  return modules;
-}
-
-// The catalog may list them no longer, but a restore to their time needs them.
-std::set<Digest> deployed_modules(const LogPage& of_catalog) {
-  std::set<Digest> modules;
-  for (const LoggedCommand& logged : of_catalog.commands) {
-    const Result<CatalogCommand> command = decode<CatalogCommand>(logged.bytes);
-    const auto* request = command ? std::get_if<RequestChange>(&*command) : nullptr;
-    const auto* activate = request != nullptr ? std::get_if<ActivateService>(&request->change) : nullptr;
-    if (activate != nullptr && !activate->only_a_repeat) modules.insert(activate->version.artifact);
-  }
-  return modules;
 }
 
 }  // namespace

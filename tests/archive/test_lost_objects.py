@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from archives import now, rows_of
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import RISK_SERVICE, ROOT, Cluster, eventually
 from test_archive import archived, files_in, note, refusal, restored
 from test_backup_faults import NOTES
 
@@ -109,6 +109,26 @@ def test_a_folder_that_went_back_within_the_logs_gets_every_time_again(
     source.cli("archive", "start", folder)
     assert "The archive has lost" not in str(source.status()["problems"])
     assert rows_of(restored(start_cluster, folder, "--to", between)) == [note(0), note(1)]
+
+
+@pytest.mark.parametrize("deployed", ["before_the_base", "after_the_base"])
+def test_the_lost_module_of_a_removed_service_raises_an_alert(
+    start_cluster: StartCluster, tmp_path: Path, deployed: str
+) -> None:
+    source, folder = start_cluster(nodes=1, partitions=1), tmp_path / "archive"
+    source.cli("table", "put", "activity", ROOT / "examples/risk/activity.json")
+    if deployed == "after_the_base":
+        source.cli("archive", "start", folder)
+    source.deploy("risk", RISK_SERVICE)
+    source.cli("archive", "start", folder)
+    source.retrying("DELETE", "/v1/services/risk").ok()
+    source.cli("archive", "start", folder)
+    assert source.metric("archive_recent_loss", 1) == 0
+    source.stop(1)
+    [module] = files_in(folder / "artifacts")
+    module.unlink()
+    source.start(1)
+    await_loss(source, f"artifacts/{module.name}")
 
 
 @pytest.mark.parametrize("span", ["latest", "earlier"])
