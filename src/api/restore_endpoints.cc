@@ -111,6 +111,7 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   FinishRestore finish = TH_TRY(decode_body<FinishRestore>(exchange));
   finish.backup = exchange.parameters[0];
+  finish.holds_expiry.set(parts.env.level, true);
   for (const auto& [name, table] : finish.saved.tables) TH_TRY(check_table(name, table));
   for (const auto& [name, job] : finish.saved.table_jobs) {
     if (!job.drop) TH_TRY(check_table(name, job.table));

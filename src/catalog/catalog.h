@@ -235,6 +235,9 @@ struct Catalog {
   std::vector<std::string> disputed_services;
   std::string archive;  // Where the cluster keeps one, if it does.
   Level level = kFirstLevel;
+  // Restored tables whose rows do not expire until the operator has confirmed the retention, which may have been
+  // lengthened after the restored time.
+  Since<2, std::vector<std::string>> held_tables;
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

@@ -273,6 +273,14 @@ void settle_dispute(Catalog& catalog, const CatalogChange& change) {
   if (const auto* remove = std::get_if<RemoveService>(&change)) std::erase(catalog.disputed_services, remove->name);
 }
 
+void release_expiry(Catalog& catalog, const CatalogChange& change) {
+  std::vector<std::string> held = *catalog.held_tables;
+  if (const auto* define = std::get_if<DefineTable>(&change)) std::erase(held, define->name);
+  if (const auto* remove = std::get_if<RemoveTable>(&change)) std::erase(held, remove->name);
+  if (std::holds_alternative<AcceptTime>(change)) held.clear();
+  catalog.held_tables.set(catalog.level, std::move(held));
+}
+
 template <class Change>
 constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std::is_same_v<Change, DeclareLost> ||
                                         requires(Change change) { change.backup; };
@@ -327,6 +335,7 @@ Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64
   };
   TH_TRY(std::visit(apply, change));
   settle_dispute(catalog, change);
+  release_expiry(catalog, change);
   return {};
 }
 

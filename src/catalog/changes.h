@@ -87,6 +87,7 @@ struct FinishRestore {
   std::int64_t hold_until_us = 0;  // No longer used,
   std::int64_t now_us = 0;         // nor is this.
   std::uint32_t run = 0;           // As in BeginRestore.
+  Since<2, bool> holds_expiry;     // See Catalog::held_tables.
 };
 
 // An operator's word on what time it is, which lets the expiry of rows jump there.

@@ -239,6 +239,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
 
   take_tables(merged, group, copy);
   merged.old_tables = copy.old_tables;
+  merged.held_tables = copy.held_tables;
   merged.services = copy.services;
   merged.service_removed_at = copy.service_removed_at;
   merged.ever_deployed = copy.ever_deployed;

@@ -51,6 +51,17 @@ void disown_tokens_left_out(Catalog& catalog) {
 
 }  // namespace
 
+std::vector<std::string> tables_with_retention(const Catalog& catalog) {
+  std::set<std::string> names;
+  for (const auto& [name, table] : catalog.tables) {
+    if (catalog.coming_table(name).schema.retention_s > 0) names.insert(name);
+  }
+  for (const auto& [name, job] : catalog.table_jobs) {
+    if (!job.drop && job.table.schema.retention_s > 0) names.insert(name);
+  }
+  return {names.begin(), names.end()};
+}
+
 Result<> check_restoring(const Catalog& catalog, std::string_view backup) {
   if (catalog.restoring && catalog.restoring->backup == backup) return {};
   return fail(Code::not_found, "no_restore", "the cluster is not being restored from backup {}", backup);
@@ -117,6 +128,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   const Catalog& saved = finish.saved;
   catalog.tables = saved.tables;
   catalog.table_jobs = saved.table_jobs;
+  if (*finish.holds_expiry) catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   catalog.last_table = saved.last_table;
   catalog.drawn_tables = saved.drawn_tables;
   catalog.drawn_principals = saved.drawn_principals;

@@ -1,7 +1,9 @@
+#include <fmt/ranges.h>
+
 #include "api/backup_protocol.h"
 #include "archive/image.h"
 #include "base/contains.h"
-#include "catalog/changes.h"
+#include "catalog/restore.h"
 #include "cli/backup_folder.h"
 #include "cli/cluster_view.h"
 #include "cli/json_client.h"
@@ -204,7 +206,8 @@ Result<> restore(const Arguments& arguments) {
   if (arguments.check_only) return {};
 
   Client client = TH_TRY(Client::open(arguments.client));
-  const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, kRequestTimeout)).partitions);
+  const ClusterView cluster = TH_TRY(view_cluster(client, kRequestTimeout));
+  const auto partitions = static_cast<std::uint32_t>(cluster.partitions);
   if (partitions != image.catalog.partitions) TH_TRY(reshard(source, partitions));
   const std::string path = "/v1/restores/" + image.id;
   const std::uint32_t run = static_cast<std::uint32_t>(checksum(make_secret())) | 1U;
@@ -226,6 +229,8 @@ Result<> restore(const Arguments& arguments) {
   }
   fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", image.catalog.tables.size(),
              image.catalog.services.size(), image.catalog.principals.size());
+  if (const std::vector<std::string> held = tables_with_retention(image.catalog); !held.empty() && cluster.level >= 2)
+    fmt::print("No row expires yet in {}. {}\n", fmt::join(held, ", "), kAdviceOnHeldTables);
   if (!arguments.keep_tokens)
     fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");
   return {};

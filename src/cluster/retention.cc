@@ -1,5 +1,6 @@
 #include "cluster/retention.h"
 
+#include "base/contains.h"
 #include "base/limits.h"
 #include "partition/commands.h"
 
@@ -43,6 +44,7 @@ void Retention::expire() {
   schedule(context_.env.limits.expire_rows_interval);
   const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
   for (const auto& [name, table] : context_.catalog->tables) {
+    if (contains(*context_.catalog->held_tables, name)) continue;
     const Rule rule = rule_of(*context_.catalog, name);
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;

@@ -60,6 +60,11 @@ def set_time(cluster: Cluster, ago_s: int) -> None:
     cluster.retrying("POST", "/v1/cluster/time", {"time_us": int((time.time() - ago_s) * 1e6)}).ok()
 
 
+def confirm_retentions(cluster: Cluster) -> None:
+    for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]:
+        cluster.create_table(table["name"], table["schema"])
+
+
 class Archived:
     """A cluster of one partition, and its way through an archive into another."""
 
@@ -75,6 +80,7 @@ class Archived:
         self.source.cli("archive", "stop")
         target = self._start_cluster(nodes=1, partitions=1, limits=limits)
         target.cli("restore", self.folder)
+        confirm_retentions(target)
         return target
 
 

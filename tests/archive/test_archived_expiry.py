@@ -5,7 +5,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from archives import EXPIRING, RETENTION_S, Archived, await_expiry, row, rows_of, send, set_time, utc
+from archives import (
+    EXPIRING,
+    QUICK_EXPIRY,
+    RETENTION_S,
+    Archived,
+    await_expiry,
+    confirm_retentions,
+    row,
+    rows_of,
+    send,
+    set_time,
+    utc,
+)
 from conftest import StartCluster
 from harness import Cluster, eventually
 from small_tables import create, stored
@@ -142,6 +154,7 @@ def test_a_spare_cluster_that_had_been_stopped_gets_the_new_row(
     send(old.source, "anew", "on_conflict=skip", rows).ok()
     old.source.cli("archive", "stop")
     target.cli("restore", old.folder)
+    confirm_retentions(target)
     await_expiry(target)
     assert rows_of(target) == rows
 
@@ -267,3 +280,29 @@ def test_a_file_that_starts_like_one_which_a_shorter_retention_erased_is_stored(
     cluster.create_table(table, {**timed, "retention_s": 3600})
     eventually(lambda: not stored(cluster, table), "the rows to expire")
     assert post(cluster, "bun", utc(time.time() + DAY_S))["inserted"] == 2
+
+
+@pytest.mark.parametrize("word", ["longer", "same", "accept-time"])
+def test_a_restore_erases_no_row_unasked(start_cluster: StartCluster, tmp_path: Path, word: str) -> None:
+    source = start_cluster(nodes=1, partitions=1, limits={"expire_rows_interval": "1000h"})
+    for table in ("notes", "events"):
+        source.create_table(table, EXPIRING)
+    source.insert("events", [row(0, 2 * RETENTION_S, 1)])
+    source.cli("backup", tmp_path / "backup")
+    target = start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY)
+    printed = target.cli("restore", tmp_path / "backup").stdout
+    target.stop(1)
+    target.start(1)
+    target.create_table("notes", EXPIRING)
+    await_expiry(target)
+    assert len(rows_of(target, "events")) == 1
+    assert "No row expires yet in events, notes" in printed
+    assert "No row expires since the restore: table events" in str(target.status()["problems"])
+
+    if word == "accept-time":
+        target.cli("accept-time")
+    else:
+        target.create_table("events", LONGER if word == "longer" else EXPIRING)
+    await_expiry(target)
+    assert len(rows_of(target, "events")) == (1 if word == "longer" else 0)
+    assert "No row expires" not in str(target.status()["problems"])

@@ -6,7 +6,19 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
-from archives import EXPIRING, QUICK_EXPIRY, RETENTION_S, Archived, await_expiry, fast_clock, now, row, rows_of, send
+from archives import (
+    EXPIRING,
+    QUICK_EXPIRY,
+    RETENTION_S,
+    Archived,
+    await_expiry,
+    confirm_retentions,
+    fast_clock,
+    now,
+    row,
+    rows_of,
+    send,
+)
 from conftest import StartCluster
 from harness import Cluster, tallyhost
 from test_first_moment_of_a_backup import printed_start
@@ -64,6 +76,7 @@ def test_no_live_row_expires_after_a_restore_by_a_slow_clock(start_cluster: Star
     old.insert("notes", rows := [row(1, RETENTION_S - 600, cents=1)])
     old.cli("backup", tmp_path / "backup")
     tallyhost("restore", tmp_path / "backup", "--dir", new.dir, env=on_a_machine(tmp_path, timedelta(days=-8)))
+    confirm_retentions(new)
     await_expiry(new)
     assert rows_of(new) == rows
 
@@ -83,6 +96,7 @@ def test_a_live_row_keeps_out_older_ones_after_a_restore_on_a_machine_with_a_fas
         machine.setenv("LD_PRELOAD", fast_clock(tmp_path, ahead_s))
         target.start(1)
         tallyhost("restore", tmp_path / "backup", "--url", target.url(1), "--token", target.token)
+    confirm_retentions(target)
 
     answers = [
         send(target, rule, f"on_conflict={rule}", [row(n, 0, cents=700) | {"version": 4}]).body

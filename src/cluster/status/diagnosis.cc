@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/contains.h"
+#include "catalog/restore.h"
 #include "catalog/upgrade.h"
 #include "cluster/routing/drift.h"
 
@@ -69,6 +70,7 @@ class Examiner {
     links();
     strained();
     clocks();
+    held_expiry();
     thin();
     zones();
     in_progress();
@@ -401,6 +403,11 @@ class Examiner {
       add("warning", fmt::format("The clocks are {} ahead of the time by which rows expire", roughly(lag)),
           "The clocks have jumped, or most nodes were stopped. If the clocks are right, run: tallyhost accept-time");
     }
+  }
+
+  void held_expiry() {
+    if (catalog_.held_tables->empty()) return;
+    add("warning", "No row expires since the restore: " + listed("table", *catalog_.held_tables), kAdviceOnHeldTables);
   }
 
   void thin() {
