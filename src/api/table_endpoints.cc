@@ -29,6 +29,7 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   HttpResponse response = json_response(Json::parse(schema_to_json(table->second.schema)));
   response.headers.emplace_back("Tallyhost-Table-Version", std::to_string(table->second.version));
   response.headers.emplace_back("Tallyhost-Table-Id", std::to_string(table->second.id.value));
+  response.headers.emplace_back("Tallyhost-Level", std::to_string(exchange.caller.catalog->level));
   exchange.respond(std::move(response));
   return {};
 }

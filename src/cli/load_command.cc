@@ -80,6 +80,7 @@ Result<> run_load(const LoadOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
   if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
+  reading.takes_empty = options.choices.if_changed == load::IfChanged::rotated;
   const auto check = [&](const std::string& path,
                          const std::optional<SourceRecord>& earlier) -> Result<std::optional<load::CheckedFile>> {
     if (earlier && !options.choices.resend)
@@ -90,6 +91,8 @@ Result<> run_load(const LoadOptions& options) {
   for (const load::NamedFile& named : files) {
     if (const std::uint64_t lines = named.file.title_lines())
       fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", named.file.path(), lines);
+    if (named.file.skips_a_line())
+      fmt::print(stderr, "{}: its last line has no line end, and is left out\n", load::title_of(named.file.path()));
   }
   const auto sources = TH_TRY(open_sources(client, table, files, options.choices));
   // With skip, replace and update, the order of the rows decides which values stay.

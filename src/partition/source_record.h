@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/level.h"
 #include "base/result.h"
 
 // A source is a file, or any other feed whose rows have positions from 1 up. docs/loading.md has the user's view.
@@ -75,6 +76,15 @@ struct FileBytes {
   bool operator==(const FileBytes&) const = default;
 };
 
+// What tells a file from another with the same bytes. Zero is unknown.
+struct FileOrigin {
+  std::int64_t modified_ns = 0;
+  std::int64_t born_ns = 0;      // Of its inode.
+  std::uint64_t first_name = 0;  // The hash of the name under which a follower first read it.
+
+  bool operator==(const FileOrigin&) const = default;
+};
+
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
 struct SourceRecord {
   std::string name;
@@ -91,9 +101,10 @@ struct SourceRecord {
   // If set, this is no source. It only says which rows a file of this name had when it was last taken for a copy of
   // the source with this ticket's id, whose first name this is.
   std::optional<std::string> copy_of;
-  std::uint64_t inode = 0;        // Of a followed file whose rows have keys. It is known by that after a rotation.
+  std::uint64_t inode = 0;        // Of a file whose rows have keys. It is known by that after a rotation.
   std::optional<FeedState> feed;  // If set, it has only a name and a ticket beside this.
   FileBytes bytes;
+  Since<2, FileOrigin> origin;  // Of a file whose rows have keys.
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }

@@ -2,23 +2,15 @@
 
 import gzip
 import json
-import time
 from pathlib import Path
 
 import duckdb
 import pytest
 from feeds import MOVING, NUMBERED, as_object, stored
+from folders import HEADER, await_a_look
 from harness import Cluster
-from servers import Follower, following, rejects_in, report_of
+from servers import following, rejects_in
 from small_tables import create, create_with, values
-
-HEADER = "id,account,step\n"
-
-
-def await_a_look(cluster: Cluster, table: str, follower: Follower) -> None:
-    now = time.time()
-    follower.until(lambda: report_of(cluster, table).get("copying") is False)
-    follower.until(lambda: time.time() - report_of(cluster, table).get("lag_us", 1e18) / 1e6 > now)
 
 
 def test_files_of_each_format_land_in_parts(cluster: Cluster, tmp_path: Path) -> None:
@@ -31,7 +23,7 @@ def test_files_of_each_format_land_in_parts(cluster: Cluster, tmp_path: Path) ->
         "d.ndjson": json.dumps(as_object((4, 1, 1))).encode(),
         "e.csv": f"{HEADER}5,1,1234567".encode(),
     }
-    with following(cluster, table, tmp_path) as follower:
+    with following(cluster, table, tmp_path, "--last-line=whole") as follower:
         files = {(tmp_path / name).open("wb", buffering=0): content for name, content in contents.items()}
         for part in (slice(3), slice(3, -5)):
             for file, content in files.items():

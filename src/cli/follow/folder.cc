@@ -6,9 +6,11 @@
 #include <sys/stat.h>
 
 #include "cli/follow/follower.h"
+#include "cli/follow/late_file.h"
 #include "cli/load/file_sender.h"
 #include "cli/load/open_sources.h"
 #include "cli/load/places.h"
+#include "cli/printing.h"
 
 namespace th::follow {
 namespace {
@@ -19,6 +21,8 @@ using load::CheckedFile;
 // It polls, since a file server reports no changes. In a large folder it spends a fifth of its time on that at most.
 constexpr Duration kShortestPause = 50ms;
 constexpr int kPausesForAScan = 4;
+// A growing file is hashed from its start for a twentieth of the time at most, to find edits of its loaded rows.
+constexpr int kPausesForAHash = 20;
 constexpr std::size_t kFilesAtOnce = 256;
 // About one piece. Fewer rows need only one connection.
 constexpr std::uint64_t kManyRows = 100'000;
@@ -32,12 +36,22 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
+// What a file has beyond the rows that were read.
+enum class Rest : std::uint8_t {
+  nothing,        // Or only what is known to be no row yet.
+  being_written,  // Where order counts, newer files wait for it.
+  in_doubt,       // A line of CSV without a line end or a writer. Only the user knows whether it is whole.
+};
+
 struct Watched {
   Stamp stamp;
   bool is_due = true;
   bool is_new = true;  // The scan before found no file under this name, or another.
   Clock::time_point look_again = Clock::time_point::max();  // For an end that its writer may have finished by then.
   std::optional<CheckedFile> loaded;                        // If it can go on from there.
+  Rest rest = Rest::nothing;
+  bool is_hashed = true;  // Its loaded bytes have been compared since it last grew.
+  Clock::time_point next_hash;
 };
 
 // A file has been rotated or removed under the loader's hands, or another loader has come between.
@@ -48,12 +62,13 @@ bool is_race(const Error& error) {
 
 class Folder {
  public:
-  Folder(Follower& follower, std::string path)
+  Folder(Follower& follower, load::TextEnds& ends, std::string path)
       : follower_(follower),
+        ends_(ends),
         path_(std::move(path)),
         reading_(follower.options().reading),
         choices_(follower.options().choices) {
-    reading_.follows = choices_.follows = true;
+    reading_.follows = reading_.takes_empty = choices_.follows = true;
     reading_.sifts = !follower.options().rejects.empty();
   }
 
@@ -66,7 +81,8 @@ class Folder {
       // A scan during a rotation may find the new log and miss the old one, whose last rows must come first.
       const auto first_new = std::ranges::find_if(due, [this](const auto& path) { return files_.at(path).is_new; });
       TH_TRY(load_all({due.begin(), first_new}));
-      if (first_new == due.end() && !is_stopping()) {
+      const auto lags = [](const auto& entry) { return entry.second.is_due || entry.second.rest == Rest::in_doubt; };
+      if (std::ranges::none_of(files_, lags) && !is_stopping()) {
         state_.current_us = began_us;
         state_.copying = false;
       }
@@ -83,7 +99,12 @@ class Folder {
   Result<std::vector<std::string>> scan() {
     std::map<std::string, Watched> present;
     std::set<std::pair<decltype(Stamp::times), std::string>> due;
-    for (const std::string& path : TH_TRY(load::files_in(path_))) {
+    const load::FolderFiles found = TH_TRY(load::files_in(path_));
+    for (const std::string& path : found.left_out) {
+      if (!left_out_.contains(path)) fmt::print(stderr, "{}: it is left out for its extension\n", printable(path));
+    }
+    left_out_ = {found.left_out.begin(), found.left_out.end()};
+    for (const std::string& path : found.read) {
       struct statx status{};
       if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 && errno != ENOENT)
         return system_failure("read", path, errno);
@@ -98,6 +119,7 @@ class Folder {
       if (stamp != file.stamp && (stamp.inode != file.stamp.inode || stamp.size_bytes <= file.stamp.size_bytes))
         file.loaded.reset();
       file.is_due = std::exchange(file.stamp, stamp) != stamp || file.is_due || Clock::now() >= file.look_again;
+      look_for_edits(file);
       if (file.is_due) due.emplace(stamp.times, path);
     }
     files_ = std::move(present);
@@ -106,6 +128,68 @@ class Folder {
     for (const auto& [times, path] : due) paths.push_back(path);
     return paths;
   }
+
+  static void look_for_edits(Watched& file) {
+    const Clock::time_point began = Clock::now();
+    if (file.is_hashed || !file.loaded || began < file.next_hash) return;
+    if (!file.loaded->is_intact()) {
+      file.loaded.reset();
+      file.is_due = true;
+    }
+    file.is_hashed = true;
+    file.next_hash = Clock::now() + kPausesForAHash * (Clock::now() - began);
+  }
+
+  // Whether the order of rows decides which values stay.
+  bool is_ordered() const {
+    const Schema& schema = follower_.table().schema();
+    return !numbering_columns(schema) && !schema.version_by;
+  }
+
+  // Whether an older file holds rows back, which must come first.
+  Result<bool> must_wait(const std::string& path) {
+    std::erase_if(unfinished_,
+                  [this](const auto& one) { return !files_.contains(one) || files_.at(one).rest == Rest::nothing; });
+    if (!is_ordered()) return false;
+    for (const std::string& other : unfinished_) {
+      const Watched& older = files_.at(other);
+      if (std::tie(older.stamp.times, other) >= std::tie(files_.at(path).stamp.times, path)) continue;
+      if (older.rest == Rest::being_written || older.is_due) return true;
+      return fail(
+          Code::bad_request, "ambiguous",
+          "{}: its last line has no line end, so it may be half of a row, and the newer file {} waits for it. "
+          "End the line, or give --last-line=whole to store such lines, or --last-line=skip to go on without them",
+          other, path);
+    }
+    return false;
+  }
+
+  // `late` is about to be sent from its first row.
+  Result<> check_order(const CheckedFile& late, std::span<const load::NamedFile> batch) {
+    std::map<std::string, std::string> paths;  // By the names of their sources.
+    for (const auto& times = files_.at(late.path()).stamp.times; const auto& [path, file] : files_) {
+      if (file.stamp.times > times) paths[name_of(reading_, path).value_or(path)] = path;
+    }
+    const auto keys = std::views::keys(paths);
+    const std::vector<std::string> names(keys.begin(), keys.end());
+    const load::RemoteTable& table = follower_.table();
+    for (const SourceRecord& record : TH_TRY(table.find_sources(follower_.client(), names))) {
+      // Of a file that has grown since, the rows that were sent may be the older ones.
+      const auto named = std::ranges::find(batch, record.name, &load::NamedFile::name);
+      const SourceRecord as_sent = named != batch.end() ? named->earlier.value_or(SourceRecord()) : record;
+      const bool was_newer = as_sent.origin->modified_ns > late.snapshot().modified_ns();
+      const std::string& path = paths.at(record.name);
+      const bool is_sent =
+          record.position == record.rows && record.bytes.size_bytes == files_.at(path).stamp.size_bytes;
+      if (record.position == 0 || (!was_newer && !is_sent)) continue;
+      const CheckedFile newer = TH_TRY(CheckedFile::check(table.schema(), reading_, path));
+      TH_TRY(check_late_file(table.schema(), late, newer, record.position));
+    }
+    return {};
+  }
+
+  // No row is bad for a column that the table has gained meanwhile. A save fails with kTableAltered then.
+  Result<> confirm_schema() { return follower_.save(state_); }
 
   Result<> load_all(std::span<const std::string> paths) {
     for (std::size_t at = 0; at < paths.size() && !is_stopping(); at += kFilesAtOnce)
@@ -127,12 +211,18 @@ class Folder {
     const load::RemoteTable& table = follower_.table();
     std::vector<load::NamedFile> files =
         TH_TRY(check_files(follower_.client(), table, reading_, paths, load::UnknownFiles::refuse, check_one));
+    if (!all_good || std::ranges::any_of(files, [](const auto& named) { return named.file.has_bad_rows(); }))
+      TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
-    const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_));
+    const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, ends_));
     std::uint64_t new_rows = 0;
     for (std::size_t at = 0; at < files.size(); ++at) {
       const std::uint64_t passed = sources[at].value_or(SourceRecord()).position;
+      if (passed == 0 && files[at].file.rows() > 0 && is_ordered()) TH_TRY(check_order(files[at].file, files));
       TH_TRY(reject(files[at].file, passed));
+      if (passed < files[at].file.rows() || files[at].file.passed_bytes() != load::TextSum() || at + 1 == files.size())
+        ends_.keep(files[at].file);
+      files[at].file.drop_last_bytes();
       new_rows += files[at].file.rows() - std::min(passed, files[at].file.rows());
     }
     // Where rows have a key, their order decides which values stay.
@@ -150,6 +240,7 @@ class Folder {
   // Nothing if its writer has yet to finish any more of it.
   Result<std::optional<CheckedFile>> check(const std::string& path, const std::optional<SourceRecord>& earlier) {
     Watched& file = files_.at(path);
+    if (TH_TRY(must_wait(path))) return std::nullopt;
     file.is_due = false;
     file.look_again = Clock::time_point::max();
     const bool goes_on =
@@ -159,9 +250,16 @@ class Folder {
     };
     const Clock::time_point began = Clock::now();
     Result<CheckedFile> checked = goes_on ? file.loaded->check_rest() : std::unexpected(Error());
-    if (!checked && !waits(checked))
+    file.is_hashed = !checked && !waits(checked);
+    if (file.is_hashed)
       checked = CheckedFile::check(follower_.table().schema(), reading_, path, earlier ? earlier->rows : 0);
-    if (waits(checked) || (checked && checked->has_unfinished_end()))
+    const Rest rest = waits(checked) ? Rest::being_written : checked ? rest_of(*checked) : Rest::nothing;
+    if (rest != Rest::being_written && checked && checked->has_unfinished_end() && !checked->snapshot().may_go_on())
+      fmt::print(stderr, "{}: its last line is left out until it ends{}\n", printable(path),
+                 rest == Rest::in_doubt ? ". If it is whole, give --last-line=whole" : "");
+    file.rest = rest;
+    if (rest != Rest::nothing) unfinished_.insert(path);
+    if (rest == Rest::being_written)
       file.look_again = Clock::now() + kReportInterval + kPausesForAScan * (Clock::now() - began);
     if (waits(checked)) return std::nullopt;
     if (checked && checked->snapshot().inode() != file.stamp.inode)
@@ -169,6 +267,12 @@ class Folder {
     if (!checked && !reading_.sifts && checked.error().reason == "bad_row")
       checked.error().detail += ". To set such records aside and go on, give --rejects FILE";
     return TH_TRY(std::move(checked));
+  }
+
+  Rest rest_of(const CheckedFile& file) const {
+    if (!file.has_unfinished_end() || reading_.file.last_line == "skip") return Rest::nothing;
+    if (file.snapshot().may_go_on()) return Rest::being_written;
+    return file.format() == Format::csv ? Rest::in_doubt : Rest::nothing;
   }
 
   Result<> reject(CheckedFile& file, std::uint64_t passed_rows) {
@@ -182,11 +286,14 @@ class Folder {
   }
 
   Follower& follower_;
+  load::TextEnds& ends_;
   const std::string path_;
   load::Reading reading_;
   load::Choices choices_;
   FeedState state_ = follower_.state();
   std::map<std::string, Watched> files_;
+  std::set<std::string> unfinished_;  // At least those of `files_` that have a rest.
+  std::set<std::string> left_out_;
 };
 
 }  // namespace
@@ -196,8 +303,8 @@ Result<> follow_folder(const Options& options) {
   const std::string name = fs::weakly_canonical(fs::absolute(options.place, ignored), ignored) / "";
   if (!options.end && !fs::is_directory(name, ignored))
     return fail(Code::not_found, "no_folder", "there is no folder {}", options.place);
-  if (options.reading.file.read.contains("source") || !options.reading.file.last_line.empty())
-    return fail(Code::bad_request, "usage", "--source and --last-line are not for a folder that is followed");
+  if (options.reading.file.read.contains("source"))
+    return fail(Code::bad_request, "usage", "--source is not for a folder that is followed");
   if (!options.rejects.empty() &&
       fs::weakly_canonical(fs::absolute(options.rejects, ignored), ignored).string().starts_with(name))
     return fail(Code::bad_request, "usage", "put the file of rejects outside the folder that is followed");
@@ -206,8 +313,9 @@ Result<> follow_folder(const Options& options) {
   TH_TRY(follower.take_over());
   fmt::print(stderr, "Following {}.\n", name);
   follower.begin_with_a_copy();
+  load::TextEnds ends;
   return follower.keep_trying([&] {
-    Result<> outcome = Folder(follower, options.place).run();
+    Result<> outcome = Folder(follower, ends, options.place).run();
     if (!outcome && is_race(outcome.error())) outcome.error().code = Code::unavailable;
     return outcome;
   });

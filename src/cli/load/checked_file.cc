@@ -20,12 +20,7 @@ constexpr std::size_t kUpdatePieceBytes = 2_MiB;
 // They wait in memory until the file has been checked. With more, it is the wrong file or needs an option.
 constexpr std::size_t kMostBadRows = 100'001;
 
-// An empty text is refused, unless it is all that an export of no rows has.
-Result<Bytes> read_start(const std::string& path, Input& input, std::size_t size_bytes) {
-  Bytes start = TH_TRY(input.text->read(size_bytes));
-  return start.empty() && (input.parquet || (exports::is_exported(path) && path.ends_with("-000001.ndjson"))) ? "[]"
-                                                                                                              : start;
-}
+constexpr std::string_view kNoRows = "[]";
 
 std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow& row) {
   std::vector<std::uint64_t> hashes;
@@ -37,16 +32,26 @@ std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow
   return hashes;
 }
 
-std::unexpected<Error> changed() {
+}  // namespace
+
+std::unexpected<Error> CheckedFile::changed() {
   return fail(Code::failed, "changed", "it has changed since it was checked, other than by growing");
 }
 
-}  // namespace
+// An empty text may be all that a failed export has left, so it is refused unless it is known to stand for no rows.
+Result<Bytes> CheckedFile::read_start(Input& input) const {
+  Bytes start = TH_TRY(input.text->read(reading_.piece_bytes()));
+  const bool is_blank =
+      start.size() < reading_.piece_bytes() && start.find_first_not_of(" \t\r\n\xef\xbb\xbf") == Bytes::npos;
+  const bool may_be =
+      reading_.takes_empty || input.parquet || (exports::is_exported(path()) && path().ends_with("-000001.ndjson"));
+  return is_blank && may_be && !passed_ ? Bytes(kNoRows) : start;
+}
 
 std::size_t Reading::piece_bytes() const { return purpose == Purpose::update ? kUpdatePieceBytes : kPieceBytes; }
 
 Format Reading::format_of(const std::string& path, const Input& input, std::string_view start) const {
-  if (input.parquet || format == "json") return Format::json;
+  if (input.parquet || format == "json" || (takes_empty && start == kNoRows)) return Format::json;
   return format.empty() ? guess_format(path, start) : Format::csv;
 }
 
@@ -67,6 +72,7 @@ Result<CheckedFile> CheckedFile::check_rest() const {
   rest.pieces_.clear();
   rest.passed_ = rest.likely_start_ = run_;
   rest.passed_lines_ = end_.lines;
+  rest.passed_bytes_ = sum_of(bytes_);
   return std::move(rest).surveyed(*snapshot, run_.rows);
 }
 
@@ -77,8 +83,8 @@ Result<CheckedFile> CheckedFile::surveyed(Snapshot& snapshot, std::uint64_t like
     return std::move(*this);
   }
   std::string& reason = outcome.error().reason;
-  if (reading_.follows && snapshot.may_go_on() && (reason == "unfinished" || reason == "damaged"))
-    reason = kBeingWritten;
+  const bool may_go_on = snapshot.may_go_on() || snapshot.changed_lately();
+  if (reading_.follows && may_go_on && (reason == "unfinished" || reason == "damaged")) reason = kBeingWritten;
   return explain(outcome.error());
 }
 
@@ -95,7 +101,7 @@ Result<> CheckedFile::settle_options(const Input& input) {
 Result<> CheckedFile::survey(std::uint64_t likely_rows) {
   Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
   TH_TRY(settle_options(input));
-  Bytes start = TH_TRY(read_start(path(), input, reading_.piece_bytes()));
+  Bytes start = TH_TRY(read_start(input));
   if (!passed_) format_ = reading_.format_of(path(), input, start);
 
   std::deque<std::future<Surveyed>> surveys;
@@ -116,9 +122,20 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
   TH_TRY(take_until(0));
   TH_TRY(was_cut);
   TH_TRY(reading_.file.allow_from_folders(whole_.from_folders));
-  bytes_.crc = TH_TRY(snapshot_->extend_crc(bytes_.crc, bytes_.size_bytes, snapshot_->size_bytes()));
-  bytes_.size_bytes = snapshot_->size_bytes();
+  TH_TRY(sum_bytes());
   return whole_.verdict();
+}
+
+Result<> CheckedFile::sum_bytes() {
+  const std::uint64_t end = snapshot_->size_bytes();
+  const bool keeps_end = reading_.follows && end_.mark && snapshot_->changed_lately();
+  const std::uint64_t kept_bytes = keeps_end ? std::min<std::uint64_t>(end - bytes_.size_bytes, kKeptEndBytes) : 0;
+  bytes_.crc = TH_TRY(snapshot_->extend_crc(bytes_.crc, bytes_.size_bytes, end - kept_bytes));
+  last_bytes_ = TH_TRY(TH_TRY(snapshot_->open_bytes(end - kept_bytes)).text->read(kept_bytes));
+  if (last_bytes_.size() < kept_bytes) return changed();
+  bytes_.crc = extend_crc(bytes_.crc, last_bytes_);
+  bytes_.size_bytes = end;
+  return {};
 }
 
 CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns, std::uint64_t most_rows) const {
@@ -283,14 +300,18 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, E
   Piece last = cutter.finish(bytes);
   const std::size_t uncut_bytes = last.body.size();
   const bool is_plain = !packed_ && !parquet_;
-  if (!reading_.follows) {
-    TH_TRY(settle_last_line(last));
-  } else if (is_plain && snapshot_->may_go_on()) {
+  // A packed text has an end of its own.
+  if (is_plain && !reading_.follows) {
+    // Where rows are numbered, no key would let the whole row replace half of it.
+    const bool numbered = numbering_columns(*schema_) && reading_.purpose == Purpose::insert;
+    const bool may_be_cut = snapshot_->seems_unfinished() || (numbered && snapshot_->changed_lately());
+    TH_TRY(reading_.file.settle_last_line(format_, last.body, may_be_cut));
+  } else if (is_plain && (snapshot_->may_go_on() || reading_.file.last_line != "whole")) {
     last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
   }
   if (is_plain && end != nullptr) {
     const Result<End> found = end_of(last, uncut_bytes - last.body.size());
-    *end = reading_.follows ? TH_TRY(found) : found.value_or(End());
+    *end = reading_.follows ? TH_TRY(found) : found.value_or(End{.is_unfinished = uncut_bytes > last.body.size()});
   }
   return take(std::move(last));
 }
@@ -309,18 +330,10 @@ Result<CheckedFile::End> CheckedFile::end_of(const Piece& last, std::size_t unre
 Result<> CheckedFile::cut_again(Fn<Result<>(Piece)> take) const {
   const Result<> was_cut = [&]() -> Result<> {
     Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
-    Bytes start = TH_TRY(read_start(path(), input, reading_.piece_bytes()));
+    Bytes start = TH_TRY(read_start(input));
     return cut(input, std::move(start), std::move(take));
   }();
   return !was_cut && was_cut.error().code == Code::bad_request && !pieces_.empty() ? changed() : was_cut;
-}
-
-// Where rows are numbered, no key would let the whole row replace half of it.
-Result<> CheckedFile::settle_last_line(Piece& last) const {
-  if (format_ != Format::csv) return {};
-  const bool numbered = numbering_columns(*schema_) && reading_.purpose == Purpose::insert;
-  const bool unfinished = snapshot_->seems_unfinished() || (numbered && snapshot_->changed_lately());
-  return reading_.file.settle_last_line(last.body, !packed_ && unfinished);
 }
 
 }  // namespace th::load

@@ -14,13 +14,30 @@ enum class Purpose : std::uint8_t { insert, update, erase };
 
 inline constexpr const char* kBeingWritten = "being_written";
 
+// How much of a followed text's end is kept. See TextEnds.
+inline constexpr std::size_t kKeptEndBytes = 2_MiB;
+
+struct TextSum {
+  std::uint64_t size_bytes = 0;
+  std::uint32_t crc = 0;
+
+  auto operator<=>(const TextSum&) const = default;
+};
+inline TextSum sum_of(const FileBytes& bytes) { return {bytes.size_bytes, bytes.crc}; }
+std::uint32_t extend_crc(std::uint32_t crc, std::string_view more);
+
+// Some beginnings of one text. The last is all of it.
+enum class LineThere : std::uint8_t { ends, goes_on };
+using TextStarts = std::map<TextSum, LineThere>;
+
 // How all files of a command are read.
 struct Reading {
   FileOptions file;
   std::string format;  // Empty, "csv" or "json".
   Purpose purpose = Purpose::insert;
-  bool follows = false;  // What a file's writer has not finished is left for later. If that is all: kBeingWritten.
-  bool sifts = false;    // A bad row is left out, and does not count as a row.
+  bool follows = false;      // What a file's writer has not finished is left for later. If that is all: kBeingWritten.
+  bool sifts = false;        // A bad row is left out, and does not count as a row.
+  bool takes_empty = false;  // A file without any text has no rows, like the log of a quiet day.
 
   std::size_t piece_bytes() const;
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
@@ -43,6 +60,9 @@ class CheckedFile {
   Result<CheckedFile> check_rest() const;
   bool can_go_on() const { return end_.mark.has_value(); }
   bool has_unfinished_end() const { return end_.is_unfinished; }
+  // Whether --last-line=skip has left a line out.
+  bool skips_a_line() const { return end_.is_unfinished && !reading_.follows; }
+  bool has_bad_rows() const { return !bad_rows_.empty(); }
   std::vector<BadRow> take_bad_rows() { return std::exchange(bad_rows_, {}); }
 
   struct Part {
@@ -62,6 +82,17 @@ class CheckedFile {
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
   Result<bool> has_bytes_of(const SourceRecord& source) const;
+  // The beginnings of its unpacked text that have these sizes. This and the next two are in loaded_text.cc.
+  Result<TextStarts> text_starts(std::set<std::uint64_t> sizes_bytes) const;
+  Result<TextSum> text_sum() const;
+  // Whether the file of its name still begins with all bytes that were checked, of which check_rest() sees only a few.
+  bool is_intact() const;
+  const FileBytes& bytes() const { return bytes_; }
+  // Those that check_rest() has passed over.
+  TextSum passed_bytes() const { return passed_bytes_; }
+  // The last of the others, if it is a followed text that has changed lately.
+  const Bytes& last_bytes() const { return last_bytes_; }
+  void drop_last_bytes() { Bytes().swap(last_bytes_); }
   // Gives each of its first rows again. Only after check().
   Result<> visit(std::uint64_t rows, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
@@ -71,6 +102,8 @@ class CheckedFile {
   const std::string& path() const { return snapshot_->path(); }
   const Snapshot& snapshot() const { return *snapshot_; }
   bool parquet() const { return parquet_; }
+  bool is_followed() const { return reading_.follows; }
+  bool packed() const { return packed_; }
   Format format() const { return format_; }
   std::uint64_t rows() const { return run_.rows; }
   // The hash of its first row in the table's first columns. It has a row.
@@ -105,6 +138,9 @@ class CheckedFile {
 
   CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)
       : schema_(&schema), reading_(std::move(reading)), snapshot_(std::move(snapshot)) {}
+  static std::unexpected<Error> changed();
+  Result<Bytes> read_start(Input& input) const;
+  Result<> sum_bytes();
   Result<> settle_options(const Input& input);
   // These three are in grown_file.cc.
   Result<> pass_over(Snapshot& snapshot, const SourceRecord& source);
@@ -119,7 +155,6 @@ class CheckedFile {
   Result<End> end_of(const Piece& last, std::size_t unread_bytes) const;
   Result<std::vector<BadRow>> sift(Piece& piece) const;
   Result<> cut_again(Fn<Result<>(Piece)> take) const;
-  Result<> settle_last_line(Piece& last) const;
 
   const Schema* schema_;
   Reading reading_;
@@ -135,11 +170,13 @@ class CheckedFile {
   RowRun likely_start_;
   RowRun run_;
   FileBytes bytes_;
+  Bytes last_bytes_;
   std::vector<BadRow> bad_rows_;
   End end_;
   // What lies before the snapshot, after check_grown() or check_rest().
   std::optional<RowRun> passed_;
   std::uint64_t passed_lines_ = 0;
+  TextSum passed_bytes_;
 };
 
 }  // namespace th::load

@@ -29,8 +29,8 @@ struct FileOptions {
   Result<Query> query_for(const std::string& path, const Input& input, const Schema* table) const;
   // Refuses to take the named column from a file's path unasked. An empty name passes.
   Result<> allow_from_folders(const std::string& column) const;
-  // For the end of a file of CSV. `unfinished` is whether its writer may have more to add.
-  Result<> settle_last_line(Bytes& text, bool unfinished) const;
+  // For the end of a plain text.
+  Result<> settle_last_line(Format format, Bytes& text, bool may_be_cut) const;
 };
 
 std::string flag_of(const std::string& option);

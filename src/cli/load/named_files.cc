@@ -25,7 +25,8 @@ bool is_small_file(const std::string& path) {
   return path != "-" && fs::file_size(path, ignored) <= 8_MiB;
 }
 
-// Links are followed, so that one file has one name. Nothing for what is no file in a folder.
+}  // namespace
+
 std::optional<std::string> name_of(const Reading& reading, const std::string& path) {
   std::string name;
   if (const auto given = reading.file.read.find("source"); given != reading.file.read.end()) name = given->second;
@@ -36,6 +37,8 @@ std::optional<std::string> name_of(const Reading& reading, const std::string& pa
   const bool prints = check_name(name, 0) && std::ranges::none_of(name, absl::ascii_iscntrl);
   return prints ? name : absl::CEscape(name);
 }
+
+namespace {
 
 std::string make_up_name() {
   constexpr std::size_t kHexDigits = 12;
@@ -103,6 +106,19 @@ Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std
                                                      : std::set{one.file.first_row(kMaxColumns)});
   }
   SourceRecords related = TH_TRY(table.find_sources(client, names, std::vector(first_rows.begin(), first_rows.end())));
+  // Files with keys often begin with the same one, and FindSources gives only some records of a first row.
+  const auto has_hidden_rivals = [&](const NamedFile& one) {
+    if (one.file.rows() == 0 || one.file.numbered() || !one.file.is_followed() || one.file.passed_bytes() != TextSum())
+      return false;
+    const std::set<std::uint64_t> own = one.file.first_rows();
+    return std::cmp_greater_equal(
+        std::ranges::count_if(related, [&](const auto& other) { return own.contains(other.first_row); }),
+        FindSources::kMostAlike);
+  };
+  if (std::ranges::any_of(files, has_hidden_rivals)) {
+    std::ranges::copy_if(TH_TRY(table.all_sources(client)), std::back_inserter(related),
+                         [&](const SourceRecord& other) { return first_rows.contains(other.first_row); });
+  }
   names.clear();
   for (const SourceRecord& record : related) {
     if (record.copy_of) names.insert(names.end(), {*record.copy_of, retired_name(*record.copy_of, record.ticket.id)});

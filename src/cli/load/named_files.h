@@ -15,6 +15,9 @@ struct NamedFile {
   std::optional<SourceRecord> earlier;
 };
 
+// Links are followed, so that one file has one name. Nothing for what is no file in a folder.
+std::optional<std::string> name_of(const Reading& reading, const std::string& path);
+
 enum class UnknownFiles : std::uint8_t { refuse, allow };
 
 // Takes a path and its record. Nothing leaves the file out. Only that of a follower is called on one thread, in order.

@@ -43,10 +43,11 @@ Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& p
 }  // namespace
 
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
-                                                              std::span<const NamedFile> files, Choices choices) {
+                                                              std::span<const NamedFile> files, Choices choices,
+                                                              const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {
-    SourcePlan plan(TH_TRY(find_related(client, table, files)), choices);
+    SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table.level(), ends);
     for (const NamedFile& file : files) TH_TRY(plan.add(file));
     TH_TRY(delete_replaced(client, table, plan));
     const Result<> changed = table.change_sources(client, plan.changes());

@@ -42,7 +42,7 @@ bool has_rows(const std::string& name) {
   if (lower.extension() == ".gz" || lower.extension() == ".zst") lower = lower.stem();
   // A rotated log has a number or a date at its end.
   const std::string& text = lower.native();
-  const std::string extension = fs::path(text.substr(0, text.find_last_not_of("0123456789.-") + 1)).extension();
+  const std::string extension = fs::path(text.substr(0, text.find_last_not_of("0123456789.-_:") + 1)).extension();
   return contains(std::array<std::string_view, 6>{".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".parquet"}, extension);
 }
 
@@ -134,12 +134,12 @@ Result<std::optional<std::vector<std::string>>> list_folder(const std::string& p
   return names;
 }
 
-Result<std::vector<std::string>> files_in(const std::string& folder) {
+Result<FolderFiles> files_in(const std::string& folder) {
   const auto names = TH_TRY(list_folder(folder));
   if (!names) return fail(Code::not_found, "no_folder", "there is no folder {}", folder);
   Found found{.checks_exports = false};
   TH_TRY(search(folder, *names, found));
-  return std::move(found.files);
+  return FolderFiles{std::move(found.files), std::move(found.others)};
 }
 
 Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths) {

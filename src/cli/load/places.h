@@ -14,8 +14,12 @@ Result<Descriptor> download(const std::string& path);
 // The names in a folder, sorted. Nothing if it is no folder.
 Result<std::optional<std::vector<std::string>>> list_folder(const std::string& path);
 
-// The files in a folder and below it that `load` would read, without those of an export that is unfinished.
-Result<std::vector<std::string>> files_in(const std::string& folder);
+// The files in a folder and below it, without the hidden ones and those of an export that is unfinished.
+struct FolderFiles {
+  std::vector<std::string> read;
+  std::vector<std::string> left_out;  // For their extensions.
+};
+Result<FolderFiles> files_in(const std::string& folder);
 
 // Puts the files of each folder in its place. It refuses an export that is unfinished or lacks a file.
 Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths);

@@ -1,6 +1,7 @@
 #include "cli/load/remote_table.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
 
@@ -33,6 +34,8 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   table.schema_ = TH_TRY(parse_schema(response.body));
   table.id_ = header_value(response.headers, "tallyhost-table-id");
   table.altered_ = header_value(response.headers, "tallyhost-table-version") != "1";
+  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-level").value_or("1")), &table.level_))
+    return not_from_a_node();
   return table;
 }
 
@@ -80,6 +83,16 @@ Result<SourceRecords> RemoteTable::find_sources(Client& client, std::span<const 
     std::ranges::move(TH_TRY(use(client, FindSources{take_some(names), take_some(first_rows)})),
                       std::back_inserter(found));
   return found;
+}
+
+Result<SourceRecords> RemoteTable::all_sources(Client& client) const {
+  SourceRecords all;
+  for (ListSources list;;) {
+    const SourceRecords page = TH_TRY(use(client, list));
+    all.insert(all.end(), page.begin(), page.end());
+    if (page.size() < ListSources::kPage) return all;
+    list.from_hash = hash_of_source_name(page.back().name) + 1;
+  }
 }
 
 Result<> RemoteTable::change_sources(Client& client, std::span<const SourceChange> changes) const {

@@ -21,6 +21,7 @@ class RemoteTable {
 
   const std::string& name() const { return name_; }
   const Schema& schema() const { return schema_; }
+  Level level() const { return level_; }
   bool may_have_gained_columns() const { return altered_; }
 
   // A POST to a path below the table's.
@@ -30,6 +31,7 @@ class RemoteTable {
   Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
   Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
                                      std::span<const std::uint64_t> first_rows = {}) const;
+  Result<SourceRecords> all_sources(Client& client) const;
   // Very many are made in parts, in their order.
   Result<> change_sources(Client& client, std::span<const SourceChange> changes) const;
   Result<> advance(Client& client, const SourceRecord& source, std::uint64_t position) const;
@@ -53,6 +55,7 @@ class RemoteTable {
   Schema schema_;
   std::optional<std::string> id_;
   bool altered_ = false;
+  Level level_ = kFirstLevel;
 };
 
 }  // namespace th::load

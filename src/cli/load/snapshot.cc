@@ -1,5 +1,6 @@
 #include "cli/load/snapshot.h"
 
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -51,6 +52,11 @@ std::optional<bool> has_writer(const Descriptor& file) {
 
 bool has_changed_lately(const struct stat& status) { return std::time(nullptr) - status.st_mtime < kLatelyS; }
 
+template <class Time>
+std::int64_t nanoseconds_of(const Time& time) {
+  return absl::ToInt64Nanoseconds(absl::Seconds(time.tv_sec) + absl::Nanoseconds(time.tv_nsec));
+}
+
 }  // namespace
 
 Result<Snapshot> Snapshot::take(const std::string& path) {
@@ -68,6 +74,10 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
     if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);
   }
   taken.inode_ = status.st_ino;
+  taken.modified_ns_ = nanoseconds_of(status.st_mtim);
+  struct statx birth{};
+  if (statx(taken.kept_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &birth) != 0) return system_failure("read", "it", errno);
+  taken.born_ns_ = nanoseconds_of(birth.stx_btime);
   taken.size_bytes_ = status.st_size;
   taken.may_go_on_ = taken.unfinished_ || std::time(nullptr) - status.st_mtime <= kJustNowS ||
                      (status.st_size % kWritersBlockBytes == 0 && has_changed_lately(status));
@@ -112,6 +122,10 @@ Result<std::uint32_t> Snapshot::extend_crc(std::uint32_t crc, std::uint64_t begi
     begin += static_cast<std::uint64_t>(size);
   }
   return crc;
+}
+
+Result<Input> Snapshot::open_bytes(std::uint64_t begin) const {
+  return open_rest(TH_TRY(descriptor()), {}, static_cast<std::int64_t>(begin), size_bytes_);
 }
 
 Result<Input> Snapshot::open(const Schema* table, ParquetOptions parquet) const {

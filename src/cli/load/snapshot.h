@@ -27,6 +27,8 @@ class Snapshot {
   std::uint64_t size_bytes() const { return static_cast<std::uint64_t>(size_bytes_); }
 
   Result<Input> open(const Schema* table, ParquetOptions parquet) const;
+  // Its bytes as they are, packed or not, whatever has been skipped.
+  Result<Input> open_bytes(std::uint64_t begin = 0) const;
   // Closes the file if its path can be opened again, since a load may have more files than descriptors. From then on,
   // open() may give another file that has taken the name, which the caller must notice.
   void let_go() {
@@ -34,6 +36,9 @@ class Snapshot {
   }
   const std::string& path() const { return path_; }
   std::uint64_t inode() const { return inode_; }
+  std::int64_t modified_ns() const { return modified_ns_; }
+  // Zero if the file system does not say.
+  std::int64_t born_ns() const { return born_ns_; }
 
   // Whether its writer seems not to have finished: it has the file open, may have it open, or has stopped at the end of
   // a block.
@@ -50,6 +55,8 @@ class Snapshot {
   Descriptor kept_;
   bool has_path_ = false;
   std::uint64_t inode_ = 0;
+  std::int64_t modified_ns_ = 0;
+  std::int64_t born_ns_ = 0;
   std::int64_t size_bytes_ = 0;
   bool unfinished_ = false;
   bool changed_lately_ = false;

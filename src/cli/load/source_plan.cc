@@ -19,16 +19,6 @@ std::unexpected<Error> orphaned(const NamedFile& named) {
                 shell_word(named.name));
 }
 
-std::unexpected<Error> overtaken(const NamedFile& named) {
-  auto refusal = refuse(named, "another command has changed its source while it was being read; load it again");
-  refusal.error().reason = kSourceChanged;
-  return refusal;
-}
-
-bool has_moved_on(const NamedFile& named, const SourceRecord& now) {
-  return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
-}
-
 // It has no first row, so that only sources are found by theirs.
 SourceRecord as_copy(SourceRecord source, std::string name) {
   return {.name = std::move(name),
@@ -70,7 +60,26 @@ std::string spell_options(const Query& options) {
   return flags.empty() ? "no options" : fmt::to_string(fmt::join(flags, " "));
 }
 
-SourcePlan::SourcePlan(const SourceRecords& stored, Choices choices) : choices_(choices) {
+std::unexpected<Error> SourcePlan::overtaken(const NamedFile& named) {
+  auto refusal = refuse(named, "another command has changed its source while it was being read; load it again");
+  refusal.error().reason = kSourceChanged;
+  return refusal;
+}
+
+std::unexpected<Error> SourcePlan::may_be_a_copy(const NamedFile& named, const SourceRecord& source) {
+  return refuse(
+      named,
+      "it begins with all {} rows of the source {}. If it is a copy of that, give --if-alike=copy, which sends "
+      "only what it has more. If its rows are others that look the same, give --if-alike=other",
+      source.rows, shell_word(source.name));
+}
+
+bool SourcePlan::has_moved_on(const NamedFile& named, const SourceRecord& now) {
+  return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
+}
+
+SourcePlan::SourcePlan(const SourceRecords& stored, Choices choices, Level level, const TextEnds& ends)
+    : choices_(choices), level_(level), ends_(&ends) {
   for (const SourceRecord& record : stored) {
     stored_[record.name] = record;
     want(record);
@@ -103,6 +112,10 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   if (record.numbers_rows()) return {};  // The rows that it stands for still need it.
   const SourceRecord before = record;
   named.file.describe(record);
+  if (const Snapshot& file = named.file.snapshot(); choices_.follows || record != before) {
+    record.inode = file.inode();
+    record.origin.set(level_, {file.modified_ns(), file.born_ns(), before.origin->first_name});
+  }
   if (before.rows > 0 && TH_TRY(named.file.needs_options_of(before))) {
     return refuse(named,
                   "its first {} rows were loaded under other options ({}), and would now get other keys and be stored "
@@ -128,31 +141,12 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   return {};
 }
 
-// The rows that were sent before could undo later changes of their keys. The partitions know those by the generation,
-// so that is random here, unlike the small ones of `load`, and a renamed file takes it along.
-Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const {
-  const CheckedFile& file = named.file;
-  record.inode = file.snapshot().inode();
-  if (before.rows == 0 || !TH_TRY(file.begins_with(before))) {
-    if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
-    record.position = record.ticket.generation = 0;
-    for (const auto& [name, other] : stored_) {
-      const bool is_renamed = other.inode == record.inode;
-      if ((!is_renamed && choices_.if_alike != IfAlike::copy) || other.position < record.position) continue;
-      if (other.first_row != file.first_row(other.columns) || !TH_TRY(file.begins_with(other))) continue;
-      record.position = other.position;
-      if (is_renamed) record.ticket.generation = other.ticket.generation;
-    }
-  }
-  if (record.ticket.generation <= UINT32_MAX) record.ticket.generation = new_ticket().id / 2 + UINT32_MAX + 1;
-  return {};
-}
-
 Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known) {
   const std::optional<SourceRecord> source = source_of(known);
   if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
   if (!source) return orphaned(named);
   if (known.copy_of && named.file.rows() > known.rows && !TH_TRY(named.file.begins_with(*source))) {
+    if (choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, {source->name}))) return {};
     return refuse(named,
                   "its first {} rows are those of the source {}, and it has grown, but not to that source's {} rows. "
                   "If it only lags behind, it needs no load. If its new rows are others, load them from a file of "
@@ -223,13 +217,11 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
   const CheckedFile& file = named.file;
   const SourceRecord* alike = nullptr;
   const SourceRecord* original = nullptr;
-  std::set<std::string> rivals;
-  if (choices_.if_alike != IfAlike::other) {
-    for (const std::uint64_t first_row : file.first_rows()) rivals.merge(std::set(by_first_row_[first_row]));
-  }
+  const std::set<std::string> rivals =
+      choices_.if_alike != IfAlike::other ? names_alike(file) : std::set<std::string>();
   for (const std::string& name : rivals) {
     const SourceRecord& other = wanted_.at(name);
-    if (!other.numbers_rows() || other.ticket.id == predecessor) continue;
+    if (!other.numbers_rows() || other.copy_of || other.ticket.id == predecessor) continue;
     alike = &other;
     if (!other.deleting && (original == nullptr || other.rows > original->rows) && TH_TRY(file.begins_with(other)))
       original = &other;
@@ -238,25 +230,49 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
     go_on_with(named, *original);
     return {};
   }
-  if (original != nullptr) {
-    return refuse(
-        named,
-        "it begins with all {} rows of the source {}. If it is a copy of that, give --if-alike=copy, which sends "
-        "only what it has more. If its rows are others that look the same, give --if-alike=other",
-        original->rows, shell_word(original->name));
-  }
+  if (original != nullptr) return may_be_a_copy(named, *original);
+  if (alike != nullptr && choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, rivals))) return {};
   if (alike != nullptr) {
     return refuse(
         named,
         "it has the first row of the source {0}, but not all of its {1} rows. If its rows are others, as from "
         "another till, give --if-alike=other. If it corrects that source, give --source={0} "
-        "--if-changed=edited. An earlier copy needs no load",
+        "--if-changed=edited. An earlier copy needs no load, so move it away",
         shell_word(alike->name), alike->rows);
   }
   if (choices_.if_alike != IfAlike::other && by_first_row_[file.first_row(kMaxColumns)].empty())
     unrivalled_.insert(named.name);
   add_new(named);
   return {};
+}
+
+// The proof rests on bytes that may soon be gone. So it is kept as a record with the first row, by which the file is
+// known under its later names.
+Result<bool> SourcePlan::add_short_copy(const NamedFile& named, const std::set<std::string>& rivals) {
+  const CheckedFile& file = named.file;
+  const TextSum text = TH_TRY(file.text_sum());
+  for (const std::string& name : rivals) {
+    const SourceRecord other = wanted_.at(name);
+    const std::optional<SourceRecord> source = source_of(other);
+    if (!source || !source->numbers_rows() || source->deleting || source->rows < file.rows()) continue;
+    if (other.copy_of ? other.rows != file.rows() || !TH_TRY(file.begins_with(other))
+                      : !ends_->is_start_of(text, other))
+      continue;
+    SourceRecord proof = *source;
+    file.describe(proof);
+    proof = as_copy(proof, retired_name(retired_name(source->name, source->ticket.id), file.rows()));
+    proof.first_row = file.first_row(proof.columns);
+    want(proof);
+    go_on_with(named, *source);
+    return true;
+  }
+  return false;
+}
+
+std::set<std::string> SourcePlan::names_alike(const CheckedFile& file) {
+  std::set<std::string> names;
+  for (const std::uint64_t first_row : file.first_rows()) names.merge(std::set(by_first_row_[first_row]));
+  return names;
 }
 
 void SourcePlan::add_new(const NamedFile& named) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/load/named_files.h"
+#include "cli/load/text_ends.h"
 
 namespace th::load {
 
@@ -34,8 +35,8 @@ struct Choices {
 // one is refused only if its loaded rows would get other keys, by new options or as the last one was unfinished.
 class SourcePlan {
  public:
-  // Takes what find_related() gave.
-  SourcePlan(const SourceRecords& stored, Choices choices);
+  // Takes what find_related() gave. The ends outlive it.
+  SourcePlan(const SourceRecords& stored, Choices choices, Level level, const TextEnds& ends);
 
   // Each file sees the records as those before it have left them.
   Result<> add(const NamedFile& named);
@@ -49,12 +50,24 @@ class SourcePlan {
   std::vector<SourceChange> changes() const;
 
  private:
+  static std::unexpected<Error> overtaken(const NamedFile& named);
+  static std::unexpected<Error> may_be_a_copy(const NamedFile& named, const SourceRecord& source);
+  static bool has_moved_on(const NamedFile& named, const SourceRecord& now);
+
   Result<> add_keyed(const NamedFile& named);
-  Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
+  // These four are in keyed_files.cc.
+  Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
+  Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
+  void retire_keyed(SourceRecord before);
+  void note_first_name(SourceRecord& record, std::uint64_t name_hash) const;
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
   // `predecessor` is the id of the source that had its name.
   Result<> add_unknown(const NamedFile& named, std::uint64_t predecessor);
+  // False unless the file is a beginning of one of these sources, and all of its rows are stored.
+  Result<bool> add_short_copy(const NamedFile& named, const std::set<std::string>& rivals);
+  // Of the records with the file's first row.
+  std::set<std::string> names_alike(const CheckedFile& file);
   void add_new(const NamedFile& named);
   void go_on_with(const NamedFile& named, SourceRecord source);
   // Itself, or what it is a copy of, unless that has gone.
@@ -64,6 +77,8 @@ class SourcePlan {
   void want(const SourceRecord& record);
 
   Choices choices_;
+  Level level_;
+  const TextEnds* ends_;
   std::map<std::string, SourceRecord> stored_;
   std::map<std::string, SourceRecord> wanted_;
   std::map<std::uint64_t, std::set<std::string>> by_first_row_;  // Of `wanted_`.

@@ -1,0 +1,110 @@
+// How a SourcePlan finds the rows that need not be sent of a file whose rows have keys. Sent again, they would undo
+// later changes of their keys. A record's hash covers only the keys, so the bytes must show that the values are equal.
+
+#include "cli/load/source_plan.h"
+
+namespace th::load {
+namespace {
+
+constexpr std::int64_t kSecondNs = 1'000'000'000;
+
+// How many of the file's first rows were sent as the other's. Nothing unless it begins with the other's text.
+Result<std::optional<std::uint64_t>> rows_sent_as(const CheckedFile& file, const SourceRecord& other,
+                                                  const TextStarts& starts) {
+  const auto start = starts.find(sum_of(other.bytes));
+  const bool has_text = start != starts.end() || (file.packed() && TH_TRY(file.has_bytes_of(other)));
+  if (!has_text || !TH_TRY(file.begins_with(other))) return std::nullopt;
+  const bool last_has_grown = other.bytes.ends_in_a_row && start != starts.end() && start->second == LineThere::goes_on;
+  return std::min(other.position, other.rows - (last_has_grown ? 1 : 0));
+}
+
+Result<std::optional<std::uint64_t>> rows_sent_under_its_name(const CheckedFile& file, const SourceRecord& before) {
+  if (before.rows == 0) return std::nullopt;
+  // A file that was adopted in part has no bytes in its record, and the operator's word stands for them.
+  if (before.bytes.size_bytes == 0 || file.passed_bytes() == sum_of(before.bytes))
+    return TH_TRY(file.begins_with(before)) ? std::optional(before.position) : std::nullopt;
+  return rows_sent_as(file, before, TH_TRY(file.text_starts({before.bytes.size_bytes})));
+}
+
+// A rename keeps the inode, whose number alone may have been used again. Packing keeps the time, at least its seconds.
+bool is_same_file(const SourceRecord& record, const SourceRecord& other, bool was_packed) {
+  const FileOrigin& now = *record.origin;
+  const FileOrigin& then = *other.origin;
+  if (!was_packed) return record.inode == other.inode && (then.born_ns == 0 || now.born_ns == then.born_ns);
+  return then.modified_ns != 0 && now.modified_ns / kSecondNs == then.modified_ns / kSecondNs;
+}
+
+// Prices may go back to those of an earlier day, but no rotation puts a copy where its original was written.
+bool succeeds(const SourceRecord& record, const SourceRecord& other) {
+  return other.origin->first_name == hash_of_source_name(record.name) ||
+         other.name == retired_name(record.name, other.ticket.generation);
+}
+
+}  // namespace
+
+// The partitions know the rows that they took by the generation, so that is random, and a renamed file takes it along.
+Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
+  const std::optional<std::uint64_t> sent = TH_TRY(rows_sent_under_its_name(named.file, before));
+  if (!sent) {
+    if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
+    record.position = record.ticket.generation = 0;
+    note_first_name(record, hash_of_source_name(record.name));
+    TH_TRY(resume_from_other_name(named, record));
+    retire_keyed(before);
+  } else if (*sent < before.position) {
+    record.position = *sent;
+    record.ticket.generation = 0;
+  }
+  if (record.ticket.generation <= UINT32_MAX) record.ticket.generation = new_ticket().id / 2 + UINT32_MAX + 1;
+  return {};
+}
+
+Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord& record) {
+  const CheckedFile& file = named.file;
+  std::vector<const SourceRecord*> others;
+  std::set<std::uint64_t> sizes_bytes;
+  for (const std::string& name : names_alike(file)) {
+    const SourceRecord& other = wanted_.at(name);
+    if (name == record.name || other.numbers_rows() || succeeds(record, other)) continue;
+    others.push_back(&other);
+    sizes_bytes.insert(other.bytes.size_bytes);
+  }
+  if (others.empty()) return {};
+  const TextStarts starts = TH_TRY(file.text_starts(std::move(sizes_bytes)));
+  const bool takes_copies = choices_.if_alike == IfAlike::copy;
+  const SourceRecord* in_doubt = nullptr;
+  for (const SourceRecord* other : others) {
+    std::optional<std::uint64_t> sent = TH_TRY(rows_sent_as(file, *other, starts));
+    const bool was_packed = file.packed() && starts.contains(sum_of(other->bytes));
+    const bool is_same = sent && is_same_file(record, *other, was_packed);
+    if (sent && was_packed && (in_doubt == nullptr || other->position > in_doubt->position)) in_doubt = other;
+    if (!sent && takes_copies && ends_->is_start_of(starts.rbegin()->first, *other))
+      sent = std::min(other->position, record.rows);
+    if (!sent || (!is_same && !takes_copies) || *sent < record.position) continue;
+    record.position = *sent;
+    note_first_name(record, other->origin->first_name);
+    if (is_same) record.ticket.generation = *sent == other->position ? other->ticket.generation : 0;
+  }
+  if (in_doubt == nullptr || record.position > 0 || choices_.if_alike != IfAlike::refuse) return {};
+  return may_be_a_copy(named, *in_doubt);
+}
+
+// The file that had the name may yet come under another.
+void SourcePlan::retire_keyed(SourceRecord before) {
+  const auto has_taken_over = [&](const std::string& name) {
+    const SourceRecord& other = wanted_.at(name);
+    return name != before.name && other.ticket == before.ticket && other.rows >= before.rows;
+  };
+  if (before.rows == 0 || std::ranges::any_of(by_first_row_[before.first_row], has_taken_over)) return;
+  before.name = retired_name(before.name, before.ticket.generation);
+  retired_.insert(before.name);
+  want(before);
+}
+
+void SourcePlan::note_first_name(SourceRecord& record, std::uint64_t name_hash) const {
+  FileOrigin origin = *record.origin;
+  origin.first_name = name_hash;
+  record.origin.set(level_, origin);
+}
+
+}  // namespace th::load

@@ -1,0 +1,161 @@
+"""A followed folder gives the table of its files applied once each, oldest first, or the follower stops."""
+
+import gzip
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from feeds import MOVING, NUMBERED, as_object, stored
+from folders import ROTATING, append, await_a_look, put, text_of
+from harness import Cluster
+from servers import following
+from small_tables import create
+
+OLD = [(1, 1, 10), (2, 1, 20)]
+NEW = [(1, 1, 11), (2, 1, 21), (3, 1, 31)]
+NOTE = {"name": "note", "type": "string", "nullable": True}
+
+
+@pytest.mark.parametrize("second", ["a.csv", "b.csv"])
+@pytest.mark.parametrize("flags", [(), ROTATING])
+def test_new_values_of_known_keys_are_stored(
+    cluster: Cluster, tmp_path: Path, second: str, flags: tuple[str, ...]
+) -> None:
+    table = create(cluster, MOVING)
+    with following(cluster, table, tmp_path, *flags) as follower:
+        for name, rows in (("a.csv", OLD), (second, NEW), ("a.csv", OLD[:1]), ("a.csv", OLD)):
+            put(tmp_path / name, text_of(rows))
+            await_a_look(cluster, table, follower)
+            assert stored(cluster, table)[: len(rows)] == rows
+
+
+@pytest.mark.parametrize("how", ["packed", "renamed"])
+def test_old_files_are_known_under_other_names(cluster: Cluster, tmp_path: Path, how: str) -> None:
+    table = create(cluster, MOVING)
+    logs = [put(tmp_path / f"{n}.csv", text_of([(0, 1, 1), (n, 1, 1)]), 100 + n) for n in range(1, 21)]
+    paid = [(n, 1, 2) for n in range(21)]
+    put(tmp_path / "last.csv", text_of(paid), 200)
+    cluster.cli("load", table, tmp_path, "--on-conflict=replace")
+    for log in logs:
+        subprocess.run(["gzip", log] if how == "packed" else ["mv", log, f"{log}.1"], check=True)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == paid
+
+
+def test_a_late_file_stops_it_only_if_it_would_undo_a_newer_one(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    put(tmp_path / "new.csv", text_of(NEW), 300)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+        put(tmp_path / "other.csv", text_of([(9, 1, 1)]), 200)
+        await_a_look(cluster, table, follower)
+        late = put(tmp_path / "late.csv", text_of(OLD), 100)
+        assert "late.csv: it is older than" in follower.failure()
+    with following(cluster, table, tmp_path) as follower:
+        assert "`touch` it" in follower.failure()
+    assert stored(cluster, table) == [*NEW, (9, 1, 1)]
+    late.touch()
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: stored(cluster, table)[:2] == OLD)
+
+
+def test_a_held_line_is_not_overtaken(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    put(tmp_path / "1.csv", text_of(OLD).rstrip())
+    put(tmp_path / "2.csv", text_of(NEW[1:]))
+    with following(cluster, table, tmp_path) as follower:
+        assert "--last-line=whole" in follower.failure()
+    assert stored(cluster, table) == OLD[:1]
+    with following(cluster, table, tmp_path, "--last-line=whole") as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == [OLD[0], *NEW[1:]]
+
+
+@pytest.mark.parametrize("keyed", [True, False])
+def test_no_pause_makes_half_a_line_a_row(cluster: Cluster, tmp_path: Path, keyed: bool) -> None:
+    table = create(cluster, MOVING if keyed else NUMBERED)
+    log = put(tmp_path / "log.csv", text_of(OLD)[:-2], 100)
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: stored(cluster, table))
+        assert stored(cluster, table) == OLD[:1]
+        assert "--last-line=whole" in follower.said()
+        append(log, "0\n")
+        follower.until(lambda: stored(cluster, table) == OLD)
+
+
+def test_a_line_that_was_taken_whole_is_replaced_when_it_grows(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD)[:-2], 100)
+    with following(cluster, table, tmp_path, "--last-line=whole") as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 2)
+        append(log, "0\n")
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == OLD
+
+
+@pytest.mark.parametrize("keyed", [True, False])
+def test_a_copy_that_lacks_the_last_rows_needs_no_load(cluster: Cluster, tmp_path: Path, keyed: bool) -> None:
+    table, log = create(cluster, MOVING if keyed else NUMBERED), put(tmp_path / "log.csv", text_of(OLD))
+    shutil.copy(log, tmp_path / ".copy")
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+        append(log, "1,1,11\n")
+        await_a_look(cluster, table, follower)
+        os.truncate(log, 0)
+        (tmp_path / ".copy").rename(f"{log}.1")
+        append(log, text_of(NEW[2:]))
+        await_a_look(cluster, table, follower)
+    subprocess.run(["gzip", f"{log}.1"], check=True)
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == sorted([*OLD[keyed:], NEW[0], NEW[2]])
+
+
+@pytest.mark.parametrize("keyed", [True, False])
+def test_an_edit_of_a_growing_file_is_noticed(cluster: Cluster, tmp_path: Path, keyed: bool) -> None:
+    rows = [(n, 1, 1) for n in range(2000)]
+    table, log = create(cluster, MOVING if keyed else NUMBERED), put(tmp_path / "log.csv", text_of(rows[:-1]))
+    with following(cluster, table, tmp_path) as follower, log.open("r+b", buffering=0) as file:
+        await_a_look(cluster, table, follower)
+        rows[5] = (5, 1, 2)
+        file.write(text_of(rows).encode())
+        if keyed:
+            follower.until(lambda: stored(cluster, table) == rows)
+        else:
+            assert "--if-changed=edited" in follower.failure()
+
+
+def test_hourly_logs_are_read_and_other_files_are_named(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    put(tmp_path / "log.csv.2027-01-08_21", text_of(OLD))
+    put(tmp_path / "events.log", text_of(NEW))
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+        assert follower.said().count("events.log: it is left out") == 1
+    assert stored(cluster, table) == OLD
+
+
+def test_empty_logs_stop_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, NUMBERED)
+    for name, content in {"a.ndjson.gz": gzip.compress(b""), "b.csv.gz": gzip.compress(b""), "c.csv": b"\n"}.items():
+        (tmp_path / name).write_bytes(content)
+        os.utime(tmp_path / name, (100, 100))
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+        append(tmp_path / "c.csv", text_of(OLD))
+        follower.until(lambda: stored(cluster, table) == OLD)
+
+
+def test_a_row_with_a_column_that_was_just_added_is_not_rejected(cluster: Cluster, tmp_path: Path) -> None:
+    table, folder = create(cluster, NUMBERED), tmp_path / "in"
+    folder.mkdir()
+    with following(cluster, table, folder, "--rejects", tmp_path / "rejects") as follower:
+        await_a_look(cluster, table, follower)
+        cluster.create_table(table, {**NUMBERED, "columns": [*NUMBERED["columns"], NOTE]})
+        put(folder / "a.ndjson", json.dumps({**as_object(OLD[0]), "note": "new"}) + "\n")
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == OLD[:1]
+    assert not (tmp_path / "rejects").read_text()

@@ -1,0 +1,81 @@
+"""Each row is stored exactly once, or its load is refused."""
+
+import gzip
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from small_tables import create, create_with, stored, values
+from tills import COPY, EDITED, ROTATED, TILL_A, TILL_B, TIMED, change, erase, items, load, post, schema, write
+
+JOB = (ROTATED, COPY, "--last-line=skip")
+
+
+def test_an_empty_log_stops_no_job(cluster: Cluster, tmp_path: Path) -> None:
+    logs = write(tmp_path / "a.ndjson", '{"k": 1, "item": "tea"}\n'), write(tmp_path / "a.ndjson.1", "")
+    assert load(cluster, create(cluster, schema()), *logs, *JOB) == (1, 0)
+
+
+def test_a_skipped_line_is_named_and_stored_once_it_is_packed(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,bun\n1,tea")
+    assert "left out" in cluster.cli("load", table, log, *JOB).stderr
+    (tmp_path / "a.csv.1.gz").write_bytes(gzip.compress(log.read_bytes()))
+    load(cluster, table, tmp_path / "a.csv.1.gz", *JOB)
+    assert items(cluster, table) == ["bun", "tea"]
+
+
+@pytest.mark.xfail(reason="a closed file's last line counts as whole", raises=AssertionError, strict=True)
+def test_half_a_last_value_is_not_stored(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster, v="int64")
+    cluster.cli("load", table, write(tmp_path / "a.csv", "k,id,v\n1,1,500\n1,2,12"), check=False)
+    assert 12 not in values(cluster, table)
+
+
+@pytest.mark.xfail(reason="a body without a key is known by its bytes", raises=AssertionError, strict=True)
+def test_each_acknowledged_sale_is_stored(cluster: Cluster) -> None:
+    table = create(cluster, schema())
+    taken = [post(cluster, table, "k,item\n1,tea\n").status for _ in range(2)].count(200)
+    assert len(items(cluster, table)) == taken
+
+
+@pytest.mark.xfail(reason="load sends all rows that have keys again", raises=AssertionError, strict=True)
+def test_a_grown_file_brings_no_erased_row_back(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster), write(tmp_path / "a.csv", "k,id\n1,1\n")
+    load(cluster, table, file)
+    erase(cluster, table, 1)
+    cluster.cli("load", table, write(file, "k,id\n1,1\n2,2\n"), check=False)
+    assert stored(cluster, table) == []
+
+
+@pytest.mark.xfail(reason="any changed file counts as rotated", raises=AssertionError, strict=True)
+def test_the_rotation_job_doubles_no_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, schema())
+    for text in (TILL_A, TILL_B):
+        cluster.cli("load", table, write(tmp_path / "a.csv", text), *JOB, check=False)
+    assert len(items(cluster, table)) == 3
+
+
+@pytest.mark.xfail(reason="sources are sought by the first row as it is read now", raises=AssertionError, strict=True)
+def test_a_moved_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, TIMED), write(tmp_path / "a.csv", "k,item,at\n1,tea,2026-03-24\n")
+    load(cluster, table, file)
+    cluster.cli("load", table, file.rename(tmp_path / "b.csv"), COPY, "--timezone=+02:00", check=False)
+    assert items(cluster, table) == ["tea"]
+
+
+@pytest.mark.xfail(reason="the stored rows are only counted", raises=AssertionError, strict=True)
+def test_an_edit_undoes_no_update(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    load(cluster, table, file)
+    change(cluster, table, 1, "update")
+    cluster.cli("load", table, write(file, TILL_B), EDITED, check=False)
+    assert "changed" in items(cluster, table)
+
+
+@pytest.mark.xfail(reason="only the record's columns are compared", raises=AssertionError, strict=True)
+def test_an_edit_of_a_gained_column_is_not_dropped(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,tea\n")
+    load(cluster, table, file)
+    cluster.create_table(table, schema("note"))
+    done = cluster.cli("load", table, write(file, "k,item,note\n1,tea,hot\n"), EDITED, check=False)
+    assert done.returncode != 0 or stored(cluster, table)[0].get("note") == "hot"
