@@ -1,17 +1,15 @@
-# A followed folder skips a new file's values for known keys
+# A followed file skipped new values of known keys
 
-**Status:** Open
+**Status:** Fixed
 
-**Found by:** the follow tester, at 3032c238.
+**Found by:** the follow tester
 
-**How it showed:** A new day's prices were never applied.
+**How it showed:** A file with new prices for the same keys was passed over.
 
-**Cause:** In a table with a key, a file is taken for a copy of another by its keys alone.
+**Cause:** A record hashes only the keys, and the follower took that as proof of the values.
 
-**Fix:** None has landed.
+**Fix:** The CRC of the text must match too. A file is known by its inode and its birth time.
 
-**Test:** `test_a_new_file_brings_new_values_for_known_keys`, which is expected to fail.
+**Test:** `test_new_values_of_known_keys_are_stored`
 
-**What failed:** One change proved a copy by the CRC of its bytes, refused a late file that shares keys with a newer one, and no longer took a pause for the end of a line. It was taken back.
-Its last part made `load` refuse fresh CSV files without a last line end, which failed 17 tests, and another test did not end. The review tester also got an older file past its check of the order in two ways:
-as the new tail of a loaded file, and beside a newer file that had been renamed and had grown while no follower ran.
+**Cost:** `SourceRecord::origin`, at level 2. A replaced file keeps a record, and each start reads a loaded file once more.

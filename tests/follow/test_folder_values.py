@@ -63,6 +63,45 @@ def test_a_late_file_stops_it_only_if_it_would_undo_a_newer_one(cluster: Cluster
         follower.until(lambda: stored(cluster, table)[:2] == OLD)
 
 
+def test_the_late_tail_of_an_older_file_undoes_no_newer_one(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    old = put(tmp_path / "old.csv", text_of(OLD[:1]), 100)
+    put(tmp_path / "new.csv", text_of(NEW), 300)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+        put(old, text_of([OLD[0], (9, 1, 1)]), 150)
+        await_a_look(cluster, table, follower)
+        put(old, text_of([OLD[0], (9, 1, 1), OLD[1]]), 200)
+        assert "old.csv: it is older than" in follower.failure()
+    assert stored(cluster, table) == [*NEW, (9, 1, 1)]
+
+
+@pytest.mark.parametrize("files_between", [0, 300])
+def test_a_newer_file_is_known_after_a_rename_and_growth(cluster: Cluster, tmp_path: Path, files_between: int) -> None:
+    table, new = create(cluster, MOVING), put(tmp_path / "new.csv", text_of(NEW), 300)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    append(new.rename(f"{new}.1"), "9,1,1\n")
+    put(tmp_path / "late.csv", text_of(OLD[1:]), 100)
+    for number in range(files_between):
+        put(tmp_path / f"{number}.csv", text_of([(10 + number, 1, 1)]), 200)
+    for _ in range(2):
+        with following(cluster, table, tmp_path) as follower:
+            assert "late.csv: it is older than" in follower.failure()
+    assert stored(cluster, table) == NEW
+
+
+def test_a_copy_with_a_new_time_makes_no_file_late(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD), 100)
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    (tmp_path / "log.csv.1.gz").write_bytes(gzip.compress(log.read_bytes()))
+    put(log, text_of(NEW), 200)
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == NEW
+
+
 def test_a_held_line_is_not_overtaken(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     put(tmp_path / "1.csv", text_of(OLD).rstrip())

@@ -52,12 +52,18 @@ struct Watched {
   Rest rest = Rest::nothing;
   bool is_hashed = true;  // Its loaded bytes have been compared since it last grew.
   Clock::time_point next_hash;
+  std::optional<Applied> applied;  // Unless it has changed since that was found out.
+  Applied applied_before;          // The same before its latest rows were sent.
 };
 
 // A file has been rotated or removed under the loader's hands, or another loader has come between.
 bool is_race(const Error& error) {
   return error.reason == "changed" || error.reason == kSourceChanged || error.reason == kSourceFenced ||
          (error.code == Code::not_found && error.reason != "unknown_table");
+}
+
+std::unexpected<Error> replaced(const std::string& path) {
+  return fail(Code::failed, "changed", "{} has just been replaced", path);
 }
 
 class Folder {
@@ -118,6 +124,8 @@ class Folder {
       file.is_new = stamp.inode != file.stamp.inode || stamp.size_bytes < file.stamp.size_bytes;
       if (stamp != file.stamp && (stamp.inode != file.stamp.inode || stamp.size_bytes <= file.stamp.size_bytes))
         file.loaded.reset();
+      if (stamp != file.stamp) file.applied.reset();
+      if (!file.loaded) file.applied_before = {};
       file.is_due = std::exchange(file.stamp, stamp) != stamp || file.is_due || Clock::now() >= file.look_again;
       look_for_edits(file);
       if (file.is_due) due.emplace(stamp.times, path);
@@ -164,28 +172,51 @@ class Folder {
     return false;
   }
 
-  // `late` is about to be sent from its first row.
-  Result<> check_order(const CheckedFile& late, std::span<const load::NamedFile> batch) {
-    std::map<std::string, std::string> paths;  // By the names of their sources.
-    for (const auto& times = files_.at(late.path()).stamp.times; const auto& [path, file] : files_) {
-      if (file.stamp.times > times) paths[name_of(reading_, path).value_or(path)] = path;
-    }
-    const auto keys = std::views::keys(paths);
-    const std::vector<std::string> names(keys.begin(), keys.end());
-    const load::RemoteTable& table = follower_.table();
-    for (const SourceRecord& record : TH_TRY(table.find_sources(follower_.client(), names))) {
-      // Of a file that has grown since, the rows that were sent may be the older ones.
-      const auto named = std::ranges::find(batch, record.name, &load::NamedFile::name);
-      const SourceRecord as_sent = named != batch.end() ? named->earlier.value_or(SourceRecord()) : record;
-      const bool was_newer = as_sent.origin->modified_ns > late.snapshot().modified_ns();
-      const std::string& path = paths.at(record.name);
-      const bool is_sent =
-          record.position == record.rows && record.bytes.size_bytes == files_.at(path).stamp.size_bytes;
-      if (record.position == 0 || (!was_newer && !is_sent)) continue;
-      const CheckedFile newer = TH_TRY(CheckedFile::check(table.schema(), reading_, path));
-      TH_TRY(check_late_file(table.schema(), late, newer, record.position));
+  // No row may be sent over that of a newer file. A refusal changes no record, so the next start repeats it.
+  Result<> check_order(std::span<const load::NamedFile> batch) {
+    const auto applied = TH_TRY(find_applied(follower_.client(), follower_.table(), batch, choices_, ends_));
+    for (std::size_t at = 0; at < batch.size(); ++at) files_.at(batch[at].file.path()).applied = applied[at];
+    for (std::size_t at = 0; at < batch.size(); ++at) {
+      const CheckedFile& file = batch[at].file;
+      if (applied[at].rows < file.rows()) TH_TRY(check_against_newer({file, applied[at].rows, file.rows()}));
     }
     return {};
+  }
+
+  Result<> check_against_newer(FileRows late) {
+    const Schema& schema = follower_.table().schema();
+    for (const auto& times = files_.at(late.file.path()).stamp.times; auto& [path, file] : files_) {
+      if (file.stamp.times <= times) continue;
+      if (!file.applied) file.applied = TH_TRY(look_ahead(path));
+      if (file.applied->precedes(late.file)) continue;
+      const CheckedFile newer = TH_TRY(CheckedFile::check(schema, reading_, path));
+      if (newer.snapshot().inode() != file.stamp.inode) return replaced(path);
+      const std::uint64_t older_rows = file.applied_before.precedes(late.file) ? file.applied_before.rows : 0;
+      TH_TRY(check_late_rows(schema, late, {newer, older_rows, file.applied->rows}));
+    }
+    return {};
+  }
+
+  // For a file whose turn has not come. A fault of one that was never loaded can wait until then.
+  Result<Applied> look_ahead(const std::string& path) {
+    const load::RemoteTable& table = follower_.table();
+    const auto check_one = [&](const std::string&,
+                               const std::optional<SourceRecord>& earlier) -> Result<std::optional<CheckedFile>> {
+      Result<CheckedFile> checked = CheckedFile::check(table.schema(), reading_, path);
+      if (!checked && (!earlier || checked.error().reason == load::kBeingWritten)) return std::nullopt;
+      return TH_TRY(std::move(checked));
+    };
+    const std::vector<load::NamedFile> files =
+        TH_TRY(check_files(follower_.client(), table, reading_, {&path, 1}, load::UnknownFiles::refuse, check_one));
+    if (files.empty()) return Applied();
+    return TH_TRY(find_applied(follower_.client(), table, files, choices_, ends_)).front();
+  }
+
+  void note_sent(const CheckedFile& sent) {
+    Watched& file = files_.at(sent.path());
+    if (sent.can_go_on()) file.loaded = auto(sent);
+    if (file.applied && file.applied->rows < sent.rows())
+      file.applied_before = std::exchange(*file.applied, {sent.rows(), sent.snapshot().modified_ns()});
   }
 
   // No row is bad for a column that the table has gained meanwhile. A save fails with kTableAltered then.
@@ -214,11 +245,11 @@ class Folder {
     if (!all_good || std::ranges::any_of(files, [](const auto& named) { return named.file.has_bad_rows(); }))
       TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
+    if (is_ordered()) TH_TRY(check_order(files));
     const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, ends_));
     std::uint64_t new_rows = 0;
     for (std::size_t at = 0; at < files.size(); ++at) {
       const std::uint64_t passed = sources[at].value_or(SourceRecord()).position;
-      if (passed == 0 && files[at].file.rows() > 0 && is_ordered()) TH_TRY(check_order(files[at].file, files));
       TH_TRY(reject(files[at].file, passed));
       if (passed < files[at].file.rows() || files[at].file.passed_bytes() != load::TextSum() || at + 1 == files.size())
         ends_.keep(files[at].file);
@@ -231,9 +262,7 @@ class Folder {
     if (!in_any_order || new_rows < kManyRows) sending.jobs = 1;
     TH_TRY(send_files(table, sending, files, sources).outcome);
     state_.changes += new_rows;
-    for (load::NamedFile& named : files) {
-      if (named.file.can_go_on()) files_.at(named.file.path()).loaded = auto(named.file);
-    }
+    for (const load::NamedFile& named : files) note_sent(named.file);
     return all_good;
   }
 
@@ -262,8 +291,7 @@ class Folder {
     if (rest == Rest::being_written)
       file.look_again = Clock::now() + kReportInterval + kPausesForAScan * (Clock::now() - began);
     if (waits(checked)) return std::nullopt;
-    if (checked && checked->snapshot().inode() != file.stamp.inode)
-      return fail(Code::failed, "changed", "{} has just been replaced", path);
+    if (checked && checked->snapshot().inode() != file.stamp.inode) return replaced(path);
     if (!checked && !reading_.sifts && checked.error().reason == "bad_row")
       checked.error().detail += ". To set such records aside and go on, give --rejects FILE";
     return TH_TRY(std::move(checked));

@@ -2,14 +2,24 @@
 
 namespace th::follow {
 
-Result<> check_late_file(const Schema& schema, const load::CheckedFile& late, const load::CheckedFile& newer,
-                         std::uint64_t sent_rows) {
+Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
+                                          std::span<const load::NamedFile> files, load::Choices choices,
+                                          const load::TextEnds& ends) {
+  load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table.level(), ends);
+  for (const load::NamedFile& file : files) TH_TRY(plan.add(file));
+  std::vector<Applied> applied;
+  for (const std::optional<SourceRecord>& source : plan.sources())
+    applied.push_back({source ? source->position : 0, plan.passed_ns(files[applied.size()])});
+  return applied;
+}
+
+Result<> check_late_rows(const Schema& schema, FileRows late, FileRows newer) {
   RowHasher hasher(schema, kMaxColumns);
   std::vector<std::uint64_t> keys;
-  TH_TRY(late.visit(late.rows(), [&](const ReadRow& row) { keys.push_back(hasher.hash_of(row)); }));
+  TH_TRY(late.file.visit(late.after, late.through, [&](const ReadRow& row) { keys.push_back(hasher.hash_of(row)); }));
   std::ranges::sort(keys);
   std::uint64_t undone = 0;
-  TH_TRY(newer.visit(sent_rows, [&](const ReadRow& row) {
+  TH_TRY(newer.file.visit(newer.after, newer.through, [&](const ReadRow& row) {
     if (std::ranges::binary_search(keys, hasher.hash_of(row))) ++undone;
   }));
   if (undone == 0) return {};
@@ -17,7 +27,7 @@ Result<> check_late_file(const Schema& schema, const load::CheckedFile& late, co
       Code::conflict, "ambiguous_source",
       "{}: it is older than {}, which is loaded, and would replace {} of that file's rows. If it should, `touch` "
       "it. Otherwise move it out of the folder, and `tallyhost load --on-conflict=skip` adds its other rows",
-      late.path(), newer.path(), undone);
+      late.file.path(), newer.file.path(), undone);
 }
 
 }  // namespace th::follow

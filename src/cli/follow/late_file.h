@@ -1,12 +1,32 @@
 #pragma once
 
-#include "cli/load/checked_file.h"
+#include "cli/load/source_plan.h"
 
 namespace th::follow {
 
-// Refuses a file that has yet to be sent if it shares a key with the first `sent_rows` of a newer one, whose values it
-// would undo. Files without a key in common give the same table in any order.
-Result<> check_late_file(const Schema& schema, const load::CheckedFile& late, const load::CheckedFile& newer,
-                         std::uint64_t sent_rows);
+// The first rows of a file, which the table has taken under this or another name.
+struct Applied {
+  std::uint64_t rows = 0;
+  std::int64_t written_ns = 0;  // They had all been written by then. Zero if that is not known.
+
+  bool precedes(const load::CheckedFile& file) const {
+    return rows == 0 || (written_ns != 0 && written_ns <= file.snapshot().modified_ns());
+  }
+};
+
+// For each file. It changes no record.
+Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
+                                          std::span<const load::NamedFile> files, load::Choices choices,
+                                          const load::TextEnds& ends);
+
+struct FileRows {
+  const load::CheckedFile& file;
+  std::uint64_t after = 0;
+  std::uint64_t through = 0;
+};
+
+// Refuses rows that have yet to be sent if they share a key with the applied rows of a newer file, whose values they
+// would undo. Rows without a key in common give the same table in any order.
+Result<> check_late_rows(const Schema& schema, FileRows late, FileRows newer);
 
 }  // namespace th::follow

@@ -255,14 +255,15 @@ Result<bool> CheckedFile::has_bytes_of(const SourceRecord& source) const {
   return has_them ? has_them : explain(has_them.error());
 }
 
-Result<> CheckedFile::visit(std::uint64_t rows, RowSink sink) const {
-  RowSink first_ones = [&](const ReadRow& row) {
-    if (rows == 0) return;
-    --rows;
-    sink(row);
+Result<> CheckedFile::visit(std::uint64_t after, std::uint64_t through, RowSink sink) const {
+  std::uint64_t position = 0;
+  RowSink chosen = [&](const ReadRow& row) {
+    ++position;
+    if (position > after && position <= through) sink(row);
   };
-  return send(0, [&](const Part& part) -> Result<> {
-    if (rows > 0) std::ignore = TH_TRY(survey_rows(*schema_, format_, options_, part.body, first_ones));
+  return send(after, [&](const Part& part) -> Result<> {
+    position = part.after;
+    if (position < through) std::ignore = TH_TRY(survey_rows(*schema_, format_, options_, part.body, chosen));
     return {};
   });
 }

@@ -93,8 +93,8 @@ class CheckedFile {
   // The last of the others, if it is a followed text that has changed lately.
   const Bytes& last_bytes() const { return last_bytes_; }
   void drop_last_bytes() { Bytes().swap(last_bytes_); }
-  // Gives each of its first rows again. Only after check().
-  Result<> visit(std::uint64_t rows, RowSink sink) const;
+  // Gives the rows after so many and up to so many again. They are ones that it can send.
+  Result<> visit(std::uint64_t after, std::uint64_t through, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
   void describe(SourceRecord& source) const;
 

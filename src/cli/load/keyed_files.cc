@@ -45,6 +45,7 @@ bool succeeds(const SourceRecord& record, const SourceRecord& other) {
 // The partitions know the rows that they took by the generation, so that is random, and a renamed file takes it along.
 Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
   const std::optional<std::uint64_t> sent = TH_TRY(rows_sent_under_its_name(named.file, before));
+  passed_ns_[named.name] = before.origin->modified_ns;
   if (!sent) {
     if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
     record.position = record.ticket.generation = 0;
@@ -82,11 +83,17 @@ Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord
       sent = std::min(other->position, record.rows);
     if (!sent || (!is_same && !takes_copies) || *sent < record.position) continue;
     record.position = *sent;
+    passed_ns_[named.name] = other->origin->modified_ns;
     note_first_name(record, other->origin->first_name);
     if (is_same) record.ticket.generation = *sent == other->position ? other->ticket.generation : 0;
   }
   if (in_doubt == nullptr || record.position > 0 || choices_.if_alike != IfAlike::refuse) return {};
   return may_be_a_copy(named, *in_doubt);
+}
+
+std::int64_t SourcePlan::passed_ns(const NamedFile& named) const {
+  const auto found = passed_ns_.find(named.name);
+  return found != passed_ns_.end() ? found->second : 0;
 }
 
 // The file that had the name may yet come under another.

@@ -43,6 +43,8 @@ class SourcePlan {
 
   // For each file, its record once the changes are made. Nothing if it has none.
   std::vector<std::optional<SourceRecord>> sources() const;
+  // When the file was last changed from which a followed one's passed rows were read. Zero if that is not known.
+  std::int64_t passed_ns(const NamedFile& named) const;
   // The sources whose rows must go before the changes are made, as their files were edited.
   SourceRecords replaced() const;
   // The record of such a source, as its deletion has left it.
@@ -85,6 +87,7 @@ class SourcePlan {
   std::set<std::string> unrivalled_;                             // See SourceChange::starts_like_no_other.
   std::set<std::string> retired_;
   std::set<std::string> replaced_;
+  std::map<std::string, std::int64_t> passed_ns_;
   std::vector<std::optional<std::string>> of_files_;
 };
 

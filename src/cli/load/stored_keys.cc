@@ -43,7 +43,7 @@ Result<std::vector<UnstoredRows>> find_unstored(Client& client, const RemoteTabl
   RowHasher hasher(table.schema(), kMaxColumns);
   std::vector<std::uint64_t> keys;
   for (const auto& [file, rows] : starts)
-    TH_TRY(file->visit(rows, [&](const ReadRow& row) { keys.push_back(hash_of_key(hasher, row.values)); }));
+    TH_TRY(file->visit(0, rows, [&](const ReadRow& row) { keys.push_back(hash_of_key(hasher, row.values)); }));
   if (keys.empty()) return unstored;
   std::ranges::sort(keys);
   const auto place_of = [&](std::uint64_t key) {
@@ -57,7 +57,7 @@ Result<std::vector<UnstoredRows>> find_unstored(Client& client, const RemoteTabl
 
   for (std::size_t at = 0; at < starts.size(); ++at) {
     std::uint64_t position = 0;
-    TH_TRY(starts[at].file->visit(starts[at].rows, [&](const ReadRow& row) {
+    TH_TRY(starts[at].file->visit(0, starts[at].rows, [&](const ReadRow& row) {
       ++position;
       if (!is_stored[place_of(hash_of_key(hasher, row.values))] && unstored[at].count++ == 0)
         unstored[at].first = position;
