@@ -74,7 +74,7 @@ Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left)
   flow.window.advance(now);
   const bool calm = flow.line.empty() && !is_lately(flow.refused_at);
   if (calm) flow.window.trust();
-  if (flow.line.empty() && flow.window.has_room()) {
+  if (flow.line.empty() && may_start(flow)) {
     start(flow, number);
     return Verdict::start;
   }
@@ -136,10 +136,14 @@ void Admission::set_stragglers_aside(Flow& flow) {
   stragglers_.Increment(static_cast<double>(before - flow.started.size()));
 }
 
-void Admission::move_line(Flow& flow) {
+bool Admission::may_start(const Flow& flow) const {
   const double most_starts =
       is_lately(flow.refused_at) ? kPacingGain * flow.window.starts_in(between_reviews_) : HUGE_VAL;
-  while (!flow.line.empty() && flow.window.has_room() && flow.starts_since_review < most_starts) {
+  return flow.window.has_room() && flow.starts_since_review < most_starts;
+}
+
+void Admission::move_line(Flow& flow) {
+  while (!flow.line.empty() && may_start(flow)) {
     const auto [number, deadline] = *flow.line.begin();
     flow.line.erase(number);
     --waiting_;

@@ -76,6 +76,7 @@ class Admission {
   bool is_lately(Instant at) const;
   bool can_wait(const Flow& flow, std::size_t place, Instant deadline) const;
   void set_stragglers_aside(Flow& flow);
+  bool may_start(const Flow& flow) const;
   void move_line(Flow& flow);
   void start(Flow& flow, Number number);
   void refuse(Flow& flow);

@@ -127,6 +127,25 @@ TEST(Admission, AFlowThatHasOnlyAStragglerIsNotForgotten) {
   EXPECT_TRUE(admission.is_refusing(key.flow));
 }
 
+TEST(Admission, CallsThatFindNoLineInAnOverloadKeepThePace) {
+  fake::World world(1);
+  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
+  const Admission::Key key(flow_of(PrincipalId(1), "risk", 0), kDeadline);
+  ASSERT_EQ(admission.arrive(key, 0, kDeadline), Admission::Verdict::start);
+  for (int reviews = 0; reviews < 10; ++reviews) {
+    world.run_for(10ms);
+    admission.review();
+  }
+  admission.leave(key, 0, {Window::Ending::Kind::finished});
+  admission.note_refusal(key);
+
+  int started = 0;
+  for (Admission::Number number = 1; number <= 60; ++number)
+    started += admission.arrive(key, number, kDeadline) == Admission::Verdict::start ? 1 : 0;
+  EXPECT_GT(started, 0);
+  EXPECT_LT(started, 16) << "a window of 64 turns over in ten reviews";
+}
+
 TEST_P(AdmissionTest, NothingIsRefusedBelowTheCapacity) {
   run(0.2 * capacity_, 1s);
   EXPECT_EQ(run(0.9 * capacity_, 5s).refused, 0);
