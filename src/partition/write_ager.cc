@@ -27,11 +27,11 @@ void WriteAger::tick() {
     const auto before = led_.find(group);
     const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
     if (before == led_.end() || before->second != term || !partition) continue;
-    const bool held = partition->is_held();
-    if (!held && !partition->version()->remembers_writes()) continue;
+    if (!partition->is_held() && !partition->version()->remembers_writes()) continue;
+    // Only this clock frees the room of write ids, deleted versions and holds, so a full disk must not stop it.
     replicas_.propose(
         group, command, [](const Result<Bytes>& /*a lost step only lengthens the retention*/) {},
-        /*from_reserve=*/held);
+        /*from_reserve=*/true);
   }
   led_ = std::move(led);
   timer_.start(limits.write_id_tick, [this] { tick(); });
