@@ -9,7 +9,8 @@
 namespace th::rows {
 namespace {
 
-// A replica that installs a snapshot deletes files just before it retires their blocks.
+// A replica that installs a snapshot deletes files just before it retires their blocks, and an error of the disk
+// may pass. A file that cannot be opened for longer is damage.
 constexpr Duration kMissingFileGrace = 2s;
 // About three edges of windows. A follower has had fewer for a correction or a rehearsal.
 constexpr std::uint32_t kStripReadsInUse = 12;
@@ -43,18 +44,20 @@ Result<Block::Source> Block::open() const {
     path = home_->folder + "/" + file_name_;
   }
   auto file = cache().open_files().open(home_->env, path, {shared_from_this(), &file_});
-  if (file) return Source(nullptr, *std::move(file));
-  // Other failures to open, such as too many open files, say nothing about the data.
-  if (file.error().code != Code::not_found) {
-    const char* reason = classify(file.error()) == DiskFault::shortage ? kShortage : "block_unreadable";
-    return fail(Code::unavailable, reason, "{}", file.error().detail);
-  }
   const std::lock_guard lock(mutex_);
+  if (file) {
+    missing_since_.reset();
+    return Source(nullptr, *std::move(file));
+  }
+  const Error& cause = file.error();
+  if (classify(cause) == DiskFault::shortage) return fail(Code::unavailable, kShortage, "{}", cause.detail);
   if (kept_open_) return Source(nullptr, kept_open_);
   const Instant now = home_->env.loop.now();
   if (!missing_since_) missing_since_ = now;
   const bool lost = !retired_ && now - *missing_since_ >= kMissingFileGrace;
-  return fail(lost ? Code::corrupt : Code::unavailable, "block_missing", "it is missing");
+  const Code code = lost ? Code::corrupt : Code::unavailable;
+  if (cause.code == Code::not_found) return fail(code, "block_missing", "it is missing");
+  return fail(code, lost ? kBadSector : "block_unreadable", "{}", cause.detail);
 }
 
 std::uint64_t Block::reads_by_this_thread() { return reads; }

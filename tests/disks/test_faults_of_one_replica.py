@@ -1,0 +1,85 @@
+"""A fault of one replica costs only that replica. A test that is expected to fail shows a known issue."""
+
+import errno
+import random
+import resource
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from failing_calls import FailingCalls
+from harness import eventually
+
+NOTES = {
+    "columns": [{"name": "key", "type": "int64"}, {"name": "note", "type": "string"}],
+    "partition_by": "key",
+    "primary_key": ["key"],
+}
+ALL_NOTES = {"sql": "select note, count(*) from notes group by note"}
+
+
+@pytest.fixture
+def calls(tmp_path, monkeypatch):
+    return FailingCalls(tmp_path, monkeypatch)
+
+
+def store_notes(cluster, count):
+    notes = [random.Random(key).randbytes(2000).hex() for key in range(count)]
+    cluster.create_table("notes", NOTES)
+    cluster.insert("notes", ({"key": key, "note": note} for key, note in enumerate(notes)))
+    return notes
+
+
+def restart_from_files(cluster):
+    cluster.retrying("POST", "/v1/tables/notes/purge").ok()
+    cluster.down()
+    cluster.up()
+
+
+def holds_within(patience_s, probe):
+    end = time.monotonic() + patience_s
+    eventually(lambda: probe() or time.monotonic() > end)
+    return probe()
+
+
+def test_a_leader_that_cannot_open_its_blocks_gives_way(calls, start_cluster):
+    cluster = start_cluster(partitions=1)
+    store_notes(cluster, 10)
+    restart_from_files(cluster)
+    leader = cluster.await_healthy()["partitions"][0]["leader"]
+    with calls.failing("open-to-read", errno.EIO, cluster.data_dir(leader) / "*.block"):
+        assert len(cluster.retrying("POST", "/v1/query", ALL_NOTES).ok()["rows"]) == 10
+
+
+@pytest.mark.xfail(reason="nothing scrubs the result store", raises=AssertionError, strict=False)
+def test_a_wrong_bit_in_a_stored_result_is_found_unasked(start_cluster):
+    cluster = start_cluster(partitions=1, limits={"scrub_interval": "1s"})
+    store_notes(cluster, 50)
+    cluster.retrying("POST", "/v1/query", ALL_NOTES).ok()
+    restart_from_files(cluster)
+    largest = max((cluster.data_dir(1) / "results").glob("*.sst"), key=lambda path: path.stat().st_size)
+    content = largest.read_bytes()
+    with largest.open("r+b") as file:
+        file.write(bytes([content[file.seek(len(content) // 2)] ^ 1]))
+    assert holds_within(8, lambda: "is damaged" in cluster.log(1))
+
+
+@pytest.mark.xfail(reason="a lender opens all files of a copy at once", raises=AssertionError, strict=False)
+def test_a_copy_of_many_files_needs_few_descriptors(start_cluster):
+    cluster = start_cluster(partitions=1, limits={"result_dump_file_bytes": 1})
+    store_notes(cluster, 1)
+    for _ in range(3000):
+        cluster.retrying("POST", "/v1/query", ALL_NOTES, node=1).ok()
+    cluster.retrying("POST", "/v1/tables/notes/purge").ok()
+    for node in (1, 2):
+        most = len(list(Path(f"/proc/{cluster.pid(node)}/fd").iterdir())) + 60
+        resource.prlimit(cluster.pid(node), resource.RLIMIT_NOFILE, (most, most))
+    cluster.stop(3)
+    shutil.rmtree(cluster.data_dir(3) / "results")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(cluster.cli, "cluster", "start-node", 3, check=False)
+        ran_out = holds_within(15, lambda: "Too many open files" in cluster.log(1) + cluster.log(2))
+        cluster.kill(*cluster.ids)
+    assert not ran_out
