@@ -16,7 +16,7 @@ from typing import Any
 
 from harness import PATIENCE_S, TALLYHOST, Cluster, Ports, eventually
 
-POSTGRES = Path("/usr/lib/postgresql/15/bin")
+POSTGRES = Path(os.environ.get("TALLYHOST_TEST_POSTGRES", "/usr/lib/postgresql/15/bin"))
 
 
 class Postgres:
@@ -50,6 +50,20 @@ class Postgres:
         self._server.send_signal(how)
         self._server.wait(PATIENCE_S)
 
+    def take_snapshot(self) -> None:
+        """Copies its folder, with the slots."""
+        self._replace_folder("snapshot", "data")
+
+    def restore_snapshot(self) -> None:
+        self._replace_folder("data", "snapshot")
+
+    def _replace_folder(self, folder: str, source: str) -> None:
+        self.run("checkpoint")
+        self.stop()
+        shutil.rmtree(self._folder / folder, ignore_errors=True)
+        subprocess.run(["cp", "-a", source, folder], check=True, **self._user)
+        self.start()
+
     def close(self) -> None:
         self.stop()
         shutil.rmtree(self._folder)
@@ -59,6 +73,16 @@ class Postgres:
         command = [str(POSTGRES / "psql"), "-XqAt", "--set=ON_ERROR_STOP=1", self.url]
         settings = {"PGCLIENTENCODING": "UTF8", "PGOPTIONS": "--timezone=UTC --extra_float_digits=3"}
         return subprocess.check_output(command, input=statements.encode(), env=settings).decode().strip()
+
+    @contextlib.contextmanager
+    def transaction(self, statements: str) -> Iterator[None]:
+        """Runs them at once, and commits at the end."""
+        command = [str(POSTGRES / "psql"), "-XqAt", "--set=ON_ERROR_STOP=1", self.url]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as psql:
+            print(f"begin; {statements}; select 'begun';", file=psql.stdin, flush=True)
+            assert "begun\n" in (psql.stdout or [])
+            yield
+            psql.communicate("commit;")
 
     def rows(self, table: str) -> list[dict[str, Any]]:
         lines = self.run(f"select to_json(t) from {table} t").split("\n")

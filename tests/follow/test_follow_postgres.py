@@ -5,7 +5,6 @@ import json
 import random
 import shlex
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,42 +13,10 @@ from conftest import StartCluster
 from exports import EVERY_TYPE, as_exact, draw_row, example, run_line, table_rows, without_times
 from feeds import MOVING, PostgresFeed, stored
 from harness import Cluster, eventually
-from servers import Follower, Postgres, following, rejects_in, report_of
-from small_tables import create
+from pairs import NOTED, Pair, server
+from servers import Postgres, following, rejects_in, report_of
 
-NOTED = {**MOVING, "columns": [*MOVING["columns"], {"name": "note", "type": "string", "nullable": True}]}
-
-
-@pytest.fixture(scope="module")
-def server() -> Iterator[Postgres]:
-    with contextlib.closing(Postgres()) as running:
-        yield running
-
-
-class Pair:
-    """A table here, and one of the same name there."""
-
-    def __init__(
-        self, cluster: Cluster, server: Postgres, schema: dict[str, Any] = NOTED, definition: str = ""
-    ) -> None:
-        self.cluster, self.server, self.schema, self.name = cluster, server, schema, create(cluster, schema)
-        usual = """create table $ (id int primary key, account int not null, step int, note text);
-            alter table $ replica identity full"""
-        self.run(definition or usual)
-
-    def run(self, statements: str) -> None:
-        self.server.run(statements.replace("$", self.name))
-
-    def follow(self, *flags: object) -> contextlib.AbstractContextManager[Follower]:
-        return following(self.cluster, self.name, self.server.url, *flags)
-
-    def refusal(self, *flags: object) -> str:
-        with self.follow(*flags) as follower:
-            return follower.failure()
-
-    def await_equal(self, follower: Follower) -> None:
-        expected = as_exact(self.schema, self.server.rows(self.name))
-        follower.until(lambda: table_rows(self.cluster, self.name) == expected)
+__all__ = ["server"]
 
 
 def test_a_follower_goes_on_in_a_cluster_with_other_partitions(

@@ -104,6 +104,7 @@ Result<> ChangeSink::start_sending() {
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
   other_bytes_ = 0;
+  if (note_) follower_.set_note(state_.note = note_());
   if (changes_.empty()) {
     TH_TRY(failure_ = follower_.save(state_));
     saved_ = state_.positions.front();

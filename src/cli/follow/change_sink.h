@@ -26,6 +26,8 @@ class ChangeSink {
   // Whether FeedState::sent has yet to be reached, in any lane or in this one.
   bool is_resuming() const;
   bool is_resuming(std::uint32_t lane) const;
+  // For a note that must be saved before the rows which it tells of, and not after them.
+  void note_ahead(std::function<Bytes()> note) { note_ = std::move(note); }
 
   // The positions of a lane ascend. A clear needs no row.
   Result<> add(RowChange change, std::span<const Value> row = {});
@@ -50,6 +52,7 @@ class ChangeSink {
   const Schema& schema_;
   const bool by_version_;
   const Spell spell_;
+  std::function<Bytes()> note_;
   FeedState state_;
   std::vector<RowChange> changes_;
   RowBatchBuilder rows_;

@@ -78,6 +78,7 @@ Result<> Follower::take_over() {
       ticket_ = wanted;
       state_ = taken->front().feed.value_or(FeedState());
       saves_ = state_.saves;
+      current_us_ = state_.current_us;
       return {};
     }
     if (taken.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(taken.error());
@@ -86,8 +87,12 @@ Result<> Follower::take_over() {
 }
 
 Result<> Follower::forget() {
-  if (const std::optional<SourceRecord> record = TH_TRY(read_record()))
+  const SourceTicket own = ticket_;
+  if (const std::optional<SourceRecord> record = TH_TRY(read_record())) {
+    if (record->ticket != own)
+      return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
     TH_TRY(table_.change_sources(client_, std::array{SourceChange{.expected = record}}));
+  }
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));
   return {};
 }
@@ -119,6 +124,7 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
     Result<ChangesOutcome> outcome = table_.apply(client_, request);
     if (outcome) {
       ++saves_;
+      current_us_ = next.current_us;
       state_ = std::move(next);
       return outcome;
     }
@@ -142,6 +148,7 @@ Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
     if (outcome) outcome = session();
     if (outcome) break;
     if (outcome.error().reason == kTableAltered) {
+      state_.current_us = current_us_;  // Nothing says that a new column is current too.
       TH_TRY(table_.read_again(client_));
       continue;
     }

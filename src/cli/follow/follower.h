@@ -37,6 +37,8 @@ class Follower {
   const FeedState& state() const { return state_; }
   // A new feed counts as copying from its first save on.
   void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
+  // The next request saves this note before it stores any row.
+  void set_note(Bytes note) { state_.note = std::move(note); }
 
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();
@@ -67,7 +69,8 @@ class Follower {
   std::string name_;
   SourceTicket ticket_;
   FeedState state_;
-  std::uint64_t saves_ = 0;  // That the record has taken.
+  std::uint64_t saves_ = 0;      // That the record has taken.
+  std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   std::uint32_t partitions_ = 0;
   Descriptor rejects_;
 };

@@ -25,6 +25,7 @@ struct Options {
   // For a folder.
   load::Choices choices;
 
+  const std::string& from_or_table() const { return from.empty() ? table : from; }
   // The name that --source gives, or else this one.
   std::string source_or(const std::string& name) const {
     return reading.file.read.contains("source") ? reading.file.read.at("source") : name;

@@ -19,6 +19,18 @@ bool may_pass(std::string_view state) {
   return state == "55006" || contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
 }
 
+// libpq quotes what it cannot parse. After a bare @ or / in a password, it quotes the rest as a host, port or database.
+Result<> check_url(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(PQconninfoParse(url.c_str(), nullptr),
+                                                                            PQconninfoFree);
+  const std::size_t user_end = url.find_first_of("@/", url.find("//") + 2);
+  const std::size_t stray = user_end == std::string::npos ? user_end : url.find('@', user_end + 1);
+  if (parsed && stray >= url.find('?', user_end)) return {};
+  return fail(Code::bad_request, "usage",
+              "the URL of PostgreSQL is malformed or has an unknown setting; it is not shown, as it may have a "
+              "password. In a name or a password, write % as %25, @ as %40 and / as %2F");
+}
+
 }  // namespace
 
 std::string spell_lsn(Lsn lsn) { return fmt::format("{:X}/{:X}", lsn >> 32, lsn & UINT32_MAX); }
@@ -32,7 +44,13 @@ Lsn parse_lsn(const std::string& text) {
   return fits ? Lsn{high} << 32 | low : 0;
 }
 
+std::uint32_t parse_id(const std::string& text) {
+  std::uint32_t id = 0;
+  return absl::SimpleAtoi(text, &id) ? id : 0;
+}
+
 Result<PgConnection> PgConnection::open(const std::string& url, Use use) {
+  TH_TRY(check_url(url));
   // The URL overrides what stands before it. With these, a server that has vanished is noticed within half a minute.
   const std::array<std::pair<const char*, const char*>, 9> settings{
       {{"fallback_application_name", "tallyhost"},
@@ -55,7 +73,9 @@ Result<PgConnection> PgConnection::open(const std::string& url, Use use) {
   // Without row security, a copy that a policy would cut short fails.
   std::ignore = TH_TRY(opened.run(
       "SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3; "
-      "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET client_min_messages = error"));
+      "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET client_min_messages = error; "
+      "SET jit = off; SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('lock_timeout', "
+      "'transaction_timeout', 'idle_in_transaction_session_timeout')"));
   return opened;
 }
 
@@ -114,6 +134,12 @@ Result<PgConnection::Received> PgConnection::receive(Duration timeout) {
   return Received{.ended = true};
 }
 
+Result<std::optional<std::string_view>> PgConnection::next_line() {
+  while (!is_stopping())
+    if (const auto [message, ended] = TH_TRY(receive(kStopCheckInterval)); message || ended) return message;
+  return fail(Code::unavailable, "stopped", "the command was stopped");
+}
+
 Result<> PgConnection::send(std::string_view message) {
   const bool sent = PQputCopyData(connection_.get(), message.data(), static_cast<int>(message.size())) == 1 &&
                     PQflush(connection_.get()) == 0;
@@ -125,8 +151,9 @@ std::unexpected<Error> PgConnection::failure(const PGresult* result) const {
   std::string text = result != nullptr ? PQresultErrorMessage(result) : PQerrorMessage(connection_.get());
   std::ranges::replace_if(text, absl::ascii_iscntrl, ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
-  return fail(state == nullptr || may_pass(state) ? Code::unavailable : Code::failed, "postgres", "PostgreSQL: {}",
-              text);
+  const bool is_of_data = state != nullptr && std::string_view(state).starts_with("22");
+  return fail(state == nullptr || may_pass(state) ? Code::unavailable : Code::failed,
+              is_of_data ? kBadPgData : "postgres", "PostgreSQL: {}", text);
 }
 
 }  // namespace th::follow

@@ -14,6 +14,11 @@ using Lsn = std::uint64_t;  // A place in PostgreSQL's log.
 std::string spell_lsn(Lsn lsn);
 // Zero for anything else than an LSN.
 Lsn parse_lsn(const std::string& text);
+// The same for the id of an object or a transaction.
+std::uint32_t parse_id(const std::string& text);
+
+// The reason of an error that is about a value.
+inline constexpr const char* kBadPgData = "postgres_data";
 
 // A connection for logical replication, which also takes SQL. Values come as text, spelled the same on any server.
 // An error is Code::unavailable if it may pass. One thread.
@@ -29,6 +34,11 @@ class PgConnection {
   Result<Rows> run(fmt::format_string<Arguments...> statement, Arguments&&... arguments) {
     return execute(fmt::format(statement, std::forward<Arguments>(arguments)...));
   }
+  // It takes what follows FROM in a query.
+  template <class... Arguments>
+  Result<bool> has_row(fmt::format_string<Arguments...> from, Arguments&&... arguments) {
+    return !TH_TRY(run("SELECT FROM {} LIMIT 1", fmt::format(from, std::forward<Arguments>(arguments)...))).empty();
+  }
   Result<std::string> literal(std::string_view text);
 
   struct Received {
@@ -37,6 +47,8 @@ class PgConnection {
   };
   // Waits up to `timeout` if no message has arrived.
   Result<Received> receive(Duration timeout);
+  // Waits for the next line of COPY, if there is one more.
+  Result<std::optional<std::string_view>> next_line();
   Result<> send(std::string_view message);
 
  private:

@@ -74,11 +74,8 @@ Relation read_relation(Reader& reader) {
 
 Message read_logged(Reader& reader) {
   switch (const char kind = reader.number<char>()) {
-    case 'B': {
-      const Begin begin{reader.number<std::uint64_t>()};
-      reader.bytes(12);  // The time, and the transaction's id.
-      return begin;
-    }
+    case 'B':
+      return Begin{reader.number<std::uint64_t>(), reader.time_us(), reader.number<std::uint32_t>()};
     case 'C':
       reader.bytes(9);  // Flags, and Begin::commit.
       return Commit{reader.number<std::uint64_t>(), reader.time_us()};

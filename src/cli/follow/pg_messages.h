@@ -27,6 +27,8 @@ struct Keepalive {
 };
 struct Begin {
   std::uint64_t commit = 0;  // Where the transaction's commit starts in the log.
+  std::int64_t time_us = 0;
+  std::uint32_t transaction = 0;
 };
 struct Commit {
   std::uint64_t end = 0;

@@ -1,7 +1,7 @@
 #include "cli/follow/pg_stream.h"
 
 #include "base/contains.h"
-#include "cli/follow/stored_row.h"
+#include "cli/follow/stored_values.h"
 #include "ingest/write/partition_key.h"
 
 namespace th::follow {
@@ -11,7 +11,6 @@ using enum RowChange::Kind;
 
 // After this long without a message, a batch that was not yet due is looked at again.
 constexpr Duration kIdleWait = 10ms;
-constexpr Duration kCheckInterval = 5s;  // A check takes some milliseconds.
 // No row of a copy has so great a number.
 constexpr FeedPosition kAfterCopiedRows{0, std::uint64_t{1} << 62U};
 
@@ -19,51 +18,91 @@ std::string spell_position(std::uint32_t /*lane*/, FeedPosition position) {
   return fmt::format("change {} of the commit at {}", (position.minor + 1) / 2, spell_lsn(position.major));
 }
 
+// The name of a column of the primary key whose old values the log lacks.
+std::optional<std::string> unidentified_in(const pg::Relation& relation, const Schema& schema) {
+  const auto places = match_columns(schema, relation.columns, &pg::Relation::Column::name);
+  for (const ColumnId id : schema.primary_key) {
+    const std::size_t position = position_of(schema, id);
+    const std::optional<std::size_t> place = places[position];
+    if (!place || !relation.columns[*place].in_identity) return schema.columns[position].name;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& table, const ReadOptions& options,
-                   SafePosition& safe, Lsn copied)
+                   PgEncoding& encoding, SafePosition& safe, PgNotebook& notebook, PgWatch& watch, Lsn start)
     : follower_(follower),
       connection_(connection),
       table_(table),
+      encoding_(encoding),
       safe_(safe),
-      copied_(copied),
+      notebook_(notebook),
+      watch_(watch),
+      copied_(notebook.note.copied),
+      resumed_(follower.state().positions.at(0).major),
+      awaits_witness_(notebook.proof.witness.time_us != 0 && start <= notebook.proof.witness.commit),
       sink_(follower, /*by_version=*/false, spell_position),
-      rows_(follower.table().schema(), options) {}
+      rows_(follower.table().schema(), options, encoding),
+      present_rows_(follower.table().schema(), options, encoding) {
+  sink_.note_ahead([&notebook] { return notebook.encoded(); });
+}
 
-Result<> PgStream::read(absl::FunctionRef<Result<>()> check) {
-  Clock::time_point checked = Clock::now();
+Result<> PgStream::run() {
+  const Result<> outcome = read();
+  const Result<> finished = sink_.finish(outcome);
+  return !outcome && outcome.error().reason == kSourceGap ? outcome : finished;
+}
+
+Result<> PgStream::read() {
   for (bool idle = false; !is_stopping();) {
+    if (watch_.is_due()) TH_TRY(look());
     const auto [message, ended] = TH_TRY(connection_.receive(idle ? kIdleWait : 0us));
     if (ended) return fail(Code::unavailable, "postgres", "PostgreSQL has ended the stream of changes");
     idle = !message;
-    if (message)
-      TH_TRY(std::visit([this](const auto& one) { return this->take(one); }, TH_TRY(pg::parse_message(*message))));
+    if (message) {
+      const pg::Message parsed = TH_TRY(pg::parse_message(*message));
+      TH_TRY(std::visit([this](const auto& one) { return this->take(one); }, parsed));
+    }
     TH_TRY(sink_.send_if_due(idle));
     TH_TRY(report(/*at_once=*/false));
-    if (reported_ - checked < kCheckInterval) continue;
-    checked = reported_;
-    TH_TRY(check());
   }
   return {};
+}
+
+Result<> PgStream::look() {
+  if (notebook_.is_level_due()) {
+    if (sink_.is_resuming()) return watch_.look();
+    TH_TRY(sink_.flush());
+    TH_TRY(notebook_.learn_level());
+  }
+  reported_ = {};  // The answer to the next report shows whether the log has more.
+  return watch_.look();
 }
 
 // Only a report that releases something names a position as flushed. So the server's shutdown waits for no archive.
 Result<> PgStream::report(bool at_once) {
   if (!at_once && Clock::now() - reported_ < kReportInterval / 2) return {};
   reported_ = Clock::now();
-  if (const std::optional<Lsn> safe = safe_.note_saved(sink_.saved().major))
+  const bool is_proven = !awaits_witness_ && received_ >= resumed_;
+  if (const std::optional<Lsn> safe = is_proven ? safe_.note_saved(sink_.saved().major) : std::nullopt)
     TH_TRY(connection_.send(pg::status_update(received_, *safe, /*wants_reply=*/false)));
   return connection_.send(pg::status_update(received_, 0, /*wants_reply=*/!at_once));
 }
 
 Result<> PgStream::take(const pg::Keepalive& keepalive) {
   received_ = keepalive.sent;
-  if (!position_) TH_TRY(pass(keepalive.sent, keepalive.time_us));
+  if (!position_) TH_TRY(pass(keepalive.sent));
   return report(keepalive.wants_reply);
 }
 
 Result<> PgStream::take(const pg::Begin& begin) {
+  if (awaits_witness_ && begin.commit >= notebook_.proof.witness.commit) {
+    if (notebook_.proof.witness != PgWitness{begin.commit, begin.time_us}) return gone_back();
+    awaits_witness_ = false;
+  }
+  begin_ = begin;
   position_ = {begin.commit, 0};
   return begin.commit >= copied_ ? erase_gone_rows() : Result<>();
 }
@@ -71,20 +110,36 @@ Result<> PgStream::take(const pg::Begin& begin) {
 Result<> PgStream::take(const pg::Commit& commit) {
   position_.reset();
   received_ = commit.end;
-  return pass(commit.end, commit.time_us);
+  return pass(commit.end);
 }
 
-Result<> PgStream::pass(Lsn lsn, std::int64_t time_us) {
+Result<> PgStream::pass(Lsn lsn) {
+  if (awaits_witness_) return lsn > notebook_.proof.witness.commit ? gone_back() : Result<>();
   if (lsn >= copied_) TH_TRY(erase_gone_rows());
   if (!is_within_copy()) sink_.reach(0, {lsn, 0});
-  if (lsn < copied_) return {};
-  if (sink_.state().copying) {
+  if (lsn < std::max(copied_, resumed_)) return {};
+  const std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by)
+    return broken_off("the partitions of {} have been truncated or written anew", table_.name);
+  const std::optional<PgWatch::Look> look = watch_.reach(lsn);
+  if (!look) return {};
+  TH_TRY(stop_following(look->dropped));
+  const bool ends_copy = sink_.state().copying;
+  if (ends_copy) TH_TRY(sink_.flush());
+  sink_.state().copying = false;
+  sink_.state().current_us = look->time_us;
+  return ends_copy ? sink_.flush() : Result<>();
+}
+
+// A column that its source lacks is null in every row.
+Result<> PgStream::stop_following(std::span<const std::uint32_t> dropped_columns) {
+  std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  for (const std::uint32_t position : dropped_columns) {
     TH_TRY(sink_.flush());
-    sink_.state().copying = false;
-    sink_.state().current_us = time_us;
-    return sink_.flush();
+    if (TH_TRY(may_hold_values(follower_, position)))
+      return broken_off("the column {} of {} has been dropped", sink_.schema().columns[position].name, table_.name);
+    if (fingerprint) fingerprint->columns.erase(position);
   }
-  sink_.state().current_us = time_us;
   return {};
 }
 
@@ -113,25 +168,80 @@ Result<> PgStream::erase_gone_rows() {
   return {};
 }
 
-Result<> PgStream::take(const pg::Relation& relation) {
-  if (relation.id == table_.id) rows_.describe(relation.columns);
+// The first change of a partition comes after a description of the table, and then one of the partition.
+Result<> PgStream::take(pg::Relation relation) {
+  for (pg::Relation::Column& column : relation.columns)
+    if (encoding_.changes(column.name)) column.name = TH_TRY(encoding_.to_utf8(column.name)).value_or("");
+  partition_.reset();
+  if (std::exchange(follows_relation_, relation.id == table_.id) && relation.id != table_.id) partition_ = relation;
+  if (relation.id != table_.id) return {};
+  rows_.describe(relation.columns);
+  note_identity(relation);
+  relation_ = relation;
+  is_relation_checked_ = false;
   return {};
 }
 
+// DDL may have come and gone between two looks, but the log describes the table as each change met it.
+Result<> PgStream::check_relations() {
+  if (std::exchange(is_relation_checked_, true)) return {};
+  TH_TRY(watch_.look_after(begin_));
+  for (const std::uint32_t id : std::exchange(new_partitions_, {}))
+    if (!watch_.has_partition(id)) return broken_off("a partition of {} has been dropped or detached", table_.name);
+  return stop_following(TH_TRY(watch_.check_names(relation_, begin_.commit)));
+}
+
+void PgStream::note_identity(const pg::Relation& relation) {
+  unidentified_.erase(relation.id);
+  if (const auto column = unidentified_in(relation, sink_.schema())) unidentified_[relation.id] = *column;
+}
+
+// A change does not name its partition. So while any identity is too narrow, each must show its whole old key.
+Result<> PgStream::check_identity(const pg::Change& change) const {
+  if (unidentified_.empty() || (!change.is_update && !change.before)) return {};
+  const auto is_shown = [this](ColumnId id) {
+    return before_.fields[position_of(sink_.schema(), id)].kind == pg::Field::Kind::text;
+  };
+  if (change.before && std::ranges::all_of(sink_.schema().primary_key, is_shown)) return {};
+  return broken_off("the replica identity of {} or of a partition did not include {} when a row was changed",
+                    table_.name, unidentified_.begin()->second);
+}
+
+// It also makes the transaction the witness. One that lies between the last and the table's position is of another
+// past.
 Result<FeedPosition> PgStream::next_position() {
   if (!position_) return fail(Code::failed, "postgres", "PostgreSQL has sent a change outside a transaction");
+  if (PgWitness& witness = notebook_.proof.witness;
+      begin_.commit > witness.commit || (begin_.commit == witness.commit && witness.time_us == 0)) {
+    if (begin_.commit < resumed_) return gone_back();
+    witness = {begin_.commit, begin_.time_us};
+  }
   ++position_->minor;
   return *position_;
 }
 
 Result<> PgStream::take(const pg::Change& change) {
+  follows_relation_ = false;
+  const std::optional<pg::Relation> partition = std::exchange(partition_, {});
   if (change.relation != table_.id) return {};
+  if (partition) {
+    note_identity(*partition);
+    new_partitions_.push_back(partition->id);
+  }
   const FeedPosition first = TH_TRY(next_position());
   const FeedPosition second = TH_TRY(next_position());
   if (sink_.has_passed(0, second)) return {};
-  const Result<> old_key = change.before ? rows_.read_key(*change.before, before_) : Result<>();
-  Result<> row = change.is_update ? rows_.check_identity() : Result<>();
-  if (row && change.after) row = rows_.read(*change.after, change.before, after_);
+  TH_TRY(check_relations());
+  if (change.before) TH_TRY(rows_.arrange(*change.before, std::nullopt, before_));
+  if (change.after) TH_TRY(rows_.arrange(*change.after, change.before, after_));
+  TH_TRY(check_identity(change));
+  if (change.after) watch_.note_values(relation_, *change.after, begin_.commit);
+  return apply(change, first, second);
+}
+
+Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosition second) {
+  const Result<> old_key = change.before ? rows_.read_key(before_) : Result<>();
+  const Result<> row = change.after ? rows_.read(after_) : Result<>();
   // A row whose old key cannot be read was never stored, so its update is like an insert.
   if (const Result<>& read = change.after ? row : old_key; !read)
     TH_TRY(sink_.reject(0, first, read.error(),
@@ -139,7 +249,7 @@ Result<> PgStream::take(const pg::Change& change) {
 
   const bool puts = change.after && row;
   // Also if the new row is set aside, no later change would reach the old key.
-  const bool has_new_key = puts || (change.after && rows_.read_key(*change.after, after_));
+  const bool has_new_key = puts || (change.after && rows_.read_key(after_));
   const bool erases =
       change.before && old_key && !(has_new_key && same_key(sink_.schema(), before_.values, after_.values));
   if (is_within_copy()) {
@@ -147,34 +257,49 @@ Result<> PgStream::take(const pg::Change& change) {
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
-  if (erases && puts && !after_.kept.empty()) return move_with_stored_values(first, second);
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
-  if (puts) TH_TRY(sink_.add({after_.kept.empty() ? put : patch, 0, second, after_.kept}, after_.values));
+  if (puts && !after_.kept.empty() && (erases || !old_key || !can_patch())) {
+    TH_TRY(put_present_row(second));
+  } else if (puts) {
+    TH_TRY(sink_.add({after_.kept.empty() ? put : patch, 0, second, after_.kept}, after_.values));
+  }
   sink_.reach(0, second);
   return {};
 }
 
-// Only the old row has the values that the log lacks, so here the new row is stored first. If the old one has gone or
-// changed when this is read again after a crash, then the new one was stored, and its partition takes it no more.
-Result<> PgStream::move_with_stored_values(FeedPosition first, FeedPosition second) {
-  TH_TRY(sink_.flush());
-  const std::vector<rows::ColumnValues> stored = TH_TRY(read_stored_row(follower_, before_.values));
-  if (!stored.empty()) {
-    for (const std::uint32_t at : std::exchange(after_.kept, {}))
-      after_.values[at] = value_at(stored[at], sink_.schema().columns[at].type, 0);
-  }
-  TH_TRY(sink_.add({stored.empty() ? patch : put, 0, first, after_.kept}, after_.values));
-  TH_TRY(sink_.flush());
-  TH_TRY(sink_.add({leave, 0, second}, before_.values));
-  return sink_.flush();
+// Whether each stored row is surely the one that this transaction met: none has missed a change, expired or run ahead.
+bool PgStream::can_patch() {
+  return sink_.state().rejected == 0 && sink_.schema().retention_s == 0 &&
+         begin_.commit >= notebook_.proof.read_ahead_to;
+}
+
+// Only the source has the long values that the log lacks. It may have changed the row since, so the whole row is taken.
+Result<> PgStream::put_present_row(FeedPosition position) {
+  const std::optional<std::string> line = TH_TRY(watch_.read_row(begin_, after_.fields));
+  if (!line) return sink_.add({erase, 0, position}, after_.values);
+  return present_rows_.put(*line, sink_, position);
 }
 
 // It also moves the position beyond the copy, as the log alone has every row from here on.
 Result<> PgStream::take(const pg::Truncate& truncate) {
+  follows_relation_ = false;
+  partition_.reset();
   if (!contains(truncate.relations, table_.id)) return {};
   std::ignore = TH_TRY(next_position());
   const FeedPosition position = TH_TRY(next_position());
-  return sink_.has_passed(0, position) ? Result<>() : sink_.truncate(0, position);
+  if (sink_.has_passed(0, position)) return {};
+  TH_TRY(watch_.look_after(begin_));
+  std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  if (fingerprint && fingerprint->truncated_in == begin_.transaction) fingerprint->truncated_by = 0;
+  return sink_.truncate(0, position);
+}
+
+Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition position) {
+  pg::parse_copy_line(line_ = line, tuple_);
+  TH_TRY(rows_.arrange(tuple_, std::nullopt, row_));
+  const Result<> read = rows_.read(row_);
+  return read ? sink.add({RowChange::Kind::put, 0, position}, row_.values)
+              : sink.reject(0, position, read.error(), pg::spell(tuple_));
 }
 
 }  // namespace th::follow

@@ -1,14 +1,28 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <set>
 
 #include "cli/follow/change_sink.h"
-#include "cli/follow/pg_table.h"
+#include "cli/follow/pg_watch.h"
 #include "cli/follow/safe_position.h"
 
 namespace th::follow {
+
+// Stores the lines of a COPY that has the columns of the table here.
+class PgCopiedRows {
+ public:
+  // The arguments outlive it.
+  PgCopiedRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding)
+      : rows_(schema, options, encoding) {}
+
+  Result<> put(std::string_view line, ChangeSink& sink, FeedPosition position);
+
+ private:
+  PgRows rows_;
+  std::string line_;
+  pg::Tuple tuple_;
+  PgRows::Row row_;
+};
 
 // Applies PostgreSQL's log to the table, over one connection on which replication has started. One thread.
 //
@@ -18,30 +32,39 @@ namespace th::follow {
 //
 // After a copy that was cut short, the log starts before the moment of the whole copy. That part only tells which rows
 // of the earlier tries have gone. The position stays within the copy until they are erased, so a restart reads it anew.
+//
+// The log starts again with the note's witness, unless the slot has been released beyond that. Until it has passed the
+// table's position just as it did before, nothing is released and the table does not count as current.
 class PgStream {
  public:
-  // The first copy has all that was committed before `copied`. The arguments outlive it.
+  // `start` is where the connection's log starts. The arguments outlive it.
   PgStream(Follower& follower, PgConnection& connection, const PgTable& table, const ReadOptions& options,
-           SafePosition& safe, Lsn copied);
+           PgEncoding& encoding, SafePosition& safe, PgNotebook& notebook, PgWatch& watch, Lsn start);
 
-  // It ends when `check` fails, which it calls every few seconds.
-  Result<> run(absl::FunctionRef<Result<>()> check) { return sink_.finish(read(check)); }
+  Result<> run();
 
  private:
   using Key = std::vector<std::variant<std::int64_t, std::string>>;
 
-  Result<> read(absl::FunctionRef<Result<>()> check);
+  Result<> read();
+  Result<> look();
   Result<> report(bool at_once);
   Result<> take(const pg::Keepalive& keepalive);
   Result<> take(const pg::Begin& begin);
   Result<> take(const pg::Commit& commit);
-  Result<> take(const pg::Relation& relation);
+  Result<> take(pg::Relation relation);
   Result<> take(const pg::Change& change);
   Result<> take(const pg::Truncate& truncate);
   static Result<> take(const pg::Remark& /*remark*/) { return {}; }
-  // All that was committed before `lsn`, or before that time, has been read.
-  Result<> pass(Lsn lsn, std::int64_t time_us);
-  Result<> move_with_stored_values(FeedPosition first, FeedPosition second);
+  // All that was committed before `lsn` has been read.
+  Result<> pass(Lsn lsn);
+  Result<> check_relations();
+  Result<> check_identity(const pg::Change& change) const;
+  Result<> stop_following(std::span<const std::uint32_t> dropped_columns);
+  void note_identity(const pg::Relation& relation);
+  Result<> apply(const pg::Change& change, FeedPosition first, FeedPosition second);
+  bool can_patch();
+  Result<> put_present_row(FeedPosition position);
   Result<FeedPosition> next_position();
   bool is_within_copy() const { return !sink_.has_passed(0, {1, 0}); }
   Key key_of(const PgRows::Row& row) const;
@@ -50,10 +73,23 @@ class PgStream {
   Follower& follower_;
   PgConnection& connection_;
   const PgTable& table_;
+  PgEncoding& encoding_;
   SafePosition& safe_;
-  const Lsn copied_;
+  PgNotebook& notebook_;
+  PgWatch& watch_;
+  const Lsn copied_;   // The first copy has all that was committed before.
+  const Lsn resumed_;  // The table's position at the start.
+  bool awaits_witness_;
   ChangeSink sink_;
   PgRows rows_;
+  PgCopiedRows present_rows_;
+  pg::Begin begin_;
+  pg::Relation relation_;
+  bool is_relation_checked_ = false;
+  bool follows_relation_ = false;                      // The last message described the table.
+  std::optional<pg::Relation> partition_;              // Of the next change, if that is its first.
+  std::vector<std::uint32_t> new_partitions_;          // Those that have had a change since the last check.
+  std::map<std::uint32_t, std::string> unidentified_;  // By table or partition, a key column that its identity lacks.
   PgRows::Row before_;
   PgRows::Row after_;
   std::optional<FeedPosition> position_;  // Of the last change, within a transaction.

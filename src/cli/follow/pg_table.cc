@@ -4,31 +4,19 @@
 
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
-#include "ingest/formats/column_names.h"
+#include "ingest/write/partition_key.h"
 
 namespace th::follow {
 namespace {
 
 template <class... Arguments>
 std::unexpected<Error> unfit(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
-  return fail(Code::conflict, "unfit_source", why, std::forward<Arguments>(arguments)...);
-}
-
-// For each column of the schema, the place of its name. An exact name goes before a loose one.
-template <class Named, class NameOf>
-std::vector<std::optional<std::size_t>> match(const Schema& schema, const Named& named, NameOf name_of) {
-  const ColumnNames names(schema);
-  std::vector<std::optional<std::size_t>> places(schema.columns.size());
-  for (std::size_t at = 0; at < named.size(); ++at) {
-    const std::string& name = std::invoke(name_of, named[at]);
-    const std::optional<std::size_t> column = names.find(name);
-    if (column && (!places[*column] || schema.columns[*column].name == name)) places[*column] = at;
-  }
-  return places;
+  return fail(Code::conflict, kUnfitSource, why, std::forward<Arguments>(arguments)...);
 }
 
 // `key` is an array of names. The log has the old values of each partition's own identity.
-Result<> check_key(PgConnection& connection, const PgTable& table, const std::string& key, const std::string& listed) {
+Result<> check_key(PgConnection& connection, const PgTable& table, const std::string& key, const std::string& listed,
+                   PgTable::Stage stage) {
   const std::string indexed =
       "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid "
       "AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))";
@@ -36,6 +24,8 @@ Result<> check_key(PgConnection& connection, const PgTable& table, const std::st
       "SELECT FROM pg_index WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
       "AND indexprs IS NULL AND {} <@ {}",
       table.id, indexed, key));
+  if (stage == PgTable::Stage::following)
+    return unique.empty() ? broken_off("{} has lost its unique index within ({})", table.name, listed) : Result<>();
   if (unique.empty()) {
     return unfit(
         "no unique index of {0} lies within the primary key here, so two of its rows could become one. Run: "
@@ -55,6 +45,19 @@ Result<> check_key(PgConnection& connection, const PgTable& table, const std::st
       table.name, listed, fix);
 }
 
+// Refuses a table of which SELECT can show rows that its log lacks.
+Result<> check_logged(PgConnection& connection, const PgTable& table) {
+  const auto unlogged = TH_TRY(connection.run(
+      "WITH RECURSIVE tree(id) AS (SELECT {0}::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id) "
+      "SELECT id::regclass, CASE WHEN relkind = 'f' THEN 'is a foreign table' WHEN relpersistence <> 'p' THEN "
+      "'is unlogged' ELSE 'inherits from it' END FROM tree JOIN pg_class ON oid = id WHERE relkind = 'f' OR "
+      "relkind = 'r' AND relpersistence <> 'p' OR id <> {0} AND NOT relispartition LIMIT 1",
+      table.id));
+  if (unlogged.empty()) return {};
+  return unfit("the log of {} lacks the rows of {}, which {}. Only a logged table or logged partitions can be followed",
+               table.name, unlogged[0].at(0), unlogged[0].at(1));
+}
+
 }  // namespace
 
 Result<PgTable> PgTable::find(PgConnection& connection, const std::string& name) {
@@ -66,29 +69,28 @@ Result<PgTable> PgTable::find(PgConnection& connection, const std::string& name)
                             TH_TRY(connection.literal(name))));
   if (found.empty()) return unfit("PostgreSQL has no table {}; name it with --from", name);
   const auto& row = found.front();
-  return PgTable{static_cast<std::uint32_t>(std::stoul(row.at(0))), row.at(1), row.at(2), row.at(3) == "p"};
+  return PgTable{parse_id(row.at(0)), row.at(1), row.at(2), row.at(3) == "p"};
 }
 
-Result<std::vector<std::string>> PgTable::check(PgConnection& connection, const Schema& schema,
-                                                const ReadOptions& options) const {
+Result<> PgTable::check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const {
   if (TH_TRY(connection.run("SHOW wal_level")).at(0).at(0) != "logical")
     return unfit("PostgreSQL keeps no log of changes. Run ALTER SYSTEM SET wal_level = logical, and restart it");
+  TH_TRY(check_logged(connection, *this));
   enum Field : std::uint8_t { kName, kSpelled, kLiteral, kGenerated, kLacksZone };
   const auto theirs = TH_TRY(connection.run(
       "SELECT attname, quote_ident(attname), quote_literal(attname), attgenerated <> '', atttypid = "
       "'timestamp'::regtype FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
       id));
-  const auto places = match(schema, theirs, [](const auto& row) -> const std::string& { return row.at(kName); });
-  std::vector<std::string> copied;
+  const auto places =
+      match_columns(schema, theirs, [](const auto& row) -> const std::string& { return row.at(kName); });
   std::vector<std::string> key;
   std::vector<std::string> key_literals;
   std::string unfed;
-  for (const Column& column : schema.columns) {
-    const std::optional<std::size_t> place = places[copied.size()];
+  for (std::size_t position = 0; const Column& column : schema.columns) {
+    const std::optional<std::size_t> place = places[position++];
     if (!place && !column.nullable) return unfit("{} has no column {}, which needs a value here", name, column.name);
-    copied.push_back(place ? theirs[*place].at(kSpelled) : "NULL");
     if (!place) {
-      unfed = column.name;
+      if (stage == Stage::new_source) unfed = column.name;
       continue;
     }
     const auto& their = theirs[*place];
@@ -106,9 +108,8 @@ Result<std::vector<std::string>> PgTable::check(PgConnection& connection, const 
         "{} has the column {} and lacks {}, which may be a misspelling. If it is not, give --unknown-columns=ignore",
         name, theirs[at].at(kSpelled), unfed);
   }
-  TH_TRY(check_key(connection, *this, fmt::format("ARRAY[{}]", fmt::join(key_literals, ", ")),
-                   fmt::to_string(fmt::join(key, ", "))));
-  return copied;
+  return check_key(connection, *this, fmt::format("ARRAY[{}]", fmt::join(key_literals, ", ")),
+                   fmt::to_string(fmt::join(key, ", ")), stage);
 }
 
 // Servers before 15 have no filters of rows or columns, nor those fields.
@@ -126,52 +127,52 @@ Result<> PgTable::check_publication(PgConnection& connection, const std::string&
       publication, name);
 }
 
-void PgRows::describe(std::span<const pg::Relation::Column> columns) {
-  fields_ = match(schema_, columns, &pg::Relation::Column::name);
-  width_ = columns.size();
-  unidentified_.clear();
-  for (std::size_t at = 0; const Column& column : schema_.columns) {
-    const std::optional<std::size_t> field = fields_[at++];
-    if (contains(schema_.primary_key, column.id) && !(field && columns[*field].in_identity))
-      unidentified_ = column.name;
-  }
+PgRows::PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding)
+    : schema_(schema), encoding_(encoding), cells_(options), width_(schema.columns.size()) {
+  for (std::size_t at = 0; at < width_; ++at) fields_.emplace_back(at);
 }
 
-Result<> PgRows::read(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) {
+void PgRows::describe(std::span<const pg::Relation::Column> columns) {
+  fields_ = match_columns(schema_, columns, &pg::Relation::Column::name);
+  width_ = columns.size();
+}
+
+Result<> PgRows::arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const {
   using enum pg::Field::Kind;
   if (tuple.size() != width_ || (before && before->size() != width_))
-    return bad_value("it has {} columns, not {}", tuple.size(), width_);
+    return fail(Code::failed, "postgres", "PostgreSQL has sent a row of {} columns, not {}", tuple.size(), width_);
+  row.fields.clear();
+  row.converted.clear();
+  for (const std::optional<std::size_t> at : fields_) {
+    pg::Field& field = row.fields.emplace_back(at ? tuple[*at] : pg::Field{null});
+    if (at && field.kind == unchanged && before && (*before)[*at].kind == text) field = (*before)[*at];
+    if (!encoding_.changes(field.text)) continue;
+    const auto& converted = row.converted[row.fields.size() - 1] = TH_TRY(encoding_.to_utf8(field.text));
+    if (converted) field.text = *converted;
+  }
+  return {};
+}
+
+Result<> PgRows::read(Row& row) {
   row.values.assign(fields_.size(), Value());
   row.kept.clear();
-  for (std::uint32_t position = 0; const std::optional<std::size_t> at : fields_) {
-    pg::Field field = at ? tuple[*at] : pg::Field{null};
-    if (at && field.kind == unchanged && before && (*before)[*at].kind == text) field = (*before)[*at];
-    TH_TRY(read_cell(position++, field, row));
-  }
+  for (std::uint32_t position = 0; const pg::Field& field : row.fields) TH_TRY(read_cell(position++, field, row));
   return {};
 }
 
-Result<> PgRows::read_key(const pg::Tuple& tuple, Row& row) {
-  TH_TRY(check_identity());
-  if (tuple.size() != width_) return bad_value("it has {} columns, not {}", tuple.size(), width_);
+Result<> PgRows::read_key(Row& row) {
   row.values.assign(fields_.size(), Value());
-  for (std::uint32_t position = 0; const std::optional<std::size_t> at : fields_) {
-    if (at && contains(schema_.primary_key, schema_.columns[position].id)) TH_TRY(read_cell(position, tuple[*at], row));
-    ++position;
+  for (const ColumnId id : schema_.primary_key) {
+    const auto position = static_cast<std::uint32_t>(position_of(schema_, id));
+    TH_TRY(read_cell(position, row.fields.at(position), row));
   }
   return {};
-}
-
-Result<> PgRows::check_identity() const {
-  if (unidentified_.empty()) return {};
-  return bad_value(
-      "the table's replica identity did not include {} when this row was changed; mend that, and follow it with "
-      "--copy-again",
-      unidentified_);
 }
 
 Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& row) {
   const Column& column = schema_.columns[position];
+  if (const auto converted = row.converted.find(position); converted != row.converted.end() && !converted->second)
+    return bad_value("column {}: its text has no form in UTF-8", column.name);
   if (field.kind == pg::Field::Kind::unchanged && !contains(schema_.primary_key, column.id)) {
     row.kept.push_back(position);
   } else if (field.kind == pg::Field::Kind::text) {

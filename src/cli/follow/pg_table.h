@@ -1,20 +1,49 @@
 #pragma once
 
-#include "cli/follow/pg_connection.h"
+#include <map>
+
+#include "cli/follow/pg_encoding.h"
 #include "cli/follow/pg_messages.h"
 #include "ingest/formats/cells.h"
+#include "ingest/formats/column_names.h"
 
 namespace th::follow {
 
+inline constexpr const char* kUnfitSource = "unfit_source";
+inline constexpr const char* kSourceGap = "source_gap";
+
+// A *break*: only a new copy can make the table equal to its source again.
+template <class... Arguments>
+std::unexpected<Error> broken_off(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return fail(Code::conflict, kSourceGap,
+              "{}, so changes may be missing. To delete the table's rows and copy them anew, give --copy-again once",
+              fmt::format(why, std::forward<Arguments>(arguments)...));
+}
+
+// For each column of the schema, the place of its name. An exact name goes before a loose one.
+template <class Named, class NameOf>
+std::vector<std::optional<std::size_t>> match_columns(const Schema& schema, const Named& named, NameOf name_of) {
+  const ColumnNames names(schema);
+  std::vector<std::optional<std::size_t>> places(schema.columns.size());
+  for (std::size_t at = 0; at < named.size(); ++at) {
+    const std::string& name = std::invoke(name_of, named[at]);
+    const std::optional<std::size_t> column = names.find(name);
+    if (column && (!places[*column] || schema.columns[*column].name == name)) places[*column] = at;
+  }
+  return places;
+}
+
 // A table of PostgreSQL.
 struct PgTable {
+  // Only a new source can have a misspelled column. While it is followed, the log itself shows the replica identity.
+  enum class Stage : std::uint8_t { new_source, resuming, following };
+
   // `name` is as in SQL, and may have a schema.
   static Result<PgTable> find(PgConnection& connection, const std::string& name);
 
-  // Refuses a table whose log could not keep one of this schema equal to it, and names the fix. It gives the columns
-  // to copy, as SQL spells them. It changes nothing: to publish a table without an identity would stop its updates.
-  Result<std::vector<std::string>> check(PgConnection& connection, const Schema& schema,
-                                         const ReadOptions& options) const;
+  // Refuses a table whose log could not keep one of this schema equal to it, and names the fix. It changes nothing:
+  // to publish a table without an identity would stop its updates.
+  Result<> check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const;
   // Refuses one that leaves out any change of the table.
   Result<> check_publication(PgConnection& connection, const std::string& publication) const;
 
@@ -28,29 +57,31 @@ struct PgTable {
 class PgRows {
  public:
   struct Row {
-    std::vector<Value> values;        // Its strings point into the tuples.
-    std::vector<std::uint32_t> kept;  // The columns that an update has left out.
+    pg::Tuple fields;                                             // By column here.
+    std::map<std::size_t, std::optional<std::string>> converted;  // The fields that were not UTF-8.
+    std::vector<Value> values;                                    // Its strings point into the tuples.
+    std::vector<std::uint32_t> kept;                              // The columns that an update has left out.
   };
 
-  // The arguments outlive it.
-  PgRows(const Schema& schema, const ReadOptions& options) : schema_(schema), cells_(options) {}
+  // The arguments outlive it. At first it expects the columns of the schema.
+  PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding);
 
   // For the tuples from now on.
   void describe(std::span<const pg::Relation::Column> columns);
-  // `before` may have what an update has left out.
-  Result<> read(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row);
-  // Only the primary key. It fails if the table's identity does not include that.
-  Result<> read_key(const pg::Tuple& tuple, Row& row);
-  Result<> check_identity() const;
+  // Sets the row's fields. `before` may have what an update has left out.
+  Result<> arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const;
+  // These give its fields their values: all, or only those of the primary key.
+  Result<> read(Row& row);
+  Result<> read_key(Row& row);
 
  private:
   Result<> read_cell(std::uint32_t position, const pg::Field& field, Row& row);
 
   const Schema& schema_;
+  PgEncoding& encoding_;
   CellReader cells_;
   std::vector<std::optional<std::size_t>> fields_;  // By column.
   std::size_t width_ = 0;
-  std::string unidentified_;  // A column of the primary key, or empty.
 };
 
 }  // namespace th::follow

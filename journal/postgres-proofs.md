@@ -1,0 +1,16 @@
+# A follower of PostgreSQL goes on only on proof
+
+The log has no DDL, and a restored server keeps its identifier and its timeline. So the follower's note has two proofs.
+
+- **The witness** is the last commit that changed the table, with its time. It is saved before that commit's rows are stored.
+- **The fingerprint** has versions (`xmin`) of rows of the catalog, so a change that was undone between two looks still shows. Partitions are
+  hashed, since a note has 8 KiB. Event triggers would be exact, but need a superuser and change the source.
+
+A partition gets a new file from `TRUNCATE`, which is not published, and from `VACUUM FULL`. Only the second leaves old rows. For an empty
+partition, the statistics decide. A `TRUNCATE` of the whole table is matched with its message by the transaction's id. That id was first taken
+from the partition's own row in `pg_class`; the seeded test showed a needless stop after a truncation, and it now comes from the oldest of the
+rows of the partition and its indexes.
+
+**Cost:** about a dozen small queries twice a second, or less often if they take over a tenth of the time. The note has a new field at level 2.
+Before `upgrade finish` the proofs last only as long as the process, though a break is saved. Where it cannot tell, the follower stops: after
+`int` becomes `bigint` in a followed column, or a partitioned table is rewritten for any column.

@@ -1,0 +1,121 @@
+#include "cli/follow/pg_catalog.h"
+
+#include <absl/strings/str_split.h>
+
+#include "base/contains.h"
+
+namespace th::follow {
+namespace {
+
+// An enum may lie within domains, arrays and ranges.
+Result<std::vector<PgCatalog::Attribute>> read_attributes(PgConnection& connection, const PgTable& table) {
+  const auto rows = TH_TRY(connection.run(
+      "SELECT attname, quote_ident(attname), attnum, a.xmin, atthasmissing, (WITH RECURSIVE within(id) AS (SELECT "
+      "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range WHERE rngtypid = id)])"
+      " FROM within JOIN pg_type ON oid = id) SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM within JOIN "
+      "pg_enum e ON enumtypid = id) FROM pg_attribute a WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped "
+      "ORDER BY attnum",
+      table.id));
+  std::vector<PgCatalog::Attribute> attributes;
+  attributes.reserve(rows.size());
+  for (const auto& row : rows) {
+    attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t",
+                          absl::StrSplit(row.at(5), ' ', absl::SkipEmpty())});
+  }
+  return attributes;
+}
+
+// ATTACH PARTITION updates the rows of all columns but those of the system, with which CREATE TABLE has written them.
+// A role that may read only the whole table reads a partition through that.
+Result<> read_leaves(PgConnection& connection, PgCatalog& catalog) {
+  const auto rows = TH_TRY(connection.run(
+      "WITH RECURSIVE tree(id, links, attached) AS (SELECT {}::oid, '', false UNION ALL SELECT inhrelid, links || ' ' "
+      "|| i.xmin, attached OR NOT EXISTS (SELECT FROM pg_attribute a JOIN pg_attribute s USING (attrelid) WHERE "
+      "attrelid = inhrelid AND a.attnum > 0 AND NOT a.attisdropped AND s.attnum = -1 AND a.xmin = s.xmin AND a.cmin = "
+      "s.cmin) FROM tree JOIN pg_inherits i ON inhparent = id WHERE to_jsonb(i)->>'inhdetachpending' IS DISTINCT FROM "
+      "'true') SELECT id, id::regclass, links, relfilenode, (SELECT xmin FROM pg_class WHERE oid = ANY(ARRAY[id, "
+      "c.reltoastrelid] || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = id)) ORDER BY age(xmin) DESC LIMIT "
+      "1), attached, has_table_privilege(id, 'SELECT') AND "
+      "has_schema_privilege(relnamespace, 'USAGE') FROM tree JOIN pg_class c ON oid = id WHERE relkind <> 'p' "
+      "ORDER BY 1",
+      catalog.table.id));
+  for (const auto& row : rows) {
+    const std::string from = row.at(6) == "t" ? row.at(1) : catalog.table.name;
+    catalog.leaves.push_back({parse_id(row.at(0)), row.at(1), fmt::format("{} WHERE tableoid = {}", from, row.at(0)),
+                              row.at(2), parse_id(row.at(3)), parse_id(row.at(4)), row.at(5) == "t"});
+  }
+  // Only the partitions that hold rows know of such a default.
+  const auto filled = TH_TRY(connection.run(
+      "SELECT DISTINCT attname FROM pg_attribute JOIN pg_partition_tree({}) ON attrelid = relid WHERE atthasmissing",
+      catalog.table.id));
+  for (PgCatalog::Attribute& attribute : catalog.attributes)
+    attribute.fills_old_rows |= contains(filled, std::vector{attribute.name});
+  return {};
+}
+
+// The rows of the catalog by which the publication has the table. One that is removed and made again has another id.
+Result<std::string> read_publication(PgConnection& connection, const PgTable& table, const std::string& name,
+                                     bool may_have_schemas) {
+  const std::string by_schema =
+      !may_have_schemas
+          ? "NULL"
+          : fmt::format(
+                "(SELECT n.oid || ' ' || d.xmin FROM pg_publication_namespace n JOIN pg_depend d ON refobjid = pnnspid "
+                "AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass "
+                "AND objid = {})",
+                table.id);
+  const auto rows = TH_TRY(connection.run(
+      "SELECT concat_ws(' ', oid, xmin, coalesce((SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND "
+      "prrelid = {}), {})) FROM pg_publication p WHERE pubname = {}",
+      table.id, by_schema, TH_TRY(connection.literal(name))));
+  return rows.empty() ? "" : rows[0].at(0);
+}
+
+}  // namespace
+
+Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table, const Schema& schema,
+                                  const std::string& publication) {
+  const auto rows = TH_TRY(connection.run(
+      "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
+      "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, (SELECT relnatts FROM "
+      "pg_class WHERE oid = {}), to_regclass('pg_catalog.pg_publication_namespace')",
+      kWrittenLsn, table.id));
+  const auto& row = rows.at(0);
+  PgCatalog catalog{table,
+                    parse_lsn(row.at(0)),
+                    parse_lsn(row.at(1)),
+                    std::stoll(row.at(2)),
+                    parse_id(row.at(3)),
+                    parse_id(row.at(4))};
+  catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
+  catalog.attributes = TH_TRY(read_attributes(connection, table));
+  catalog.places = match_columns(schema, catalog.attributes, &Attribute::name);
+  TH_TRY(read_leaves(connection, catalog));
+  return catalog;
+}
+
+// These functions see the present catalog, whatever the snapshot.
+Result<> PgCatalog::lock_rows(PgConnection& connection) const {
+  const auto now = TH_TRY(connection.run(
+      "{1} LIMIT 0; SELECT id, pg_relation_filenode(id) FROM (SELECT relid::oid FROM pg_partition_tree({0}) UNION "
+      "SELECT {0}::regclass::oid) tree(id) WHERE pg_relation_filenode(id) IS NOT NULL ORDER BY id",
+      TH_TRY(connection.literal(table.name)), select()));
+  const auto is_same = [](const auto& row, const Leaf& leaf) {
+    return parse_id(row.at(0)) == leaf.id && parse_id(row.at(1)) == leaf.file;
+  };
+  if (std::ranges::equal(now, leaves, is_same)) return {};
+  return fail(Code::unavailable, "postgres", "{} was altered just as it was to be read", table.name);
+}
+
+std::string PgCatalog::spell_column(std::size_t position) const {
+  const std::optional<std::size_t> place = places.at(position);
+  return place ? attributes[*place].spelled : "NULL";
+}
+
+std::string PgCatalog::select() const {
+  std::vector<std::string> columns(places.size());
+  for (std::size_t position = 0; position < places.size(); ++position) columns[position] = spell_column(position);
+  return fmt::format("SELECT {} FROM {}{}", fmt::join(columns, ", "), table.partitioned ? "" : "ONLY ", table.name);
+}
+
+}  // namespace th::follow

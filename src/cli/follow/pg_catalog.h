@@ -1,0 +1,99 @@
+#pragma once
+
+#include "cli/follow/pg_table.h"
+
+namespace th::follow {
+
+// SQL for a place in the log that lies beyond every commit which the session sees.
+inline constexpr std::string_view kWrittenLsn =
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
+
+// For the ids of transactions, which wrap around.
+inline bool precedes(std::uint32_t one, std::uint32_t other) { return static_cast<std::int32_t>(one - other) < 0; }
+
+// What PostgreSQL's catalog said of a table at one moment. DDL changes rows without a word in the log, and two
+// fingerprints tell whether it may have. Its size does not depend on the number of partitions. See
+// docs/formats/sources.md.
+struct PgFingerprint {
+  struct Column {
+    std::uint32_t number = 0;   // Its attnum.
+    std::uint32_t version = 0;  // The xmin of its row in pg_attribute.
+    std::uint32_t labels = 0;   // How many its enum has,
+    std::uint32_t labels_hash = 0;
+    Lsn since = 0;  // Every change that is committed from here on has it.
+  };
+  // A column that was added without values, and is not followed so far.
+  struct Blank {
+    std::uint32_t version = 0;
+    Lsn filled = 0;  // The commit of its first value, once that has been read.
+  };
+
+  std::int64_t time_us = 0;
+  std::uint32_t horizon = 0;  // Every earlier transaction had ended.
+  std::uint64_t publication_hash = 0;
+  std::map<std::uint32_t, Column> columns;  // The followed ones, by their position here.
+  std::map<std::uint32_t, Blank> blanks;    // By attnum.
+  std::uint32_t last_column = 0;            // The greatest attnum.
+  std::uint32_t last_leaf = 0;              // The greatest id of a partition that holds rows, or the table's own.
+  std::uint64_t leaves_hash = 0;
+  std::uint64_t files_hash = 0;
+  // Unless it is zero, one transaction before here gave all partitions new files. Its log must have a TRUNCATE.
+  Lsn truncated_by = 0;
+  std::uint32_t truncated_in = 0;
+};
+
+// One reading of the catalog. The connection stays in one REPEATABLE READ transaction for as long as it is used.
+class PgCatalog {
+ public:
+  struct Attribute {
+    std::string name;
+    std::string spelled;  // For SQL.
+    std::uint32_t number = 0;
+    std::uint32_t version = 0;
+    bool fills_old_rows = false;      // It was added with a default.
+    std::vector<std::string> labels;  // Their versions, the oldest label first.
+  };
+  struct Leaf {
+    std::uint32_t id = 0;
+    std::string name;
+    std::string rows;   // What to select them from.
+    std::string links;  // The versions of the rows of pg_inherits between it and the table.
+    std::uint32_t file = 0;
+    // The oldest xmin in pg_class of it and its indexes. What gives it a new file updates them all.
+    std::uint32_t version = 0;
+    bool was_attached = false;  // It had been a table of its own.
+  };
+
+  static Result<PgCatalog> read(PgConnection& connection, const PgTable& table, const Schema& schema,
+                                const std::string& publication);
+
+  // Keeps DDL from the rows until the transaction ends. It fails for now if any has come since the snapshot: to that, a
+  // table that has been written anew looks empty.
+  Result<> lock_rows(PgConnection& connection) const;
+  // SQL for what fills this column here, and for all rows with all such columns.
+  std::string spell_column(std::size_t position) const;
+  std::string select() const;
+
+  PgFingerprint fingerprint() const;
+  // The same, if the log has all that happened to the followed values since `before`. Otherwise it fails with
+  // kSourceGap. A column that was dropped stays in the fingerprint, for the caller to judge.
+  Result<PgFingerprint> fingerprint_after(const PgFingerprint& before, PgConnection& connection) const;
+
+  PgTable table;
+  Lsn flushed = 0;  // What was durably committed by `time_us` lies before this,
+  Lsn written = 0;  // and all that this reading sees before this.
+  std::int64_t time_us = 0;
+  std::uint32_t horizon = 0;
+  std::uint32_t last_column = 0;
+  std::string publication_versions;
+  std::vector<Attribute> attributes;               // By number, without the dropped ones.
+  std::vector<std::optional<std::size_t>> places;  // In `attributes`, of each column here.
+  std::vector<Leaf> leaves;                        // By id.
+
+ private:
+  std::span<const Leaf> leaves_known_to(const PgFingerprint& before) const;
+  Result<> compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
+  Result<> compare_partitions(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
+};
+
+}  // namespace th::follow

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "cli/follow/pg_connection.h"
+
+namespace th::follow {
+
+// Turns a database's bytes into UTF-8. If the server did that, one byte without such a form would end the whole log,
+// even in a column that is not followed. It asks the server once for each character. One thread.
+class PgEncoding {
+ public:
+  // After the first statement, a connection gives the database's own bytes, until the second.
+  static constexpr std::string_view kRaw = "SET client_encoding = SQL_ASCII";
+  static constexpr std::string_view kConverted = "SET client_encoding = UTF8";
+
+  // `name` is the setting server_encoding.
+  PgEncoding(std::string url, std::string name) : url_(std::move(url)), name_(std::move(name)) {}
+
+  bool changes(std::string_view text) const;
+  // None if it has no such form.
+  Result<std::optional<std::string>> to_utf8(std::string_view text);
+
+ private:
+  std::size_t size_of_character(unsigned char first) const;
+  Result<std::string> ask(std::string_view character);
+
+  std::string url_;
+  std::string name_;
+  std::optional<PgConnection> connection_;
+  std::map<std::string, std::string, std::less<>> characters_;  // One without a form is empty.
+};
+
+}  // namespace th::follow

@@ -1,0 +1,142 @@
+// Judges what has happened to a table of PostgreSQL between two readings of its catalog.
+
+#include "base/hash.h"
+#include "cli/follow/pg_catalog.h"
+
+namespace th::follow {
+namespace {
+
+constexpr std::size_t kMostBlanks = 32;
+
+using Leaves = std::span<const PgCatalog::Leaf>;
+
+std::uint64_t hash_of(Leaves leaves, auto field) {
+  std::uint64_t hash = 0;
+  for (const PgCatalog::Leaf& leaf : leaves) hash = checksum(fmt::format("{} {}", leaf.id, leaf.*field), hash);
+  return hash;
+}
+
+std::uint32_t hash_of_labels(const PgCatalog::Attribute& attribute, std::size_t count) {
+  const auto labels = std::span(attribute.labels).first(std::min(count, attribute.labels.size()));
+  return static_cast<std::uint32_t>(checksum(fmt::to_string(fmt::join(labels, " "))));
+}
+
+// Whether a partition with a new file has only been through VACUUM FULL, CLUSTER or SET TABLESPACE. Those keep the
+// xmin of each row, while no row is older than a TRUNCATE or a rewrite. If it is empty: from version 14 on, TRUNCATE
+// leaves its number of rows unknown until the next VACUUM or ANALYZE, and counts no row as deleted.
+Result<bool> has_kept_its_rows(PgConnection& connection, const PgCatalog::Leaf& leaf, const PgFingerprint& before) {
+  if (TH_TRY(connection.has_row("{} AND age(xmin) > age('{}'::xid)", leaf.rows, before.horizon))) return true;
+  return connection.has_row(
+      "pg_class WHERE oid = {} AND reltuples = 0 AND pg_relation_size(oid) = 0 AND "
+      "pg_stat_get_tuples_inserted(oid) = pg_stat_get_tuples_deleted(oid) AND "
+      "current_setting('server_version_num')::int >= 140000 AND current_setting('track_counts')::bool AND "
+      "greatest(pg_postmaster_start_time(), pg_stat_get_last_vacuum_time(oid), pg_stat_get_last_autovacuum_time(oid), "
+      "pg_stat_get_last_analyze_time(oid), pg_stat_get_last_autoanalyze_time(oid)) < to_timestamp({} / 1e6)",
+      leaf.id, before.time_us);
+}
+
+Result<bool> have_kept_their_rows(PgConnection& connection, Leaves leaves, const PgFingerprint& before) {
+  for (const PgCatalog::Leaf& leaf : leaves)
+    if (!TH_TRY(has_kept_its_rows(connection, leaf, before))) return false;
+  return true;
+}
+
+}  // namespace
+
+PgFingerprint PgCatalog::fingerprint() const {
+  PgFingerprint taken{.time_us = time_us,
+                      .horizon = horizon,
+                      .publication_hash = checksum(publication_versions),
+                      .last_column = last_column,
+                      .last_leaf = leaves.empty() ? 0 : leaves.back().id,
+                      .leaves_hash = hash_of(leaves, &Leaf::links),
+                      .files_hash = hash_of(leaves, &Leaf::file)};
+  for (std::uint32_t position = 0; position < places.size(); ++position) {
+    const std::optional<std::size_t> place = places[position];
+    if (!place) continue;
+    const Attribute& theirs = attributes[*place];
+    const auto labels = static_cast<std::uint32_t>(theirs.labels.size());
+    taken.columns[position] = {theirs.number, theirs.version, labels, hash_of_labels(theirs, labels), written};
+  }
+  return taken;
+}
+
+Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, PgConnection& connection) const {
+  PgFingerprint after = fingerprint();
+  after.truncated_by = before.truncated_by;
+  after.truncated_in = before.truncated_in;
+  if (after.publication_hash != before.publication_hash)
+    return broken_off("the publication of {} has been changed", table.name);
+  TH_TRY(compare_columns(before, after, connection));
+  while (after.blanks.size() > kMostBlanks) after.blanks.erase(after.blanks.begin());
+  if (table.partitioned) TH_TRY(compare_partitions(before, after, connection));
+  return after;
+}
+
+std::span<const PgCatalog::Leaf> PgCatalog::leaves_known_to(const PgFingerprint& before) const {
+  return {leaves.begin(), std::ranges::upper_bound(leaves, before.last_leaf, {}, &Leaf::id)};
+}
+
+// To give a column other values, ALTER TABLE must both update its row of the catalog and write a new file.
+Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const {
+  const bool has_new_files = hash_of(leaves_known_to(before), &Leaf::file) != before.files_hash;
+  for (const auto& [position, old] : before.columns) {
+    const auto theirs = std::ranges::find(attributes, old.number, &Attribute::number);
+    const auto [now, lacks_name] = after.columns.emplace(position, old);
+    if (lacks_name && theirs == attributes.end()) continue;
+    if (lacks_name) {
+      return fail(Code::conflict, kUnfitSource,
+                  "a followed column of {} has been renamed to {}. Give it its name back, or give --copy-again once",
+                  table.name, theirs->spelled);
+    }
+    if (now->second.number != old.number)
+      return broken_off("another column of {} has taken the name of a followed one", table.name);
+    if (has_new_files && theirs->version != old.version && !TH_TRY(have_kept_their_rows(connection, leaves, before)))
+      return broken_off("the column {} of {} has been altered, and its rows written anew", theirs->spelled, table.name);
+    if (hash_of_labels(*theirs, old.labels) != old.labels_hash)
+      return broken_off("a label in the column {} of {} has been renamed", theirs->spelled, table.name);
+    now->second.since = old.since;
+  }
+  for (const Attribute& theirs : attributes) {
+    const auto old = before.blanks.find(theirs.number);
+    if (old != before.blanks.end() && (old->second.version == theirs.version || !has_new_files))
+      after.blanks[theirs.number] = {theirs.version, old->second.filled};
+    if (theirs.number > before.last_column && !theirs.fills_old_rows && !has_new_files)
+      after.blanks[theirs.number] = {theirs.version};
+  }
+  for (const auto& [position, now] : after.columns) {
+    if (after.blanks.erase(now.number) > 0 || before.columns.contains(position)) continue;
+    const Attribute& theirs = *std::ranges::find(attributes, now.number, &Attribute::number);
+    TH_TRY(lock_rows(connection));
+    if (TH_TRY(connection.has_row("{} WHERE num_nonnulls({}) > 0", table.name, theirs.spelled)))
+      return broken_off("the column {} of {} has values that were never copied", theirs.spelled, table.name);
+  }
+  return {};
+}
+
+Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprint& after,
+                                       PgConnection& connection) const {
+  const Leaves known = leaves_known_to(before);
+  if (hash_of(known, &Leaf::links) != before.leaves_hash)
+    return broken_off("a partition of {} has been dropped, detached or attached", table.name);
+  for (const Leaf& leaf : Leaves(leaves).subspan(known.size())) {
+    if (leaf.was_attached && TH_TRY(connection.has_row("{}", leaf.rows)))
+      return broken_off("{} has been attached to {}, and has rows", leaf.name, table.name);
+  }
+  const bool has_new_files = hash_of(known, &Leaf::file) != before.files_hash;
+  std::optional<std::uint32_t> together;  // The version of all that may have lost their rows.
+  for (const Leaf& leaf : leaves) {
+    // A table's first file has its id.
+    const bool may_have_new_file = (has_new_files || leaf.id > before.last_leaf) && leaf.file != leaf.id &&
+                                   !precedes(leaf.version, before.horizon);
+    if (!may_have_new_file || TH_TRY(has_kept_its_rows(connection, leaf, before))) continue;
+    if (std::exchange(together, leaf.version).value_or(leaf.version) != leaf.version ||
+        !std::ranges::all_of(known, [&leaf](const Leaf& other) { return other.version == leaf.version; }))
+      return broken_off("the partition {} has been truncated or written anew", leaf.name);
+    after.truncated_in = leaf.version;
+    after.truncated_by = written;
+  }
+  return {};
+}
+
+}  // namespace th::follow

@@ -1,0 +1,41 @@
+#include "cli/follow/pg_note.h"
+
+#include "base/codec.h"
+#include "cli/cluster_view.h"
+
+namespace th::follow {
+
+Result<PgNote> PgNote::of(const FeedState& state) { return state.note.empty() ? PgNote() : decode<PgNote>(state.note); }
+
+Result<> PgNotebook::read() {
+  note = TH_TRY(PgNote::of(follower_.state()));
+  if (note.system.empty()) proof = {};
+  if (note.proof->empty()) return learn_level();
+  proof = TH_TRY(decode<PgNote::Proof>(*note.proof));
+  level_ = 2;
+  return {};
+}
+
+Result<> PgNotebook::learn_level() {
+  level_due_ = Clock::now() + 10s;  // The question goes to every node.
+  level_ = TH_TRY(view_cluster(follower_.client(), load::kPatience)).level;
+  return {};
+}
+
+Bytes PgNotebook::encoded() const {
+  PgNote whole = note;
+  whole.proof.set(level_, encode(proof));
+  return encode(whole);
+}
+
+Result<> PgNotebook::keep_break(const Result<>& outcome) {
+  if (outcome || outcome.error().reason != kSourceGap || note.table == 0) return outcome;
+  proof.table = std::exchange(note.table, 0);
+  proof.broken = outcome.error().detail;
+  FeedState state = follower_.state();
+  state.note = encoded();
+  TH_TRY(follower_.save(std::move(state)));
+  return outcome;
+}
+
+}  // namespace th::follow

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/level.h"
+#include "cli/follow/follower.h"
+#include "cli/follow/pg_catalog.h"
+
+namespace th::follow {
+
+// The last transaction that was seen to change the table. A server that sends it again has the same history up to
+// there. With a time of zero there was none, and `commit` is where the watch began.
+struct PgWitness {
+  Lsn commit = 0;
+  std::int64_t time_us = 0;
+
+  bool operator==(const PgWitness&) const = default;
+};
+
+inline std::unexpected<Error> gone_back() { return broken_off("PostgreSQL has gone back to an earlier state"); }
+
+// FeedState::note of a table of PostgreSQL.
+struct PgNote {
+  // What a follower needs to prove that it has missed nothing.
+  struct Proof {
+    std::uint32_t table = 0;  // It outlasts a break.
+    std::string broken;       // The error of that break.
+    PgWitness witness;
+    std::optional<PgFingerprint> fingerprint;
+    Lsn read_ahead_to = 0;  // A stored row may be newer than the changes before here.
+  };
+
+  std::string system;       // The server's identifier. It is empty until a copy begins.
+  std::uint32_t table = 0;  // Its id there. Zero after a break, which makes every release refuse to go on.
+  std::string publication;
+  Lsn copied = 0;       // The moment of the first copy, once that has been read to its end.
+  bool clears = false;  // The copy starts by erasing the table's rows.
+  Lsn log_start = 0;    // Of the slot, when the first try of the copy began.
+  Since<2, Bytes> proof;
+
+  static Result<PgNote> of(const FeedState& state);
+};
+
+// A follower's note. A cluster at level 1 cannot store the proof, which then lasts as long as the process. One thread.
+class PgNotebook {
+ public:
+  // The follower outlives it.
+  explicit PgNotebook(Follower& follower) : follower_(follower) {}
+
+  // Goes back to what the record has.
+  Result<> read();
+  bool is_level_due() const { return level_ < 2 && Clock::now() >= level_due_; }
+  Result<> learn_level();
+  Bytes encoded() const;
+  // Saves the outcome if it is kSourceGap, so that it stands until --copy-again, and gives it back.
+  Result<> keep_break(const Result<>& outcome);
+
+  PgNote note;
+  PgNote::Proof proof;
+
+ private:
+  Follower& follower_;
+  Level level_ = kFirstLevel;
+  Clock::time_point level_due_;
+};
+
+}  // namespace th::follow

@@ -1,0 +1,125 @@
+#include "cli/follow/pg_watch.h"
+
+#include "ingest/write/partition_key.h"
+
+namespace th::follow {
+namespace {
+
+// With thousands of partitions a look is slow, and then it takes this share of the time at most.
+constexpr int kTimesIdle = 10;
+constexpr Duration kLongestGap = 5s;
+constexpr std::size_t kMostLooks = 100'000;
+
+}  // namespace
+
+Result<> PgWatch::look() {
+  const Clock::time_point began = Clock::now();
+  std::ignore = TH_TRY(connection_.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
+  // The log of a table that is dropped or swapped for another just falls silent.
+  if (TH_TRY(PgTable::find(connection_, table_.name)).id != table_.id)
+    return fail(Code::unavailable, "postgres", "{} is another table now", table_.name);
+  catalog_ = TH_TRY(PgCatalog::read(connection_, table_, schema_, notebook_.note.publication));
+  std::optional<PgFingerprint>& saved = notebook_.proof.fingerprint;
+  if (!saved) notebook_.proof.read_ahead_to = catalog_.written;  // An earlier follower may have.
+  const PgFingerprint now = saved ? TH_TRY(catalog_.fingerprint_after(*saved, connection_)) : catalog_.fingerprint();
+  const Result<> published = table_.check_publication(connection_, notebook_.note.publication);
+  if (!published && published.error().reason == kUnfitSource)
+    return broken_off("the publication of {} no longer has all its changes", table_.name);
+  TH_TRY(published);
+  TH_TRY(table_.check(connection_, schema_, options_, PgTable::Stage::following));
+  std::ignore = TH_TRY(connection_.run("COMMIT"));
+  saved = now;
+
+  Look look{std::max(catalog_.flushed, now.truncated_by), catalog_.time_us};
+  for (const auto& [position, column] : now.columns)
+    if (!catalog_.places.at(position)) look.dropped.push_back(position);
+  if (!look.dropped.empty()) look.end = catalog_.written;
+  if (looks_.size() == kMostLooks) looks_.pop_back();
+  looks_.push_back(std::move(look));
+  const auto took = std::chrono::duration_cast<Duration>(Clock::now() - began);
+  due_ = began + std::clamp(kTimesIdle * took, kReportInterval / 2, took + kLongestGap);
+  return {};
+}
+
+bool PgWatch::has_seen(const pg::Begin& begin) const {
+  return begin.commit < catalog_.written && precedes(begin.transaction, catalog_.horizon);
+}
+
+// The log has a commit a moment before other sessions see it.
+Result<> PgWatch::await_visible(const pg::Begin& begin) {
+  if (has_seen(begin) || std::exchange(visible_, begin.commit) == begin.commit) return {};
+  while (
+      TH_TRY(connection_.has_row("pg_locks WHERE transactionid = '{}' AND mode = 'ExclusiveLock'", begin.transaction)))
+    pause_for(5ms);
+  return {};
+}
+
+Result<> PgWatch::look_after(const pg::Begin& begin) {
+  if (has_seen(begin)) return {};
+  TH_TRY(await_visible(begin));
+  return look();
+}
+
+std::optional<PgWatch::Look> PgWatch::reach(Lsn lsn) {
+  std::optional<Look> reached;
+  for (; !looks_.empty() && looks_.front().end <= lsn; looks_.pop_front()) reached = std::move(looks_.front());
+  return reached;
+}
+
+bool PgWatch::has_partition(std::uint32_t id) const {
+  return std::ranges::binary_search(catalog_.leaves, id, {}, &PgCatalog::Leaf::id);
+}
+
+// The log has the columns in the order of their numbers, without those that had been dropped by then.
+Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& relation, Lsn commit) const {
+  const auto then = match_columns(schema_, relation.columns, &pg::Relation::Column::name);
+  const auto followed = notebook_.proof.fingerprint.value_or(PgFingerprint()).columns;
+  std::vector<std::uint32_t> dropped;
+  for (std::uint32_t position = 0; position < then.size(); ++position) {
+    const std::optional<std::size_t> place = then[position];
+    const std::optional<std::size_t> now = catalog_.places.at(position);
+    const auto column = followed.find(position);
+    const bool is_followed = column != followed.end();
+    if (!place && (!is_followed || commit < column->second.since)) continue;
+    if (!place && !now) {
+      dropped.push_back(position);
+    } else if (!place || !is_followed || *place >= column->second.number || *place < now.value_or(0)) {
+      return broken_off("the name {} has not always meant the same column of {}", schema_.columns[position].name,
+                        table_.name);
+    }
+  }
+  return dropped;
+}
+
+void PgWatch::note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit) {
+  std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  if (!fingerprint) return;
+  for (auto& [number, blank] : fingerprint->blanks) {
+    // It stood at its present place, or further on if columns have been dropped since.
+    const auto theirs = std::ranges::lower_bound(catalog_.attributes, number, {}, &PgCatalog::Attribute::number);
+    for (auto at = static_cast<std::size_t>(theirs - catalog_.attributes.begin());
+         blank.filled == 0 && at < std::min<std::size_t>(number, row.size()); ++at) {
+      if (row[at].kind != pg::Field::Kind::null) blank.filled = commit;
+      if (relation.columns[at].name == theirs->name) break;
+    }
+  }
+}
+
+Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, const pg::Tuple& key) {
+  TH_TRY(await_visible(after));
+  std::vector<std::string> tests;
+  for (const ColumnId id : schema_.primary_key) {
+    const std::size_t position = position_of(schema_, id);
+    const std::string value = TH_TRY(connection_.literal(key.at(position).text));
+    tests.push_back(fmt::format("{} = {}", catalog_.spell_column(position), value));
+  }
+  std::ignore = TH_TRY(connection_.run("{}; COPY ({} WHERE {}) TO STDOUT", PgEncoding::kRaw, catalog_.select(),
+                                       fmt::join(tests, " AND ")));
+  std::optional<std::string> line;
+  while (const std::optional<std::string_view> next = TH_TRY(connection_.next_line())) line = *next;
+  notebook_.proof.read_ahead_to =
+      parse_lsn(TH_TRY(connection_.run("{}; SELECT {}", PgEncoding::kConverted, kWrittenLsn)).at(0).at(0));
+  return line;
+}
+
+}  // namespace th::follow

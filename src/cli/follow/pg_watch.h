@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "cli/follow/pg_note.h"
+
+namespace th::follow {
+
+// Reads PostgreSQL's catalog again and again beside its log, and keeps the note's fingerprint up to date. One thread.
+class PgWatch {
+ public:
+  struct Look {
+    Lsn end = 0;  // Of the log, at that time.
+    std::int64_t time_us = 0;
+    std::vector<std::uint32_t> dropped;  // The positions here of followed columns that the table has lost.
+  };
+
+  // The other arguments outlive it.
+  PgWatch(PgConnection connection, const PgTable& table, const Schema& schema, const ReadOptions& options,
+          PgNotebook& notebook)
+      : connection_(std::move(connection)), table_(table), schema_(schema), options_(options), notebook_(notebook) {}
+
+  bool is_due() const { return Clock::now() >= due_; }
+  // Fails if the table may have changed in a way that its log does not show.
+  Result<> look();
+  // The same, unless the last look has seen this transaction.
+  Result<> look_after(const pg::Begin& begin);
+  // The log has been read up to here. Gives the latest look that this has caught up with, once.
+  std::optional<Look> reach(Lsn lsn);
+
+  // These go by the last look.
+  bool has_partition(std::uint32_t id) const;
+  // Fails unless the followed names meant the followed columns at that commit. Gives those that had been dropped.
+  Result<std::vector<std::uint32_t>> check_names(const pg::Relation& relation, Lsn commit) const;
+  // The row, which has those columns, may have the first value of a blank one.
+  void note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit);
+  // The row as the table has it now, as a line of COPY. Both have the columns of the table here.
+  Result<std::optional<std::string>> read_row(const pg::Begin& after, const pg::Tuple& key);
+
+ private:
+  bool has_seen(const pg::Begin& begin) const;
+  Result<> await_visible(const pg::Begin& begin);
+
+  PgConnection connection_;
+  const PgTable& table_;
+  const Schema& schema_;
+  const ReadOptions& options_;
+  PgNotebook& notebook_;
+  PgCatalog catalog_;
+  std::deque<Look> looks_;
+  Lsn visible_ = 0;  // The last commit that was waited for.
+  Clock::time_point due_;
+};
+
+}  // namespace th::follow

@@ -1,0 +1,97 @@
+"""A follower of PostgreSQL goes on only where it can prove that it has missed nothing."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster
+from pairs import PLAIN, Pair, server
+from servers import Postgres
+
+__all__ = ["server"]
+
+
+@pytest.mark.parametrize("lost", ["$", "$_other"])
+def test_a_restored_server_is_refused_however_long_its_log(cluster: Cluster, server: Postgres, lost: str) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (like $)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        server.take_snapshot()
+        pair.run(f"insert into {lost} select n, 1, 1 from generate_series(1, 3000) n")
+        assert pair.catches_up(follower)
+    server.restore_snapshot()
+    pair.run("insert into $ values (0, 2, 2); insert into $_other select n, 2, 2 from generate_series(1, 30000) n")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "gone back to an earlier state")
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_a_gap_in_the_publication_is_a_break(cluster: Cluster, server: Postgres, runs: bool) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (); create publication $ for table $")
+    flag = f"--publication={pair.name}"
+    with pair.follow(flag) as follower:
+        follower.await_following()
+        pair.run("insert into $ values (1, 1, 1); alter publication $ set table $, $_other")
+        assert pair.catches_up(follower)
+        if not runs:
+            follower.kill()
+        pair.run("alter publication $ drop table $; update $ set step = 2; alter publication $ add table $")
+        if not runs:
+            follower.start()
+        pair.check_broken(follower, "the publication", flag)
+
+
+def test_a_backup_from_within_the_copy_needs_the_log_since(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = Pair(start_cluster(nodes=1), server)
+    pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(1, 60000) n")
+    assert "row 60000 of the first copy" in pair.refusal()
+    pair.cluster.cli("backup", tmp_path / "backup")
+    end = server.run(f"delete from {pair.name} where id > 10; select pg_current_wal_lsn()")
+    slots = f"pg_replication_slots join pg_publication_tables on pubname = slot_name and tablename = '{pair.name}'"
+    with pair.follow() as follower:
+        follower.until(lambda: server.run(f"select confirmed_flush_lsn >= '{end}' from {slots}") == "t")
+    pair.cluster = start_cluster(nodes=1)
+    pair.cluster.cli("restore", tmp_path / "backup")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "PostgreSQL's log starts at")
+
+
+def test_a_renamed_table_stays_the_same_source(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1), (2, 2, 2)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("alter table $ rename to $_new; create view $ as table $_new; delete from $ where id = 1")
+    with pair.follow(f"--from={pair.name}_new") as follower:
+        assert pair.catches_up(follower)
+        assert "Copying" not in follower.said()
+    assert "is followed already" in pair.refusal(f"--from={pair.name}_new", "--source=second")
+
+
+def test_a_rewrite_just_after_the_snapshot_does_not_empty_the_copy(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1)")
+    waits = "select transactionid from pg_locks where not granted"
+    with contextlib.ExitStack() as first, contextlib.ExitStack() as second:
+        first.enter_context(server.transaction("select txid_current()"))
+        with pair.follow() as follower:
+            # A new slot waits for the open transactions, and then for those that began meanwhile, but no further.
+            follower.until(lambda: server.run(waits))
+            awaited = server.run(waits)
+            second.enter_context(server.transaction("select txid_current()"))
+            first.close()
+            follower.until(lambda: server.run(waits) not in ("", awaited))
+            with server.transaction(f"alter table {pair.name} alter other type bigint"):
+                second.close()
+                follower.until(lambda: server.run("select relation from pg_locks where not granted"))
+            assert pair.catches_up(follower)
+
+
+def test_the_lag_counts_a_backlog_of_other_tables(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (id int)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("insert into $_other select generate_series(1, 2000000); insert into $ values (1, 1, 1)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)

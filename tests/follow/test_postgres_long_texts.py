@@ -1,0 +1,66 @@
+"""Without the full replica identity, the log lacks the long texts that an update has left alone."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from conftest import StartCluster
+from feeds import stored
+from harness import PATIENCE_S, Cluster
+from pairs import NOTED, PLAIN, Pair, server
+from servers import Postgres
+
+__all__ = ["server"]
+
+LONG = f"{PLAIN}; alter table $ alter note set storage external"
+
+
+def test_an_update_after_a_rejected_one_has_its_text(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        follower.await_following()
+        pair.run("update $ set step = null, note = repeat('new', 1000); update $ set step = 3")
+        assert pair.catches_up(follower)
+
+
+def test_a_rejected_update_keeps_a_row_whose_key_is_long(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    columns = [*NOTED["columns"][:3], {"name": "note", "type": "string"}]
+    schema = {**NOTED, "columns": columns, "primary_key": ["account", "note"]}
+    pair = Pair(cluster, server, schema, LONG.replace("(account, id)", "(account, note)"))
+    pair.run("insert into $ values (1, 1, 1, repeat('key', 700))")
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        follower.await_following()
+        pair.run("update $ set step = null; insert into $ values (2, 1, 1, 'last')")
+        follower.until(lambda: (2, 1, 1) in stored(cluster, pair.name))
+        assert stored(cluster, pair.name) == [(1, 1, 1), (2, 1, 1)]
+
+
+def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=1, limits={"expire_rows_interval": "200ms"})
+    columns = [*NOTED["columns"], {"name": "seen", "type": "timestamp"}]
+    schema = {**NOTED, "columns": columns, "order_by": "seen", "retention_s": 86400}
+    pair = Pair(cluster, server, schema, LONG.replace("other int", "seen timestamptz"))
+    pair.run("insert into $ values (1, 1, 1, repeat('old', 1000), now() - interval '40 days')")
+    with pair.follow() as follower:
+        follower.await_following()
+        follower.until(lambda: stored(cluster, pair.name) == [])
+        pair.run("update $ set seen = now()")
+        assert pair.catches_up(follower)
+
+
+def test_a_row_that_moves_leaves_its_partition_first(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=1, partitions=8)
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 0, 1, repeat('old', 1000))")
+
+    def has_row(account: int) -> bool:
+        return bool(cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()["rows"])
+
+    with pair.follow() as follower, ThreadPoolExecutor() as threads:
+        assert pair.catches_up(follower)
+        for account in range(1, 40):
+            threads.submit(pair.run, f"update $ set account = {account}")
+            deadline = time.monotonic() + PATIENCE_S
+            while not has_row(account):
+                assert time.monotonic() < deadline, follower.said()
+            assert not has_row(account - 1)
+        assert pair.catches_up(follower)

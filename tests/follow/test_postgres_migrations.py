@@ -1,0 +1,131 @@
+"""After a migration of its source, a table equals that, or its follower stops. Ordinary upkeep stops nothing."""
+
+import pytest
+from harness import Cluster
+from pairs import NOTED, PARTITIONED, PLAIN, Pair, server
+from servers import Postgres
+
+__all__ = ["server"]
+
+FILL = "insert into $ (id, account, step, note) values (1, 7, 1, 'a'), (3, 7, 1, 'a'), (6, 7, 1, 'b')"
+LABELLED = "create type $_label as enum ('a', 'b');" + PLAIN.replace("text", "$_label")
+BY_ID = PLAIN.replace("(account, id)", "(id)")
+FULL = "alter table $ replica identity full"
+PARTED_BY_ID = f"""{BY_ID} partition by range (id); create table $_1 partition of $ for values from (0) to (100);
+    {FULL}; alter table $_1 replica identity full"""
+LATER = "for values from (100) to (200)"
+ADD = "insert into $ values (100, 7, 1, 'a')"
+BREAKS = {
+    "renamed_and_back": (
+        PLAIN,
+        "begin; alter table $ rename note to x; update $ set step = 2; alter table $ rename x to note; commit",
+        "has not always meant",
+    ),
+    "dropped_column": (PLAIN, "alter table $ drop note, drop other", "has been dropped"),
+    "replaced_column": (PLAIN, "alter table $ drop note, add note text", "has taken the name"),
+    "other_type": (PLAIN, "alter table $ alter step type bigint using step * 100", "written anew"),
+    "same_type": (PARTITIONED, "alter table $ alter step type int using step * 100", "written anew"),
+    "renamed_label": (LABELLED, "alter type $_label rename value 'a' to 'c'", "a label"),
+    "dropped_partition": (PARTITIONED, "drop table $_old", "a partition"),
+    "detached_partition": (PARTITIONED, "alter table $ detach partition $_old", "a partition"),
+    "truncated_partition": (PARTITIONED, "truncate $_old; analyze $", "truncated"),
+    "truncated_and_packed": (PARTITIONED, "truncate $_old; vacuum full $", "truncated"),
+    "all_truncated": (PARTITIONED, "truncate $_old, $_new, $_next", "truncated"),
+    "detached_and_back": (
+        PARTITIONED,
+        """begin; alter table $ detach partition $_old; delete from $_old;
+        alter table $ attach partition $_old for values from (0) to (5); commit""",
+        "a partition",
+    ),
+    "attached_partition": (
+        PARTITIONED,
+        f"""begin; create table $_3 (like $); insert into $_3 values (100, 7, 1);
+        alter table $ attach partition $_3 {LATER}; commit""",
+        "has been attached",
+    ),
+    "passing_partition": (
+        PARTITIONED,
+        f"begin; create table $_3 partition of $ {LATER}; {ADD}; drop table $_3; commit",
+        "a partition",
+    ),
+}
+# These also need a statement that makes the table fit again.
+UNFIT = {
+    "unlogged_partition": (
+        PARTITIONED,
+        f"begin; create unlogged table $_3 partition of $ {LATER}; {ADD}; commit",
+        "is unlogged",
+        "alter table $_3 set logged",
+    ),
+    "partition_without_the_identity": (
+        PARTED_BY_ID,
+        f"create table $_2 partition of $ {LATER}; {ADD}; update $ set account = 8",
+        "did not include account",
+        "alter table $_2 replica identity full",
+    ),
+    "deferrable_key": (
+        f"{BY_ID}; {FULL}",
+        "alter table $ drop constraint $_pkey, add primary key (id) deferrable; update $ set id = id + 5",
+        "has lost its unique index",
+        "create unique index on $ (id)",
+    ),
+}
+UPKEEP = [
+    "create index on $ (step); reindex table concurrently $",
+    "vacuum full $",
+    "vacuum analyze $",
+    "alter table $ alter step set not null, alter step set default 3, alter note set statistics 50",
+    "alter table $ add more int default 5; alter table $ rename other to another",
+    "alter table $ drop more",
+    f"truncate $; {FILL}",
+]
+SPECIAL_UPKEEP = {
+    LABELLED: ["alter type $_label add value 'c' before 'a'", "alter table $ alter another type bigint"],
+    PARTITIONED: [
+        f"begin; create table $_3 partition of $ {LATER}; {ADD}; commit",
+        "create table $_4 (like $); alter table $ attach partition $_4 default",
+    ],
+}
+
+
+@pytest.mark.parametrize("name", [*BREAKS, *UNFIT])
+def test_a_change_that_the_log_lacks_stops_it_until_a_new_copy(cluster: Cluster, server: Postgres, name: str) -> None:
+    definition, migration, cause, mend = UNFIT.get(name) or (*BREAKS[name], "")
+    pair = Pair(cluster, server, definition=f"{definition}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run(migration)
+        pair.check_broken(follower, cause, mend=mend)
+
+
+@pytest.mark.parametrize("definition", SPECIAL_UPKEEP, ids=["plain", "partitioned"])
+def test_upkeep_stops_nothing(cluster: Cluster, server: Postgres, definition: str) -> None:
+    pair = Pair(cluster, server, definition=f"{definition}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+        for statement in UPKEEP + SPECIAL_UPKEEP[definition]:
+            pair.run(f"{statement}; update $ set step = step + 1 where id = 1")
+            assert pair.catches_up(follower), (statement, follower.said())
+
+
+def test_a_table_with_heirs_is_refused(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("create table $_heir () inherits ($); insert into $_heir values (2, 7, 1, 'b')")
+        assert not pair.catches_up(follower)
+    assert "inherits from it" in pair.refusal("--copy-again")
+    pair.run("alter table $_heir no inherit $; insert into $ table $_heir")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+
+
+@pytest.mark.parametrize(("column", "migration"), [("other", ""), ("fee", "alter table $ add fee int default 2")])
+def test_a_new_column_with_old_values_stops_it(cluster: Cluster, server: Postgres, column: str, migration: str) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {FILL}; update $ set other = 2")
+    with pair.follow("--unknown-columns=ignore") as follower:
+        follower.await_following()
+        pair.schema = {**NOTED, "columns": [*NOTED["columns"], {"name": column, "type": "int32", "nullable": True}]}
+        cluster.create_table(pair.name, pair.schema)
+        pair.run(migration)
+        pair.check_broken(follower, "values that were never copied")

@@ -1,0 +1,92 @@
+"""A follower does no harm to PostgreSQL, leaves nothing behind there, and is not stopped by its bytes."""
+
+import contextlib
+import copy
+import socket
+import threading
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from exports import table_rows
+from harness import Cluster
+from pairs import PLAIN, Pair, server
+from servers import Postgres, following, rejects_in
+
+__all__ = ["server"]
+
+
+def test_a_table_with_a_generated_column_can_still_be_updated(cluster: Cluster, server: Postgres) -> None:
+    """It takes PostgreSQL 18 to fail. TALLYHOST_TEST_POSTGRES names the folder of its programs."""
+    pair = Pair(cluster, server)
+    pair.run("alter table $ add twice int generated always as (2 * id) stored; insert into $ values (1, 1, 1)")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("update $ set step = 2")
+        assert pair.catches_up(follower)
+
+
+@pytest.mark.parametrize(("encoding", "good"), [("SQL_ASCII", "é"), ("WIN1252", "é€"), ("EUC_JP", "é円")])
+def test_a_byte_without_a_form_is_one_bad_record(
+    cluster: Cluster, server: Postgres, tmp_path: Path, encoding: str, good: str
+) -> None:
+    server.run(f"create database {encoding} encoding {encoding} template template0")
+    database = copy.copy(server)
+    database.url = server.url.replace("shop", encoding.lower())
+    pair = Pair(cluster, database, definition=PLAIN.replace("other int", "é text"))
+    bad = r"E'\xa9\xa1'" if encoding == "EUC_JP" else r"E'\x81'"
+    fill = f"insert into $ values (1, @, 1, '{good}', {bad}), (2, @, 1, {bad}, '')"
+    pair.run(fill.replace("@", "1"))
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        follower.await_following()
+        pair.run(fill.replace("@", "2"))
+        follower.until(lambda: sorted(table_rows(cluster, pair.name)) == [(1, 1, 1, good), (1, 2, 1, good)])
+    assert ["UTF-8" in reject["cause"] for reject in rejects_in(tmp_path / "rejects")] == [True, True]
+
+
+def test_the_end_drops_or_names_the_slot_of_a_dropped_table(cluster: Cluster, server: Postgres) -> None:
+    there, here, slots = Pair(cluster, server), Pair(cluster, server), []
+    for pair in (there, here):
+        with pair.follow() as follower:
+            follower.await_following()
+        slots.append(server.run(f"select pubname from pg_publication_tables where tablename = '{pair.name}'"))
+    there.run("drop table $")
+    cluster.cli("follow", there.name, server.url, "--end")
+    assert slots[0] not in server.run("select slot_name from pg_replication_slots; select pubname from pg_publication")
+    cluster.retrying("DELETE", f"/v1/tables/{here.name}").ok()
+    cluster.create_table(here.name, here.schema)
+    assert slots[1] in here.refusal("--end")
+
+
+def test_a_paused_follower_spares_the_slot_of_its_successor(cluster: Cluster, server: Postgres) -> None:
+    pair, port = Pair(cluster, server), urlsplit(server.url).port or 0
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+
+    with socket.create_server(("127.0.0.1", 0)) as relay, contextlib.ExitStack() as sockets:
+
+        def connect(near: socket.socket) -> None:
+            far = sockets.enter_context(socket.create_connection(("127.0.0.1", port)))
+            for ends in ((sockets.enter_context(near), far), (far, near)):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+        url = server.url.replace(str(port), str(relay.getsockname()[1])) + "?connect_timeout=300"
+        with following(cluster, pair.name, url) as first:
+            connect(relay.accept()[0])
+            held = relay.accept()[0]  # That of its copy.
+            with pair.follow() as second:
+                second.await_following()
+                connect(held)
+                first.failure()
+                pair.run("insert into $ values (1, 1, 1)")
+                assert pair.catches_up(second), second.said()
+
+
+@pytest.mark.parametrize("password", ["se%cret", "se@cret", "cret/se"])
+def test_a_malformed_url_is_not_printed(cluster: Cluster, server: Postgres, password: str) -> None:
+    url = server.url.replace("admin", f"admin:{password}") + "?hostaddr=127.0.0.1"
+    said = cluster.cli("follow", "any", url, check=False).stderr
+    assert ("cret" in said, "%25" in said) == (False, True)
