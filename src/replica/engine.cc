@@ -25,6 +25,7 @@ Replicas::Parts::Parts(Env& node_env, Bus& node_bus, MakeMachine make_machine)
       groups(env, [this] { end_turn(); }),
       store(env, groups, node_bus.epochs()),
       gauge(env, groups, store),
+      disk_probe(env, groups, store),
       peers(env, node_bus, groups, store),
       fences(env, groups, peers),
       shipper(env, node_bus, groups, store, peers),
@@ -277,7 +278,8 @@ void Replicas::Parts::announce(Replica& replica, LeaderHint hint) {
 bool Replicas::Parts::log_is_late() const { return store.sync_delay_exceeds(env.limits.heartbeat_interval); }
 
 void Replicas::Parts::announce_condition() {
-  const bool stuck = store.sync_delay_exceeds(kStuckAfter) || store.persistently_slow();
+  const bool stuck =
+      store.sync_delay_exceeds(kStuckAfter) || disk_probe.delay_exceeds(kStuckAfter) || store.persistently_slow();
   const Room left = room();
   const bool fit = willing && !stuck && left == Room::ample && !peers.stutters_alone();
   peers.set_condition(!fit, cold, left);
@@ -308,6 +310,7 @@ void Replicas::Parts::tick() {
     snapshot_fetcher.set_room(room());
     snapshot_fetcher.tick();
     gauge.tick();
+    disk_probe.tick();
     export_gauges();
   }
   tick_at = std::min(beat_at, next_suspicion);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/disk_probe.h"
 #include "replica/fences.h"
 #include "replica/forfeits.h"
 #include "replica/purger.h"
@@ -30,6 +31,7 @@ struct Replicas::Parts {
   replica::Groups groups;
   replica::Store store;
   replica::RoomGauge gauge;
+  replica::DiskProbe disk_probe;
   replica::Peers peers;
   replica::Fences fences;
   replica::Shipper shipper;

@@ -18,6 +18,7 @@ Result<> ListMachine::restore(const Checkpoint& checkpoint) {
 }
 
 Result<std::vector<Bytes>> ListMachine::apply(std::span<const Command> commands) {
+  if (lacks_room) return fail(Code::disk_full, "disk_full", "the quota is used up");
   if (next_apply_fails) return std::unexpected(*std::exchange(next_apply_fails, std::nullopt));
   std::vector<Bytes> outcomes;
   for (const auto& [index, bytes, epoch] : commands) {

@@ -29,6 +29,7 @@ class ListMachine final : public StateMachine {
   Host& host() { return *host_; }
 
   std::optional<Error> next_apply_fails;
+  bool lacks_room = false;
 
  private:
   Env& env_;

@@ -61,6 +61,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   bool applying = false;  // Pool::apply has the machine.
   bool busy = false;      // Pool::storage has the machine or its folder.
   unsigned local_faults = 0;
+  bool recovering = false;  // It is being restored after a fault here, which may last.
   std::uint64_t restores = 0;
   std::deque<Proposal> proposals;
 

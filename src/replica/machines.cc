@@ -136,6 +136,7 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
   replica.busy = false;
   if (replica.health == Health::leaving) return;
   if (!restored) return recover(replica, restored.error());
+  replica.recovering = false;
   replica.applied = replica.base.position.index;
   replica.health = replica.base.given_up ? Health::damaged : Health::ready;
   groups_.touch(replica);
@@ -150,6 +151,7 @@ void Machines::recover(Replica& replica, const Error& cause) {
   TH_PROBE("replica.local_fault");
   log::warn("group {} starts again from its checkpoint: {}", replica.id, cause.detail);
   replica.health = Health::restoring;
+  replica.recovering = true;
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   retry_restore(replica.shared_from_this());

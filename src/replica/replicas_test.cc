@@ -149,6 +149,24 @@ TEST(Failover, ALeaderWhoseLogIsStuckResigns) {
   }
 }
 
+TEST(Failover, ALeaderWhoseDiskHangsResignsThoughNobodyWrites) {
+  Nodes nodes;
+  nodes.found(kGroup, {A, B, C});
+  nodes.world.run_for(30s);
+  ASSERT_EQ(nodes.leader(), A);
+  nodes.world.host(A).stall(Pool::log);
+  nodes.world.run_for(10s);
+  EXPECT_EQ(nodes.leader(), B);
+}
+
+TEST(Failover, ALeaderThatCannotApplyForLackOfRoomHandsOver) {
+  Nodes nodes;
+  nodes.found(kGroup, {A, B, C});
+  nodes.machine(A)->lacks_room = true;
+  EXPECT_TRUE(nodes.write("one"));
+  EXPECT_EQ(nodes.leader(), B);
+}
+
 TEST(Failover, ALeaderWithASlowDiskMakesWayUnlessAllAreSlow) {
   for (const bool all : {false, true}) {
     Nodes nodes;

@@ -23,6 +23,8 @@ bool is_gone(const Replica& replica, Member voter, bool follows) {
   return replica.raft.roster().is_lost(voter) || std::ranges::any_of(replica.wanted_voters, succeeds);
 }
 
+bool is_out_of_order(const Replica& replica) { return replica.health == Health::damaged || replica.recovering; }
+
 }  // namespace
 
 Steward::Steward(Env& env, Groups& groups, Peers& peers)
@@ -42,7 +44,7 @@ void Steward::set_condition(bool willing, bool cold, bool stuck) {
 Duration Steward::turn_to_stand(const Replica& replica) const {
   const raft::Raft& raft = replica.raft;
   if (raft.state().in_doubt || raft.members().voters.size() == 1) return 0us;
-  Duration delay = willing_ && replica.health != Health::damaged ? 0us : env_.limits.suspect_after;
+  Duration delay = willing_ && !is_out_of_order(replica) ? 0us : env_.limits.suspect_after;
   if (cold_) delay += std::ssize(raft.members().voters) * env_.limits.election_stagger;
   for (const Member voter : raft.line_of_succession()) {
     if (voter == raft.self()) break;
@@ -81,7 +83,7 @@ void Steward::review(Replica& replica) {
     if (!raft.was_handed_over()) pass_to_successor(replica);
   }
   if (raft.leader().node) replica.known_leader = raft.leader();
-  if (raft.leading() && replica.health == Health::damaged) tended_.insert(replica.id);
+  if (raft.leading() && is_out_of_order(replica)) tended_.insert(replica.id);
   const bool synced = !raft.awaits_sync() && std::exchange(replica.campaign_awaits_sync, false);
   if (replica.had_leader) {
     if (!had_leader) campaigns_.erase(replica.id);
@@ -196,7 +198,7 @@ bool Steward::is_whole(Replica& replica, std::size_t seats) {
 
 bool Steward::can_take_over(Replica& replica, Member to, bool even_if_unwilling) {
   return replica.raft.members().has_voter(to) && keeps_up(replica, to) &&
-         (!peers_.peer(to).unwilling || even_if_unwilling || replica.health == Health::damaged);
+         (!peers_.peer(to).unwilling || even_if_unwilling || is_out_of_order(replica));
 }
 
 std::vector<Member> Steward::successors(Replica& replica) {
@@ -271,7 +273,7 @@ void Steward::look_after(Replica& replica) {
     raft.cancel_transfer();
     groups_.touch(replica);
   }
-  if (!willing_ || replica.health == Health::damaged) hand_over(replica, successors(replica));
+  if (!willing_ || is_out_of_order(replica)) hand_over(replica, successors(replica));
   step_towards_wanted(replica);
 }
 
@@ -309,7 +311,7 @@ void Steward::tick() {
     Replica* replica = groups_.find(group);
     if (!replica || !replica->raft.leading()) return true;
     look_after(*replica);
-    return !replica->raft.transferring() && replica->wanted_voters.empty() && replica->health != Health::damaged;
+    return !replica->raft.transferring() && replica->wanted_voters.empty() && !is_out_of_order(*replica);
   });
 }
 

@@ -93,6 +93,7 @@ class Store {
   void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
+  std::uint64_t synced_bytes() const { return synced_; }
   bool sync_delay_exceeds(Duration limit) const;
   bool persistently_slow() const { return slow_syncs_ >= kSlowSyncsInARow; }
   bool waiting_for_room() const { return wal_->waiting_for_room(); }
