@@ -13,3 +13,5 @@
 **Test:** `test_a_held_line_is_not_overtaken`
 
 **Cost:** A stalled writer delays newer files.
+
+The report's script takes that stop for a failure of its set-up. The test has the same case, and checks the table after the stop and after `--last-line=whole`.

@@ -34,7 +34,8 @@ def test_a_bodys_source_is_its_key_or_else_its_content(cluster: Cluster) -> None
         for sale in range(3):
             assert post(cluster, table, "k,item\n1,bun\n", key=f"s{sale}").ok()["inserted"] == 1
     assert items(cluster, table) == ["bun"] * 3
-    assert [post(cluster, table, TILL_A).ok()["inserted"] for _ in range(2)] == [3, 0]
+    assert post(cluster, table, TILL_A).ok()["inserted"] == 3
+    assert post(cluster, table, TILL_A).json()["reason"] == "repeated_body" and len(items(cluster, table)) == 6
     assert post(cluster, table, TILL_A, "?source=", key="by content").ok()["inserted"] == 0
     assert post(cluster, table, TILL_B).ok()["inserted"] == 3
     assert [post(cluster, table, TILL_B, "?source=b", key=key).ok()["inserted"] for key in "xy"] == [3, 0]
@@ -58,7 +59,7 @@ def test_bodies_that_start_alike_and_come_at_once_are_each_stored_once(cluster: 
     for _ in range(10):
         table = create(cluster, schema(partition_by=partition_by))
         with ThreadPoolExecutor(3) as pool:
-            answers = list(pool.map(functools.partial(post, cluster, table), bodies))
+            answers = list(pool.map(functools.partial(post, cluster, table, query="?source="), bodies))
         assert sum(answer.ok()["inserted"] for answer in answers) == 42
         assert [delete(cluster, table, body).ok() for body in bodies[:2]] == [{"deleted": 21}] * 2
         assert delete(cluster, table, bodies[0], "?source=").ok() == {"deleted": 0, "missing": 21}
@@ -106,7 +107,7 @@ def test_a_body_keeps_its_numbers_under_other_options_and_columns(cluster: Clust
     post(cluster, table, body, "?unknown_columns=ignore").ok()
     cluster.create_table(table, schema("till"))
     assert post(cluster, table, body).json()["reason"] == "row_conflict"
-    assert post(cluster, table, body, "?on_conflict=replace&spaces=trim").ok()["replaced"] == 1
+    assert post(cluster, table, body, "?on_conflict=replace&spaces=trim&source=").ok()["replaced"] == 1
     assert items(cluster, table) == ["coffee", "tea"]
 
 
@@ -122,7 +123,7 @@ def test_a_body_as_large_as_a_message_is_stored_once(start_cluster: StartCluster
     body = "k,item\n" + "1,\n" * rows
     post(cluster, table, body).ok()
     for node in cluster.ids:
-        answer = cluster.retrying("POST", f"/v1/tables/{table}/rows", body, headers=CSV, node=node)
+        answer = cluster.retrying("POST", f"/v1/tables/{table}/rows?source=", body, headers=CSV, node=node)
         assert answer.ok() == {"inserted": 0, "duplicates": rows}
 
 

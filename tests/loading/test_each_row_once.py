@@ -31,7 +31,6 @@ def test_half_a_last_value_is_not_stored(cluster: Cluster, tmp_path: Path) -> No
     assert 12 not in values(cluster, table)
 
 
-@pytest.mark.xfail(reason="a body without a key is known by its bytes", raises=AssertionError, strict=True)
 def test_each_acknowledged_sale_is_stored(cluster: Cluster) -> None:
     table = create(cluster, schema())
     taken = [post(cluster, table, "k,item\n1,tea\n").status for _ in range(2)].count(200)

@@ -131,7 +131,7 @@ def test_a_repeated_deletion_by_content_spares_rows_that_were_loaded_since(
             cluster.retrying("PUT", f"/v1/tables/{table}", WIDER, token=token).ok()
         assert post_eight(cluster, f"{table}/rows", token=token).ok()["inserted"] == 8
         assert post_eight(cluster, f"{table}/deletions", "first", token).json().get("deleted") == deleted
-        assert post_eight(cluster, f"{table}/rows", token=token).ok() == {"inserted": 0, "duplicates": 8}
+        assert post_eight(cluster, f"{table}/deletions", token=token).ok() == {"deleted": 8}
 
 
 @pytest.mark.parametrize("table", ["early_nulls", "early_texts"])

@@ -1,5 +1,6 @@
 #include "cli/develop/sample_tables.h"
 
+#include "cli/load/named_files.h"
 #include "cli/load/whole_file.h"
 #include "ingest/formats/schema_json.h"
 #include "ingest/write/write.h"
@@ -42,6 +43,9 @@ Result<std::uint64_t> SampleTables::load(const std::string& table, const std::st
   if (!snapshot) return load::explain(path, false, snapshot.error());
   load::WholeFile file =
       TH_TRY(load::read_whole(catalog_.tables.at(table).schema, options, *snapshot, Limits{}.body_bytes));
+  // Each file is a source, even if another has its bytes. Unlike a path, its number is the same on every machine.
+  const std::string name = load::name_of({}, path).value_or(path);
+  file.query["source"] += std::to_string(numbers_.try_emplace(name, numbers_.size()).first->second);
   WriteRequest request{
       .content_type = file.content_type, .options = std::move(file.query), .body = std::move(file.body)};
   Write write = TH_TRY(Write::open(std::move(request), id, find_system_zone));

@@ -29,6 +29,7 @@ class SampleTables {
   std::vector<std::shared_ptr<Partition>> partitions_;
   Catalog catalog_;
   std::uint64_t loads_ = 0;
+  std::map<std::string, std::size_t> numbers_;  // Of the files, by their names.
 };
 
 }  // namespace th::develop

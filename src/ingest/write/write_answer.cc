@@ -78,6 +78,15 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
         "rows are from a file, run `tallyhost table delete`. Otherwise give them with their {} and {}",
         kRowColumn, kDigestColumn);
   }
+  // A success could stand for a second, equal sale that is not stored.
+  const bool is_nameless = numbered_ && is_known_by_content() && !options_.source;
+  if (!first_error && request_.kind == WriteKind::insert && is_nameless && total.conflicts == 0 &&
+      total.inserted < rows_) {
+    return fail(Code::conflict, "repeated_body",
+                "a body with these very bytes has come before, and its rows are stored once. If this was a retry, "
+                "nothing is left to do. If these rows are others that look the same, send them with an "
+                "Idempotency-Key, as every write to a table without a key should be");
+  }
   if (!first_error) return total;
   std::ranges::sort(failed);
   return fail(first_error->code, first_error->reason,
