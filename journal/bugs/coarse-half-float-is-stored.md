@@ -1,6 +1,6 @@
 # A float16 that is too coarse for a decimal column is stored
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,6 @@
 
 **Cause:** It is widened to 32 bits before `is_too_coarse`.
 
-**Fix:** None has been tried.
+**Fix:** The check takes the precision of the file's type.
 
-**Test:** None yet.
+**Test:** `test_a_coarse_half_float_is_refused`

@@ -1,6 +1,6 @@
 # An export with a truncated file loads with status 0
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `check_export` compares only the names in `_export.json`, and not the sizes.
 
-**Fix:** None has been tried.
+**Fix:** Each file of the folder must have the size that the export's list gives.
 
-**Test:** `test_an_export_that_was_cut_short_stores_nothing`, which is expected to fail.
+**Test:** `test_an_export_that_was_cut_short_stores_nothing`
+
+**Cost:** An edited export loads only without its `_export.json`. Files that are named one by one are not compared.

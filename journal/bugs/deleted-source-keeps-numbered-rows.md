@@ -1,6 +1,6 @@
 # `table delete --source` leaves the rows that brought their own numbers
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,6 @@
 
 **Cause:** `half_numbered` is set only for a row with one of the two numbers, so a mixed file passes the check.
 
-**Fix:** None has been tried.
+**Fix:** A row that brings either number sets it. A record of an earlier release gets the mark only when its file is read whole again.
 
-**Test:** None yet.
+**Test:** `test_a_deletion_by_source_leaves_no_row_that_brought_its_numbers`

@@ -1,6 +1,6 @@
 # The Python client cannot write back some floats that it has read
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,6 @@
 
 **Cause:** `_encode` spells a `Decimal` without its exponent, and `survives_double` compares with other digits than the shortest.
 
-**Fix:** None has been tried.
+**Fix:** The node also takes the shortest digits of a double, which are those that it prints.
 
-**Test:** None yet.
+**Test:** `test_python_writes_back_each_float_that_it_has_read`

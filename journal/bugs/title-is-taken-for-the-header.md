@@ -1,6 +1,6 @@
 # `load` and `table delete --rows` take a title for the header
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `find_header` stops at the first line that names all needed columns, and these need only the key. `CsvShapes::is_header` then misses the real header.
 
-**Fix:** None has been tried.
+**Fix:** Where the header has fields that name no column, one of the first 50 lines that names as many columns is refused as another header.
 
-**Test:** `test_a_deletion_takes_no_title_for_the_header` and `test_a_load_takes_no_title_for_the_header`, which are expected to fail.
+**Test:** `test_a_deletion_takes_no_title_for_the_header`, `test_a_load_takes_no_title_for_the_header`
+
+**Cost:** An early row whose values are such names needs `headers=keep`.

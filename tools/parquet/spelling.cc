@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfloat>
 #include <charconv>
 #include <cmath>
 #include <limits>
@@ -61,21 +62,31 @@ const char* append_exact(std::string& out, std::string_view digits, Target targe
   return append_number(out, digits, target);
 }
 
+// Of the type in the file, which for 16 bits is not the one in memory.
+struct Precision {
+  int bits = 0;
+  int digits = 0;
+  double least_gap = 0;
+};
+constexpr Precision kHalf{11, 3, 0x1p-24};
+constexpr Precision kSingle{FLT_MANT_DIG, FLT_DIG, FLT_TRUE_MIN};
+constexpr Precision kDouble{DBL_MANT_DIG, DBL_DIG, DBL_TRUE_MIN};
+
 // Whether several numbers with this many decimals round to the float, and it is no round one such as 3e7 or 2^33.
 template <class Float>
-bool is_too_coarse(Float value, int scale) {
-  const Float gap = std::nextafter(std::abs(value), std::numeric_limits<Float>::infinity()) - std::abs(value);
+bool is_too_coarse(Float value, Precision precision, int scale) {
   int exponent = 0;
-  if (gap <= std::pow(10.0, -scale) || std::abs(std::frexp(value, &exponent)) == 0.5) return false;
+  if (std::abs(std::frexp(value, &exponent)) <= 0.5) return false;
+  if (std::max(std::ldexp(1.0, exponent - precision.bits), precision.least_gap) <= std::pow(10.0, -scale)) return false;
   const std::string shortest = spell(std::abs(value), std::chars_format::scientific);
-  return shortest.find('e') > std::numeric_limits<Float>::digits10 + 1;
+  return std::cmp_greater(shortest.find('e'), precision.digits + 1);
 }
 
 // The float's exact value if `scale` decimals hold it. Otherwise it stands for a decimal, as the float nearest to 0.1
 // does, but only if no other decimal of the column is as likely.
 template <class Float>
-const char* append_scaled(std::string& out, Float value, int scale) {
-  if (is_too_coarse(value, scale)) return kTooCoarse;
+const char* append_scaled(std::string& out, Float value, Precision precision, int scale) {
+  if (is_too_coarse(value, precision, scale)) return kTooCoarse;
   // A multiple of 2^-n has at most n decimals.
   if (const double shifted = std::ldexp(static_cast<double>(value), scale); shifted == std::trunc(shifted)) {
     out += spell(value, std::chars_format::fixed, value == std::trunc(value) ? 0 : scale);
@@ -86,8 +97,8 @@ const char* append_scaled(std::string& out, Float value, int scale) {
 }
 
 template <class Array>
-Speller spell_floats(std::shared_ptr<Array> values, Target target) {
-  return [values = std::move(values), target](std::string& out, std::int64_t row) -> const char* {
+Speller spell_floats(std::shared_ptr<Array> values, Precision precision, Target target) {
+  return [values = std::move(values), precision, target](std::string& out, std::int64_t row) -> const char* {
     const auto value = values->Value(row);
     if (std::isnan(value) && target.kind == Kind::text && !target.nan_is_null && !target.nan_is_text)
       return "the float is not a number; set null=nan for no value, or null= to store the text nan";
@@ -96,10 +107,10 @@ Speller spell_floats(std::shared_ptr<Array> values, Target target) {
     // Ids become floats beside a missing one, so 100000 must not be spelled 1e+05.
     const bool plain = std::abs(value) >= kLeastPlain && std::abs(value) < kLeastScientific;
     if (target.kind == Kind::text) {
-      if (plain && is_too_coarse(value, 0)) return kTooCoarse;
+      if (plain && is_too_coarse(value, precision, 0)) return kTooCoarse;
       return append_number(out, plain ? spell(value, std::chars_format::fixed) : spell(value), target);
     }
-    if (target.kind == Kind::scaled) return append_scaled(out, value, target.scale);
+    if (target.kind == Kind::scaled) return append_scaled(out, value, precision, target.scale);
     const auto wide = static_cast<double>(value);
     return append_number(out,
                          target.kind == Kind::other || (plain && std::abs(wide) < 0x1p53)
@@ -233,10 +244,10 @@ arrow::Result<Speller> make_speller(const std::shared_ptr<arrow::Array>& values,
     ARROW_ASSIGN_OR_RAISE(const auto wide, cast<arrow::Int64Array>(*values, arrow::int64()));
     return spell_integers(wide, target);
   }
-  if (type == Type::DOUBLE) return spell_floats(std::static_pointer_cast<arrow::DoubleArray>(values), target);
+  if (type == Type::DOUBLE) return spell_floats(std::static_pointer_cast<arrow::DoubleArray>(values), kDouble, target);
   if (arrow::is_floating(type)) {
     ARROW_ASSIGN_OR_RAISE(const auto floats, cast<arrow::FloatArray>(*values, arrow::float32()));
-    return spell_floats(floats, target);
+    return spell_floats(floats, type == Type::FLOAT ? kSingle : kHalf, target);
   }
   if (type == Type::DECIMAL32) return spell_decimals<arrow::Decimal32>(values, target);
   if (type == Type::DECIMAL64) return spell_decimals<arrow::Decimal64>(values, target);

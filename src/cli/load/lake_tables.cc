@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/contains.h"
 #include "cli/load/places.h"
+#include "os/store/external_store.h"
 
 namespace th::load {
 namespace {
@@ -87,14 +87,20 @@ std::unexpected<Error> in_a_lake(const std::string& folder) {
 
 // No log is read there. A folder that may not be listed counts as a plain one.
 Result<> check_remote(const std::string& path) {
-  static std::map<std::string, bool> lakes;
+  static std::map<std::string, std::vector<std::string>> listed;
   for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1)) {
-    const auto [known, is_new] = lakes.try_emplace(path.substr(0, end));
-    if (const auto names = is_new ? list_folder(known->first).value_or(std::nullopt) : std::nullopt) {
-      known->second = contains(*names, "_delta_log") || contains(*names, ".hoodie") ||
-                      (contains(*names, "metadata") && path.substr(end).starts_with("/data/"));
+    const std::string folder = path.substr(0, end);
+    if (!listed.contains(folder)) {
+      const auto names = list_folder(folder);
+      if (!names && names.error().reason != kS3Forbids) {
+        return fail(names.error().code, names.error().reason,
+                    "cannot see whether {} is a Delta, Hudi or Iceberg table: {}", folder, names.error().detail);
+      }
+      listed[folder] = names.value_or(std::nullopt).value_or(std::vector<std::string>());
     }
-    if (known->second) return in_a_lake(known->first);
+    const auto has = [&](std::string_view name) { return std::ranges::binary_search(listed[folder], name); };
+    if (has("_delta_log") || has(".hoodie") || (has("metadata") && path.substr(end).starts_with("/data/")))
+      return in_a_lake(folder);
   }
   return {};
 }

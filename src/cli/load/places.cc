@@ -23,6 +23,7 @@ struct Found {
   std::vector<std::string> files;                      // Those with the extension of a format that `load` reads.
   std::vector<std::string> others;                     // Without the hidden ones.
   std::map<std::string, std::set<std::string>> in_s3;  // The names in each folder there that has been listed.
+  std::map<std::string, std::uint64_t> object_bytes;   // By their paths.
 };
 
 std::string folder_of(const std::string& path) { return path.contains('/') ? path.substr(0, path.rfind('/')) : "."; }
@@ -50,15 +51,28 @@ std::unexpected<Error> unfinished(const std::string& folder) {
   return fail(Code::conflict, "unfinished_export", "the export in {} is unfinished, so its files lack rows", folder);
 }
 
-Result<> check_export(const std::string& folder, const std::vector<std::string>& names) {
+std::uint64_t size_of(const std::string& path, const Found& found) {
+  std::error_code ignored;
+  const auto object = found.object_bytes.find(path);
+  return object != found.object_bytes.end() ? object->second : is_s3(path) ? 0 : fs::file_size(path, ignored);
+}
+
+Result<> check_export(const std::string& folder, const std::vector<std::string>& names, const Found& found) {
   if (std::ranges::any_of(names, exports::is_marker)) return unfinished(folder);
   if (!contains(names, exports::kManifest)) return {};
   const std::string path = folder + exports::kManifest;
   const Bytes text = TH_TRY(read_whole(path));
   try {
     for (const nlohmann::json manifest = nlohmann::json::parse(text); const auto& file : manifest.at("files")) {
-      if (const std::string name = file.at("name"); !std::ranges::binary_search(names, name))
+      const std::string name = file.at("name");
+      if (!std::ranges::binary_search(names, name))
         return fail(Code::conflict, "unfinished_export", "the export in {} lacks {}", folder, printable(name));
+      const std::uint64_t written_bytes = file.at("size_bytes");
+      if (const std::uint64_t size_bytes = size_of(folder + name, found); size_bytes != written_bytes) {
+        return fail(Code::conflict, "unfinished_export",
+                    "{}{} has {} bytes, and its export wrote {}. Copy it again, or if you have edited it, remove {}",
+                    folder, printable(name), size_bytes, written_bytes, path);
+      }
     }
   } catch (const nlohmann::json::exception&) {
     return fail(Code::conflict, "unfinished_export", "{} is damaged, so the export may lack files", path);
@@ -82,7 +96,16 @@ Result<std::optional<std::vector<std::string>>> names_in(std::string path, bool 
   if (path.ends_with('/')) path.pop_back();
   if (is_outermost) {
     for (const ExternalStore::Object& object : TH_TRY(TH_TRY(open_object_store(path))->list_all(""))) {
-      for (std::string inner = path + "/" + object.name; inner != path; inner = folder_of(inner))
+      const std::string whole = path + "/" + object.name;
+      if (whole.find("//", path.size()) != std::string::npos) {
+        if (has_rows(name_in(whole)))
+          return fail(Code::bad_request, "bad_name", "{} has two slashes in a row; give it a name without them",
+                      printable(whole));
+        found.others.push_back(whole);
+        continue;
+      }
+      found.object_bytes[whole] = object.size_bytes;
+      for (std::string inner = whole; inner != path; inner = folder_of(inner))
         found.in_s3[folder_of(inner)].insert(name_in(inner));
     }
   }
@@ -93,16 +116,16 @@ Result<std::optional<std::vector<std::string>>> names_in(std::string path, bool 
 
 Result<> search(std::string folder, const std::vector<std::string>& names, Found& found) {
   if (!folder.ends_with('/')) folder += '/';
-  if (found.checks_exports) TH_TRY(check_export(folder, names));
+  if (found.checks_exports) TH_TRY(check_export(folder, names, found));
   if (std::ranges::any_of(names, exports::is_marker)) return {};
   for (const std::string& name : names) {
     const std::string path = folder + name;
     if (is_hidden(name) || links_back(path)) continue;
-    if (const auto inner = TH_TRY(names_in(path, /*is_outermost=*/false, found))) {
-      TH_TRY(search(path, *inner, found));
-    } else {
+    const auto inner = TH_TRY(names_in(path, /*is_outermost=*/false, found));
+    // In S3 one name can be both an object's and a folder's.
+    if (!inner || (is_s3(path) && size_of(path, found) > 0))
       (has_rows(name) ? found.files : found.others).push_back(path);
-    }
+    if (inner) TH_TRY(search(path, *inner, found));
   }
   return {};
 }

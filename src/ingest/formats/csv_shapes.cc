@@ -131,6 +131,10 @@ Result<> CsvShapes::check_lines(std::string_view record, std::uint64_t line) con
 
 // A name that is no value of its column is refused as such. A row without text may equal names such as 0, 1 and 2.
 bool CsvShapes::is_header(const CsvRecords& records) const {
+  // Where few columns are needed, a title such as `Account,HQ` passes for the header, and this is the real one.
+  if (records.line() <= kMaxHeaderLine && named_ < header_.columns.size() && count_names(records.fields()) >= named_ &&
+      (header_could_be_row_ || count_names(records.fields()) > named_))
+    return true;
   if (!header_could_be_row_) return false;
   if (header_.columns.size() > 1) return named_ > 1 && count_names(records.fields()) >= named_;
   const std::optional<std::size_t> column = header_.columns.front();

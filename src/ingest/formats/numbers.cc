@@ -148,9 +148,13 @@ bool survives_double(const Numeral& numeral) {
   if (short_enough && !numeral.scientific && numeral.digits.size() <= kInt64Digits) return true;
   const Result<double> value = to_double(numeral);
   if (!value || digits.empty()) return value.has_value();
-  std::string printed = fmt::format("{:.{}e}", std::abs(*value), digits.size() - 1);
-  std::erase(printed, '.');
-  return printed.starts_with(digits);
+  const auto has_digits = [digits](std::string printed) {
+    std::erase(printed, '.');
+    return printed.substr(0, printed.find('e')) == digits;
+  };
+  // At a power of two, the shortest digits that give the double are not always the nearest.
+  return has_digits(fmt::format("{:.{}e}", std::abs(*value), digits.size() - 1)) ||
+         has_digits(fmt::to_string(std::abs(*value)));
 }
 
 }  // namespace th

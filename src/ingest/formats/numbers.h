@@ -27,7 +27,7 @@ Result<Numeral> parse_numeral(std::string_view text, char decimal_mark);
 // The numeral times 10^scale. Refuses to drop digits unless told to round down.
 Result<std::int64_t> to_scaled(const Numeral& numeral, int scale, bool round_down = false);
 Result<double> to_double(const Numeral& numeral);
-// Whether the nearest double, printed with as many digits, gives the same digits.
+// Whether the nearest double, printed with as many digits or with the fewest, gives the same digits.
 bool survives_double(const Numeral& numeral);
 
 }  // namespace th

@@ -61,7 +61,7 @@ Result<Survey> read_body(const Schema& schema, Format format, const ReadOptions&
       number_row(*row, *numbering, digest_of(options.source_id, row->position), numbered);
     }
     survey.numbered = survey.numbered || row->numbered;
-    if (numbering && row->numbered && row->as_read[numbering->row] != row->as_read[numbering->digest])
+    if (numbering && (row->as_read[numbering->row] != Value() || row->as_read[numbering->digest] != Value()))
       survey.half_numbered = true;
     sink(*row);
   };

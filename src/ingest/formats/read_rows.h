@@ -45,7 +45,7 @@ struct Survey {
   Spelling spelling;
   std::uint64_t rows = 0;
   bool numbered = false;       // As some row is.
-  bool half_numbered = false;  // Some row has only one of its two numbers.
+  bool half_numbered = false;  // Some row has brought one of its two numbers, or both.
   TotalsWatch totals;
   std::uint64_t sum_of_times = 0;
   std::string from_folders;  // A column that only the path gave, or nothing.

@@ -55,12 +55,16 @@ void ColumnProfile::add(std::string_view text, Written written, const ReadOption
   words_of_truth_ = words_of_truth_ && add_boolean(text);
 }
 
-// As 4000.1 and 4000.10, which are then two codes.
+// As 4000.1 and 4000.10, which are then two codes. Among too many to remember, it is enough that there could be such a
+// pair.
 bool ColumnProfile::is_second_spelling(const Numeral& numeral) {
   constexpr std::size_t kMostSpellings = 4096;
   const std::size_t size = numeral.digits.find_last_not_of('0') + 1;
   const int exponent = numeral.exponent + static_cast<int>(numeral.digits.size() - size);
-  if (exponent >= 0 || spellings_.size() == kMostSpellings) return false;
+  if (exponent >= 0) return false;
+  fewest_decimals_ = std::min(fewest_decimals_, -numeral.exponent);
+  if (exponent != numeral.exponent) most_padded_decimals_ = std::max(most_padded_decimals_, -numeral.exponent);
+  if (spellings_.size() == kMostSpellings) return most_padded_decimals_ > fewest_decimals_;
   const std::string value =
       fmt::format("{}{}e{}", numeral.negative ? "-" : "", numeral.digits.substr(0, size), exponent);
   return spellings_.try_emplace(value, numeral.exponent).first->second != numeral.exponent;

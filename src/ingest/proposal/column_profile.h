@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <map>
 
 #include "ingest/formats/numbers.h"
@@ -50,6 +51,8 @@ class ColumnProfile {
   bool point_groups_ = false;
   int whole_digits_ = 0;
   int decimals_ = 0;
+  int fewest_decimals_ = INT_MAX;         // Of a fraction.
+  int most_padded_decimals_ = 0;          // Of a fraction that ends in a zero.
   std::map<std::string, int> spellings_;  // Of the first fractions: how many decimals each was written with.
 };
 

@@ -21,6 +21,9 @@ class ExternalStore : public ObjectStore {
   virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;
 };
 
+// The reason of a 403.
+inline constexpr const char* kS3Forbids = "s3_forbids";
+
 inline bool is_s3(std::string_view place) { return place.starts_with("s3://"); }
 
 // The store at a path or at s3://BUCKET/PREFIX. It touches nothing yet. Once S3 has answered, a request that fails is

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "os/store/external_store.h"
 
 namespace th {
 namespace {
@@ -79,7 +80,7 @@ std::unexpected<Error> refusal(long status, const Bytes& body) {
   if (status == 409 || status == 412) code = Code::conflict;
   if (status == 200 || status == 429 || status >= 500 || name == "RequestTimeout") code = Code::unavailable;
   const bool is_elsewhere = status / 100 == 3 || name == "AuthorizationHeaderMalformed";
-  return fail(code, "s3", "S3 answers {}{}{}{}", status, name.empty() ? "" : " ", name,
+  return fail(code, status == 403 ? kS3Forbids : "s3", "S3 answers {}{}{}{}", status, name.empty() ? "" : " ", name,
               is_elsewhere    ? "; check AWS_REGION"
               : status == 403 ? "; check the credentials, their rights and the clock"
                               : "");

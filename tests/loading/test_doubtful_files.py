@@ -1,12 +1,14 @@
-"""A file is read rightly or refused. See the README's known issues."""
+"""A file is read rightly or refused."""
 
 from pathlib import Path
 
-import pytest
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import tallyhost as python
 from harness import Cluster
-from small_tables import create, create_with, propose, stored, types_of, values
-
-pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+from small_tables import create, create_with, propose, refusal, stored, types_of, values
+from tills import items, load, schema, unload, write
 
 
 def accounts(cluster: Cluster, *names: str) -> str:
@@ -44,3 +46,26 @@ def test_a_proposal_keeps_two_codes_apart_after_many_others(tmp_path: Path) -> N
     codes = [f"{n}.5" for n in range(1, 4500)] + ["4599.1", "4599.10"]
     (tmp_path / "a.csv").write_text("id,item\n" + "".join(f"{n},{code}\n" for n, code in enumerate(codes)))
     assert types_of(propose(tmp_path / "a.csv"))["item"] == "string"
+
+
+def test_a_coarse_half_float_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster, v="decimal(9,2)"), tmp_path / "a.parquet"
+    pq.write_table(pa.table({"k": [1], "id": [1], "v": np.array([1234.56], "f2")}), file)
+    assert "row 1, column v" in refusal(cluster, table, file)
+    pq.write_table(pa.table({"k": [1, 1, 1], "id": [1, 2, 3], "v": np.array([0, 1.25, 1200], "f2")}), file)
+    load(cluster, table, file)
+    assert values(cluster, table) == [0, 1.25, 1200]
+
+
+def test_python_writes_back_each_float_that_it_has_read(cluster: Cluster) -> None:
+    table = create_with(cluster, v="float64")
+    with python.Client(cluster.url(), cluster.token) as client:
+        client.insert(table, [{"k": 1, "id": n, "v": 2.0**n} for n in range(-1074, 1024)])
+        assert client.insert(table, client.rows(table, 1, limit=3000)).duplicates == 2098
+
+
+def test_a_deletion_by_source_leaves_no_row_that_brought_its_numbers(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item,_row,_digest\n1,tea,7,7\n1,bun,,\n")
+    load(cluster, table, file)
+    assert "--rows" in cluster.cli("table", "delete", table, "--source", file, check=False).stderr
+    assert unload(cluster, table, file) == 2 and items(cluster, table) == []

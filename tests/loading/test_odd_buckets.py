@@ -1,0 +1,83 @@
+"""`load` accounts for every object, whatever S3 lists or fails to list."""
+
+import threading
+import urllib.parse
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import duckdb
+import pytest
+from harness import Cluster
+from small_tables import create_with, values
+
+
+class Bucket(ThreadingHTTPServer):
+    """It takes keys that Amazon takes and MinIO does not."""
+
+    objects: dict[str, bytes]
+    status_of_folders = 200
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Bucket
+
+    def answer(self) -> tuple[int, bytes]:
+        path, _, query = self.path.partition("?")
+        asked = dict(urllib.parse.parse_qsl(query))
+        if "list-type" not in asked:
+            return 206 if self.command == "GET" else 200, self.server.objects[path.removeprefix("/lake/")]
+        entries = "".join(
+            f"<Contents><Key>{key}</Key><Size>{len(content)}</Size></Contents>"
+            for key, content in sorted(self.server.objects.items())
+        )
+        status = self.server.status_of_folders if "delimiter" in asked else 200
+        return status, f"<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>".encode()
+
+    def do_GET(self) -> None:
+        status, body = self.answer()
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body if self.command == "GET" else b"")
+
+    def do_HEAD(self) -> None:
+        self.do_GET()
+
+
+@pytest.fixture
+def bucket(monkeypatch: pytest.MonkeyPatch) -> Iterator[Bucket]:
+    with Bucket(("127.0.0.1", 0), Handler) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        monkeypatch.setenv("no_proxy", "127.0.0.1")
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"):
+            monkeypatch.setenv(name, "test")
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_key_with_two_slashes_is_refused(cluster: Cluster, bucket: Bucket) -> None:
+    table = create_with(cluster, v="int64")
+    bucket.objects = {"sales/a.csv": b"k,id,v\n1,1,1\n", "sales//2027/b.csv": b"k,id,v\n1,2,2\n"}
+    assert "sales//2027/b.csv" in cluster.cli("load", table, "s3://lake/sales", check=False).stderr
+    assert values(cluster, table) == []
+
+
+def test_an_object_with_the_name_of_a_folder_is_loaded(cluster: Cluster, bucket: Bucket) -> None:
+    table = create_with(cluster, v="int64")
+    bucket.objects = {"sales/a.csv": b"k,id,v\n1,1,1\n", "sales/a.csv/b.csv": b"k,id,v\n1,2,2\n"}
+    cluster.cli("load", table, "s3://lake/sales")
+    assert values(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize(("status", "loaded"), [(400, []), (403, [1])])
+def test_only_a_forbidden_listing_passes_for_that_of_a_plain_folder(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path, status: int, loaded: list[int]
+) -> None:
+    table = create_with(cluster, v="int64")
+    duckdb.sql(f"copy (select 1 k, 1 id, 1 v) to '{tmp_path}/a.parquet'")
+    bucket.objects, bucket.status_of_folders = {"sales/a.parquet": (tmp_path / "a.parquet").read_bytes()}, status
+    done = cluster.cli("load", table, "s3://lake/sales", check=False)
+    assert values(cluster, table) == loaded and ("Delta" in done.stderr) == (not loaded)
