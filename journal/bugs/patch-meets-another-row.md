@@ -14,4 +14,5 @@ would have stopped tables that work.
 
 **Test:** `test_an_update_after_a_rejected_one_has_its_text` and the others of its file, `test_postgres_long_texts.py`.
 
-**Cost:** Up to three round trips to PostgreSQL for each such update, not measured. The row can be ahead of the log for a while.
+**Cost:** Up to three round trips to PostgreSQL for each such update: 10,000 moves took 4.8 s over loopback, in one run on a busy machine.
+The row can be ahead of the log for a while.

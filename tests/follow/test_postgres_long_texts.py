@@ -1,12 +1,11 @@
 """Without the full replica identity, the log lacks the long texts that an update has left alone."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from conftest import StartCluster
 from feeds import stored
-from harness import PATIENCE_S, Cluster
+from harness import Cluster
 from pairs import NOTED, PLAIN, Pair, server
 from servers import Postgres
 
@@ -49,18 +48,21 @@ def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, 
 
 
 def test_a_row_that_moves_leaves_its_partition_first(start_cluster: StartCluster, server: Postgres) -> None:
-    cluster = start_cluster(nodes=1, partitions=8)
-    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 0, 1, repeat('old', 1000))")
+    cluster = start_cluster(nodes=4, replicas=1)
+    pair = Pair(cluster, server, definition=LONG)
 
-    def has_row(account: int) -> bool:
-        return bool(cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()["rows"])
+    def read(account: int) -> Any:
+        return cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()
 
-    with pair.follow() as follower, ThreadPoolExecutor() as threads:
-        assert pair.catches_up(follower)
-        for account in range(1, 40):
-            threads.submit(pair.run, f"update $ set account = {account}")
-            deadline = time.monotonic() + PATIENCE_S
-            while not has_row(account):
-                assert time.monotonic() < deadline, follower.said()
-            assert not has_row(account - 1)
-        assert pair.catches_up(follower)
+    with pair.follow() as follower:
+        follower.await_following()
+        needed = {1, cluster.status()["catalog"]["leader"]}
+        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
+        accounts = {read(account)["node"]: account for account in range(60)}
+        pair.run(f"insert into $ values (1, {accounts[1]}, 1, repeat('old', 1000))")
+        pair.await_equal(follower)
+        cluster.pause(away)
+        pair.run(f"update $ set account = {accounts[away]}")
+        follower.until(lambda: read(accounts[1])["rows"] == [])
+        cluster.resume(away)
+        pair.await_equal(follower)

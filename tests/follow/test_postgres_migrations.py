@@ -25,6 +25,12 @@ BREAKS = {
     "replaced_column": (PLAIN, "alter table $ drop note, add note text", "has taken the name"),
     "other_type": (PLAIN, "alter table $ alter step type bigint using step * 100", "written anew"),
     "same_type": (PARTITIONED, "alter table $ alter step type int using step * 100", "written anew"),
+    "key_gone_and_back": (
+        PLAIN,
+        """begin; alter table $ drop constraint $_pkey, replica identity full; update $ set id = id + 2;
+        alter table $ add primary key (account, id); commit""",
+        "has lost its unique index",
+    ),
     "renamed_label": (LABELLED, "alter type $_label rename value 'a' to 'c'", "a label"),
     "dropped_partition": (PARTITIONED, "drop table $_old", "a partition"),
     "detached_partition": (PARTITIONED, "alter table $ detach partition $_old", "a partition"),

@@ -74,7 +74,7 @@ Result<std::string> read_publication(PgConnection& connection, const PgTable& ta
 }  // namespace
 
 Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table, const Schema& schema,
-                                  const std::string& publication) {
+                                  const ReadOptions& options, const std::string& publication) {
   const auto rows = TH_TRY(connection.run(
       "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
       "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, (SELECT relnatts FROM "
@@ -88,6 +88,7 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
                     parse_id(row.at(3)),
                     parse_id(row.at(4))};
   catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
+  catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
   catalog.attributes = TH_TRY(read_attributes(connection, table));
   catalog.places = match_columns(schema, catalog.attributes, &Attribute::name);
   TH_TRY(read_leaves(connection, catalog));

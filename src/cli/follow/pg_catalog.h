@@ -31,6 +31,7 @@ struct PgFingerprint {
   std::int64_t time_us = 0;
   std::uint32_t horizon = 0;  // Every earlier transaction had ended.
   std::uint64_t publication_hash = 0;
+  std::uint32_t key = 0;                    // The first of PgTable::Keys.
   std::map<std::uint32_t, Column> columns;  // The followed ones, by their position here.
   std::map<std::uint32_t, Blank> blanks;    // By attnum.
   std::uint32_t last_column = 0;            // The greatest attnum.
@@ -64,8 +65,9 @@ class PgCatalog {
     bool was_attached = false;  // It had been a table of its own.
   };
 
+  // It fails if the table is unfit.
   static Result<PgCatalog> read(PgConnection& connection, const PgTable& table, const Schema& schema,
-                                const std::string& publication);
+                                const ReadOptions& options, const std::string& publication);
 
   // Keeps DDL from the rows until the transaction ends. It fails for now if any has come since the snapshot: to that, a
   // table that has been written anew looks empty.
@@ -86,6 +88,7 @@ class PgCatalog {
   std::uint32_t horizon = 0;
   std::uint32_t last_column = 0;
   std::string publication_versions;
+  PgTable::Keys keys;
   std::vector<Attribute> attributes;               // By number, without the dropped ones.
   std::vector<std::optional<std::size_t>> places;  // In `attributes`, of each column here.
   std::vector<Leaf> leaves;                        // By id.

@@ -1,5 +1,6 @@
 // Judges what has happened to a table of PostgreSQL between two readings of its catalog.
 
+#include "base/contains.h"
 #include "base/hash.h"
 #include "cli/follow/pg_catalog.h"
 
@@ -47,6 +48,7 @@ PgFingerprint PgCatalog::fingerprint() const {
   PgFingerprint taken{.time_us = time_us,
                       .horizon = horizon,
                       .publication_hash = checksum(publication_versions),
+                      .key = keys.empty() ? 0 : keys.front(),
                       .last_column = last_column,
                       .last_leaf = leaves.empty() ? 0 : leaves.back().id,
                       .leaves_hash = hash_of(leaves, &Leaf::links),
@@ -68,6 +70,7 @@ Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, 
   if (after.publication_hash != before.publication_hash)
     return broken_off("the publication of {} has been changed", table.name);
   TH_TRY(compare_columns(before, after, connection));
+  if (!contains(keys, before.key)) return broken_off("{} has lost its unique index", table.name);
   while (after.blanks.size() > kMostBlanks) after.blanks.erase(after.blanks.begin());
   if (table.partitioned) TH_TRY(compare_partitions(before, after, connection));
   return after;

@@ -14,18 +14,23 @@ std::unexpected<Error> unfit(fmt::format_string<Arguments...> why, Arguments&&..
   return fail(Code::conflict, kUnfitSource, why, std::forward<Arguments>(arguments)...);
 }
 
+// The names of the columns of a row of pg_index.
+constexpr std::string_view kIndexed =
+    "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid "
+    "AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))";
+
 // `key` is an array of names. The log has the old values of each partition's own identity.
-Result<> check_key(PgConnection& connection, const PgTable& table, const std::string& key, const std::string& listed,
-                   PgTable::Stage stage) {
-  const std::string indexed =
-      "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid "
-      "AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))";
+Result<PgTable::Keys> check_key(PgConnection& connection, const PgTable& table, const std::string& key,
+                                const std::string& listed, PgTable::Stage stage) {
   const auto unique = TH_TRY(connection.run(
-      "SELECT FROM pg_index WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
-      "AND indexprs IS NULL AND {} <@ {}",
-      table.id, indexed, key));
-  if (stage == PgTable::Stage::following)
-    return unique.empty() ? broken_off("{} has lost its unique index within ({})", table.name, listed) : Result<>();
+      "SELECT coalesce(c.oid, indexrelid) FROM pg_index LEFT JOIN pg_constraint c ON conrelid = indrelid AND "
+      "conindid = indexrelid AND contype IN ('p', 'u') "
+      "WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
+      "AND indexprs IS NULL AND {} <@ {} ORDER BY c.oid, indexrelid",
+      table.id, kIndexed, key));
+  PgTable::Keys keys;
+  for (const auto& row : unique) keys.push_back(parse_id(row.at(0)));
+  if (stage == PgTable::Stage::following) return keys;
   if (unique.empty()) {
     return unfit(
         "no unique index of {0} lies within the primary key here, so two of its rows could become one. Run: "
@@ -36,8 +41,8 @@ Result<> check_key(PgConnection& connection, const PgTable& table, const std::st
       "SELECT oid::regclass FROM pg_class c WHERE (oid = {0} OR oid IN (SELECT relid FROM pg_partition_tree({0}))) "
       "AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND "
       "(relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident) AND {1} @> {2})",
-      table.id, indexed, key));
-  if (blind.empty()) return {};
+      table.id, kIndexed, key));
+  if (blind.empty()) return keys;
   std::string fix;
   for (const auto& row : blind) fix += fmt::format(" ALTER TABLE {} REPLICA IDENTITY FULL;", row.at(0));
   return unfit(
@@ -72,7 +77,8 @@ Result<PgTable> PgTable::find(PgConnection& connection, const std::string& name)
   return PgTable{parse_id(row.at(0)), row.at(1), row.at(2), row.at(3) == "p"};
 }
 
-Result<> PgTable::check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const {
+Result<PgTable::Keys> PgTable::check(PgConnection& connection, const Schema& schema, const ReadOptions& options,
+                                     Stage stage) const {
   if (TH_TRY(connection.run("SHOW wal_level")).at(0).at(0) != "logical")
     return unfit("PostgreSQL keeps no log of changes. Run ALTER SYSTEM SET wal_level = logical, and restart it");
   TH_TRY(check_logged(connection, *this));

@@ -35,15 +35,17 @@ std::vector<std::optional<std::size_t>> match_columns(const Schema& schema, cons
 
 // A table of PostgreSQL.
 struct PgTable {
-  // Only a new source can have a misspelled column. While it is followed, the log itself shows the replica identity.
+  // Only a new source can have a misspelled column. While it is followed, PgWatch and PgStream judge its keys.
   enum class Stage : std::uint8_t { new_source, resuming, following };
+  // The ids of what keeps the primary key here unique there: constraints first, since those outlast any REINDEX.
+  using Keys = std::vector<std::uint32_t>;
 
   // `name` is as in SQL, and may have a schema.
   static Result<PgTable> find(PgConnection& connection, const std::string& name);
 
   // Refuses a table whose log could not keep one of this schema equal to it, and names the fix. It changes nothing:
   // to publish a table without an identity would stop its updates.
-  Result<> check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const;
+  Result<Keys> check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const;
   // Refuses one that leaves out any change of the table.
   Result<> check_publication(PgConnection& connection, const std::string& publication) const;
 

@@ -18,7 +18,7 @@ Result<> PgWatch::look() {
   // The log of a table that is dropped or swapped for another just falls silent.
   if (TH_TRY(PgTable::find(connection_, table_.name)).id != table_.id)
     return fail(Code::unavailable, "postgres", "{} is another table now", table_.name);
-  catalog_ = TH_TRY(PgCatalog::read(connection_, table_, schema_, notebook_.note.publication));
+  catalog_ = TH_TRY(PgCatalog::read(connection_, table_, schema_, options_, notebook_.note.publication));
   std::optional<PgFingerprint>& saved = notebook_.proof.fingerprint;
   if (!saved) notebook_.proof.read_ahead_to = catalog_.written;  // An earlier follower may have.
   const PgFingerprint now = saved ? TH_TRY(catalog_.fingerprint_after(*saved, connection_)) : catalog_.fingerprint();
@@ -26,7 +26,6 @@ Result<> PgWatch::look() {
   if (!published && published.error().reason == kUnfitSource)
     return broken_off("the publication of {} no longer has all its changes", table_.name);
   TH_TRY(published);
-  TH_TRY(table_.check(connection_, schema_, options_, PgTable::Stage::following));
   std::ignore = TH_TRY(connection_.run("COMMIT"));
   saved = now;
 

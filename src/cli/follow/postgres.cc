@@ -18,6 +18,7 @@ class Postgres {
         options_(follower.options()),
         table_name_(std::move(table)),
         reading_(std::move(reading)),
+        inherited_(follower.state().sent),
         notebook_(follower),
         safe_(std::move(watcher)) {}
 
@@ -38,7 +39,7 @@ class Postgres {
     const PgSlot slot = TH_TRY(PgSlot::claim(follower_, connection));
     const bool is_new = note_.system.empty();
     if (!is_new) TH_TRY(notebook_.keep_break(check_unbroken(slot, parse_lsn(system.at(2)))));
-    TH_TRY(table.check(connection, follower_.table().schema(), reading_, PgTable::Stage::resuming));
+    std::ignore = TH_TRY(table.check(connection, follower_.table().schema(), reading_, PgTable::Stage::resuming));
     if (is_new) {  // No row has been copied, so what an earlier try has left may go.
       TH_TRY(slot.drop());
       note_ = {system.at(0), table.id, options_.publication.empty() ? slot.name() : options_.publication, 0,
@@ -78,13 +79,17 @@ class Postgres {
     return fail(Code::conflict, kSourceGap, "{}", proof_.broken);
   }
 
+  // The values that have been passed over do not come again. The last batch of an earlier follower may be stored too.
+  void forget_filled_blanks() {
+    if (!proof_.fingerprint) return;
+    const FeedPosition passed = std::max(follower_.state().positions.at(0), inherited_[0]);
+    std::erase_if(proof_.fingerprint->blanks, [passed](const auto& blank) {
+      return blank.second.filled != 0 && FeedPosition{blank.second.filled, 0} < passed;
+    });
+  }
+
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
-    if (std::optional<PgFingerprint>& fingerprint =
-            proof_.fingerprint) {  // The log brings only the later values again.
-      std::erase_if(fingerprint->blanks, [this](const auto& blank) {
-        return blank.second.filled != 0 && FeedPosition{blank.second.filled, 0} < follower_.state().positions.at(0);
-      });
-    }
+    forget_filled_blanks();
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
     if (note_.copied == 0) TH_TRY(copy(connection, table, slot, encoding));
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
@@ -111,7 +116,8 @@ class Postgres {
     const auto made = TH_TRY(connection.run("CREATE_REPLICATION_SLOT {}{} LOGICAL pgoutput USE_SNAPSHOT", slot.name(),
                                             earlier ? "_copy TEMPORARY" : ""));
     const Lsn moment = parse_lsn(made.at(0).at(1));
-    const PgCatalog catalog = TH_TRY(PgCatalog::read(connection, table, follower_.table().schema(), note_.publication));
+    const PgCatalog catalog =
+        TH_TRY(PgCatalog::read(connection, table, follower_.table().schema(), reading_, note_.publication));
     TH_TRY(catalog.lock_rows(connection));
     std::optional<PgFingerprint>& fingerprint = proof_.fingerprint;
     fingerprint = fingerprint ? TH_TRY(catalog.fingerprint_after(*fingerprint, connection)) : catalog.fingerprint();
@@ -147,6 +153,7 @@ class Postgres {
   const Options& options_;
   const std::string table_name_;
   const ReadOptions reading_;
+  std::map<std::uint32_t, FeedPosition> inherited_;  // FeedState::sent, at the start.
   PgNotebook notebook_;
   PgNote& note_ = notebook_.note;
   PgNote::Proof& proof_ = notebook_.proof;
@@ -161,9 +168,10 @@ Result<> follow_postgres(const Options& options) {
   if (options.end) return end_source(options, *connection);
   const PgTable table = TH_TRY(PgTable::find(*connection, options.from_or_table()));
   Follower follower = TH_TRY(Follower::open(options, TH_TRY(name_source(options, *connection, table))));
-  const bool is_new = options.copy_again || follower.state().note.empty();
-  TH_TRY(table.check(*connection, follower.table().schema(), reading,
-                     is_new ? PgTable::Stage::new_source : PgTable::Stage::resuming));
+  // Without a fingerprint, only the guess about misspellings shows a renamed column.
+  const bool is_new = options.copy_again || TH_TRY(PgNote::of(follower.state())).proof->empty();
+  std::ignore = TH_TRY(table.check(*connection, follower.table().schema(), reading,
+                                   is_new ? PgTable::Stage::new_source : PgTable::Stage::resuming));
   TH_TRY(follower.take_over());
   Postgres postgres(follower, table.name, reading, TH_TRY(Client::open(options.client)));
   connection.reset();
