@@ -118,7 +118,11 @@ Result<> post_sources(ApiParts& parts, Exchange& exchange) {
 Result<> post_changes(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   const Instant deadline = TH_TRY(deadline_of(parts, exchange));
-  parts.ingest.feeds().apply(table, std::move(exchange.request.body), deadline,
+  std::optional<std::uint64_t> version;
+  if (const auto text = exchange.request.header("tallyhost-table-version");
+      text && !absl::SimpleAtoi(std::string(*text), &version.emplace()))
+    return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Version must be as it came with the table's schema");
+  parts.ingest.feeds().apply(table, version, std::move(exchange.request.body), deadline,
                              exchange.answer<ChangesOutcome>(render_encoded<ChangesOutcome>));
   return {};
 }

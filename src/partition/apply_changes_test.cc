@@ -48,7 +48,9 @@ class Followed {
   }
 
   Result<ChangesOutcome> send(std::span<const Logged> log, std::uint64_t generation, std::uint64_t era = 1) {
-    ApplyChanges command{kTable, {1, generation}, era};
+    return send(log, ApplyChanges{kTable, {1, generation}, era});
+  }
+  Result<ChangesOutcome> send(std::span<const Logged> log, ApplyChanges command) {
     RowBatchBuilder rows(schema_);
     for (const auto& [change, row] : log) {
       command.batch.changes.push_back(change);
@@ -124,6 +126,20 @@ TEST(ApplyChanges, ABatchThatIsSentAgainAfterAnyTimeBringsNoErasedRowBack) {
   table.pass_retention();
   ASSERT_TRUE(table.send(batch, 2));
   EXPECT_TRUE(table.rows().empty());
+}
+
+TEST(ApplyChanges, ChangesThatWereReadWithoutTheVersionColumnAreRefused) {
+  Followed followed(/*has_versions=*/true);
+  const std::array log{Logged{{put, 0, {1, 1}}}};
+  ApplyChanges command{kTable, {1, 1}};
+  command.version_by.set(2, ColumnId());
+  const Result<ChangesOutcome> refused = followed.send(log, command);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().reason, "newer_schema");
+  EXPECT_TRUE(followed.rows().empty());
+  command.version_by.set(2, ColumnId(2));
+  EXPECT_TRUE(followed.send(log, command));
+  EXPECT_EQ(followed.rows().size(), 1U);
 }
 
 }  // namespace

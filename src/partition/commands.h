@@ -81,6 +81,7 @@ struct ApplyChanges {
   std::uint64_t catalog_version = 0;  // As in WriteRows.
   std::int64_t keep_us = 0;           // As in DeleteRows.
   std::int64_t resend_us = kForEver;  // As in WriteId. The next follower sends it again, however late that starts.
+  Since<2, std::optional<ColumnId>> version_by;  // As in WriteRows.
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:

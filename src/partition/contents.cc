@@ -239,6 +239,8 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
   if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
   if (const Result<> open = check_floor(table->second, changes); !open)
     return encode(Outcome(std::unexpected(open.error())));
+  if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
+    return encode(Outcome(std::unexpected(current.error())));
   return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
 }
 

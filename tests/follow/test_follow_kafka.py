@@ -93,6 +93,24 @@ def test_a_repeated_delete_and_its_tombstone_spare_a_later_version(cluster: Clus
     assert stored(cluster, table) == [(1, 7, 2), (2, 7, 1)]
 
 
+def test_a_running_follower_takes_up_a_new_version_column(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+
+    def send(operation: str, number: int, step: int) -> None:
+        row = {"before" if operation == "d" else "after": as_object((number, 7, step))}
+        server.send(table, 0, {"op": operation, **row}, key={"id": number})
+
+    send("c", 1, 1)
+    with following(cluster, table, url, FULL) as follower:
+        follower.until(lambda: stored(cluster, table))
+        cluster.create_table(table, {**MOVING, "version_by": "step"})
+        for event in [("d", 1, 1), ("c", 1, 5), ("d", 1, 1), ("c", 2, 1)]:
+            send(*event)
+        follower.until(lambda: (2, 7, 1) in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 5), (2, 7, 1)]
+
+
 def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     url = server.create(table, 2)

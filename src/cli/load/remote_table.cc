@@ -33,9 +33,9 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   table.name_ = name;
   table.schema_ = TH_TRY(parse_schema(response.body));
   table.id_ = header_value(response.headers, "tallyhost-table-id");
-  table.altered_ = header_value(response.headers, "tallyhost-table-version") != "1";
   if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-level").value_or("1")), &table.level_))
     return not_from_a_node();
+  table.version_ = header_value(response.headers, "tallyhost-table-version");
   return table;
 }
 
@@ -52,6 +52,7 @@ HttpRequest RemoteTable::post(std::string_view path, const char* content_type, B
                       {{"content-type", content_type}},
                       std::move(body)};
   if (id_) request.headers.emplace_back("tallyhost-table-id", *id_);
+  if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
   return request;
 }
 

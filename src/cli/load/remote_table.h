@@ -16,13 +16,13 @@ inline constexpr Duration kPatience = 3min;
 class RemoteTable {
  public:
   static Result<RemoteTable> open(Client& client, const std::string& name);
-  // Takes the columns that it has gained. No other thread may use it meanwhile.
+  // Takes its present definition. No other thread may use it meanwhile.
   Result<> read_again(Client& client);
 
   const std::string& name() const { return name_; }
   const Schema& schema() const { return schema_; }
   Level level() const { return level_; }
-  bool may_have_gained_columns() const { return altered_; }
+  bool may_have_gained_columns() const { return version_ != "1"; }
 
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
@@ -54,8 +54,8 @@ class RemoteTable {
   std::string name_;
   Schema schema_;
   std::optional<std::string> id_;
-  bool altered_ = false;
   Level level_ = kFirstLevel;
+  std::optional<std::string> version_;
 };
 
 }  // namespace th::load

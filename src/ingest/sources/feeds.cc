@@ -100,13 +100,16 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
                 {std::move(leaves).finish(), std::move(all).finish()}};
 }
 
-void Feeds::apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutcome> done) {
+void Feeds::apply(TableId table, std::optional<std::uint64_t> version, Bytes body, Instant deadline,
+                  Done<ChangesOutcome> done) {
   const std::shared_ptr<const Catalog> catalog = cluster_.catalog();
   const auto named = std::ranges::find(catalog->tables, table, [](const auto& entry) { return entry.second.id; });
   if (named == catalog->tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
   if (catalog->is_closing(named->first))
     return done(fail(Code::unavailable, "table_closing",
                      "table {} is about to be dropped or to get a shorter retention", named->first));
+  if (version && *version < named->second.version)
+    return done(fail(Code::conflict, kTableAltered, "the table has been altered"));
   if (body.size() > kMostChangeBytes)
     return done(fail(Code::too_large, "body_bytes", "a batch of changes may have {} bytes", kMostChangeBytes));
   const std::size_t size_bytes = body.size() + kOverheadBytes;
@@ -119,8 +122,9 @@ void Feeds::apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutco
     done(std::move(outcome));
   };
 
-  const ApplyChanges command{
+  ApplyChanges command{
       .table = table, .catalog_version = catalog->version, .keep_us = env_.limits.deleted_version_retention.count()};
+  command.version_by.set(env_.level, named->second.schema.version_by);
   const Pool pool = body.size() > kSmallBodyBytes ? Pool::storage : Pool::request;
   offload(
       env_, pool,

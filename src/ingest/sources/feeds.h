@@ -16,8 +16,10 @@ class Feeds {
   Feeds(Env& env, Cluster& cluster, prometheus::Counter& written_rows)
       : env_(env), cluster_(cluster), written_rows_(written_rows) {}
 
-  // `body` is an encoded FeedRequest.
-  void apply(TableId table, Bytes body, Instant deadline, Done<ChangesOutcome> done);
+  // `body` is an encoded FeedRequest, and `version` that of the table by which its changes were read. The followers of
+  // release 0.7.0 name none.
+  void apply(TableId table, std::optional<std::uint64_t> version, Bytes body, Instant deadline,
+             Done<ChangesOutcome> done);
 
  private:
   struct Rounds;
