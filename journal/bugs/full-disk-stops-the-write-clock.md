@@ -10,4 +10,6 @@
 
 **Fix:** It always may. The versions of a dropped table still go only after `deleted_version_retention`.
 
-**Test:** None yet.
+**Test:** `DiskFills/Ageing.*` in `partition/write_ager_test.cc`.
+
+**Cost:** A small entry for each `write_id_tick` may use the reserve.

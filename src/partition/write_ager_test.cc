@@ -9,7 +9,10 @@ namespace {
 
 constexpr GroupId kGroup = group_of(PartitionId(0));
 
-TEST(WriteAger, G9_AKeyOutlastsClockStepsAndThenGoesAndThePartitionFallsIdle) {
+class Ageing : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(DiskFills, Ageing, testing::Bool());
+
+TEST_P(Ageing, G9_AKeyOutlastsClockStepsAndThenGoesAndThePartitionFallsIdle) {
   fake::World world;
   world.limits().result_retention = 10min;
   fake::Host& host = world.host(NodeId(1));
@@ -39,11 +42,14 @@ TEST(WriteAger, G9_AKeyOutlastsClockStepsAndThenGoesAndThePartitionFallsIdle) {
   world.run_for(10min);
   EXPECT_EQ(propose(write).inserted, 1);
 
+  if (GetParam()) host.disk().set_free_bytes(world.limits().disk_reserve_bytes / 2);
   world.run_for(3min);
   EXPECT_FALSE(version()->remembers_writes());
   const LogIndex last = version()->index();
   world.run_for(3min);
   EXPECT_EQ(version()->index(), last);
+  host.disk().set_free_bytes(std::nullopt);
+  world.run_for(5s);
   EXPECT_EQ(propose(write).duplicates, 1);
 }
 

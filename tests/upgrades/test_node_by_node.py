@@ -6,7 +6,9 @@ from pathlib import Path
 from conftest import StartCluster
 from harness import RISK_SERVICE, TALLYHOST, Cluster, eventually
 from traffic import ALL_TIME, Ledger, Traffic
+from wire_shapes import RECORDS
 
+NEXT_LEVEL = len(list(RECORDS.iterdir())) + 1
 NEXT = TALLYHOST.with_name("tallyhost-next")
 # What the next release shows when it meets its own new formats.
 NEW_MESSAGES = "tallyhost_named_log_reads_total"
@@ -61,9 +63,9 @@ def test_an_upgrade_under_load_can_be_taken_back_until_it_is_finished(start_clus
 
         roll(NEXT, cluster, [1, 2, 3], traffic)
         assert not any(NEW_RECORD in cluster.log(node) for node in cluster.ids)
-        assert "level 2" in cluster.cli("upgrade", "finish").stdout
+        assert f"level {NEXT_LEVEL}" in cluster.cli("upgrade", "finish").stdout
         eventually(lambda: has_new_messages(cluster), "the new message")
-        eventually(lambda: all("working at level 2" in cluster.log(node) for node in cluster.ids))
+        eventually(lambda: all(f"working at level {NEXT_LEVEL}" in cluster.log(node) for node in cluster.ids))
         assert "too old" in cluster.cli("backup", tmp_path / "refused", check=False).stderr
         run(NEXT, cluster, "backup", tmp_path / "finished").check_returncode()
         roll(NEXT, cluster, [1, 2, 3], traffic)
@@ -97,7 +99,7 @@ def test_the_old_program_says_why_it_no_longer_runs(start_cluster: StartCluster)
         start(NEXT, cluster, node)
     await_notice(cluster, "tallyhost upgrade finish")
     eventually(lambda: cluster.cli("upgrade", "finish", check=False).returncode == 0)
-    eventually(lambda: "working at level 2" in cluster.log(3))
+    eventually(lambda: f"working at level {NEXT_LEVEL}" in cluster.log(3))
 
     def said_by_old_program() -> str:
         run(TALLYHOST, cluster, "cluster", "start-node", 3)
@@ -105,8 +107,8 @@ def test_the_old_program_says_why_it_no_longer_runs(start_cluster: StartCluster)
         return cluster.log(3).splitlines()[-1]
 
     cluster.stop(3)
-    assert "too old: release" in (said := said_by_old_program()) and "the data folder to level 2" in said
+    assert "too old: release" in (said := said_by_old_program()) and f"the data folder to level {NEXT_LEVEL}" in said
     cluster.wipe(3)
-    assert "the cluster to level 2" in said_by_old_program()
+    assert f"the cluster to level {NEXT_LEVEL}" in said_by_old_program()
     start(NEXT, cluster, 3)
     cluster.await_healthy()

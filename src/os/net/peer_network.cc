@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "os/net/build_mark.h"
 
 namespace th {
 namespace {
@@ -288,6 +289,7 @@ Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
     return fail(Code::failed, "peer_level", "its release {} cannot work at this cluster's level, {}",
                 hello.release.name, level_);
   }
+  TH_TRY(check_marks(release_, hello.release));
   // A peer may not have heard of the latest upgrade, so its level is too low only for a node that knows no better.
   if (hello.level != 0) return check_level(release_, std::max(hello.level, level_), "the cluster");
   return {};

@@ -23,12 +23,13 @@ constexpr const char* kSecret = "the secret that the nodes of this cluster share
 // One node's network on its own threads, and what it has heard.
 class Peer final : Network::Receiver {
  public:
-  Peer(std::uint32_t number, const Limits& limits, unsigned io_threads, Credentials credentials, std::uint16_t port)
+  Peer(std::uint32_t number, const Limits& limits, unsigned io_threads, Credentials credentials, std::uint16_t port,
+       Release release = this_release())
       : id(number), limits_(limits), io_(runner_.loop(), io_threads) {
     auto listener = Listener::open(runner_.loop(), {"127.0.0.1", port}).value();
     this->port = listener->port();
     network_.emplace(io_, limits_, metrics_, std::move(listener),
-                     PeerNetwork::Options{id, address(), std::move(credentials)});
+                     PeerNetwork::Options{id, address(), std::move(credentials), 1, std::move(release)});
     network_->listen(*this);
     runner_.start();
   }
@@ -290,6 +291,20 @@ TEST_P(Peers, NodesOfDifferentClustersRefuseEachOther) {
   a->join(7);
   b->join(8);
   expect_strangers(*a, *b);
+}
+
+TEST_P(Peers, BuildsThatEncodeOneLevelDifferentlyRefuseEachOther) {
+  const auto build = [](std::uint32_t number, const char* name, Level newest) {
+    return std::make_unique<Peer>(number, Limits(), 0, Credentials{kSecret}, 0, Release{name, 1, newest});
+  };
+  const auto ours = build(1, "0.8.0+aaaa", 2);
+  expect_strangers(*ours, *build(2, "0.8.0+bbbb", 2));
+  std::size_t sent = 0;
+  for (const auto& other : {build(3, "0.8.1+aaaa", 2), build(4, "0.7.0", 1), build(5, "0.9.0+cccc", 3)}) {
+    other->know(*ours);
+    other->send(ours->id, "we understand each other");
+    EXPECT_TRUE(ours->hears(++sent));
+  }
 }
 
 TEST_P(Peers, APeerIsDroppedWhenItJoinsAnotherCluster) {

@@ -11,6 +11,7 @@
 #include "os/disk/boot_memory.h"
 #include "os/disk/rocks_store.h"
 #include "os/http/http_server.h"
+#include "os/net/build_mark.h"
 #include "os/net/peer_network.h"
 #include "os/net/secret.h"
 #include "os/process/control_group.h"
@@ -116,9 +117,9 @@ class Runtime {
         boot_memory_(resources.boot_memory),
         key_values_(config.data_dir / "results", config.limits),
         compiler_(config.limits, config.data_dir / "compile"),
-        network_(
-            io_, config.limits, metrics_, std::move(resources.peers),
-            {config.id, options.cluster.profile.address, resources.credentials, config.cores, this_release(), halt}),
+        network_(io_, config.limits, metrics_, std::move(resources.peers),
+                 {config.id, options.cluster.profile.address, resources.credentials, config.cores,
+                  marked(this_release()), halt}),
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
