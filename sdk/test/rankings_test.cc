@@ -110,6 +110,44 @@ TEST(Rankings, AFunctionsOwnTopListsAndFindsOnlyItsWinners) {
   EXPECT_EQ(top.find(2), nullptr);
 }
 
+template <class Kept>
+struct KeptByPartition {
+  using Args = NoArgs;
+  struct Partial {
+    Kept top;
+    TH_FIELDS(top)
+  };
+
+  static inline std::function<void(Kept&)> declare;
+  static void rank(const Args& /*args*/, Partial& out) { declare(out.top); }
+  static void partition(Rows<card, amount> rows, Partial& out) {
+    for (auto [its_card, its_amount] : rows) {
+      out.top.keep(2);
+      add_to_each(out.top[its_card], its_amount);
+    }
+  }
+  static Response reduce(const Args& /*args*/, const Partial& all) { return json(all.top.keys()); }
+};
+
+template <class Kept>
+void expect_the_declared_order() {
+  const auto kept = [](std::function<void(Kept&)> declare) {
+    KeptByPartition<Kept>::declare = std::move(declare);
+    return outcome<KeptByPartition<Kept>>(
+        {{Table()}, {{{1, 1}, {1, 1}, {1, 1}, {2, 2}, {2, 2}, {3, 30}, {4, 40}}}, {Table()}, {{{5, 50}, {6, 60}}}});
+  };
+  EXPECT_EQ(kept([](Kept& /*top*/) {}), "[6,5]");
+  EXPECT_EQ(kept([](Kept& top) { top.lowest_first(); }), "[1,2]");
+  EXPECT_EQ(kept([](Kept& top) { top.by(top.measure(&Totals::count)); }), "[1,2]");
+  EXPECT_EQ(kept([](Kept& top) { top.by(top.measure(&Totals::mass)).lowest_first().keep(2); }), "[1,2]");
+  EXPECT_EQ(kept([](Kept& top) { top.having(top.measure() < 35); }), "[3,2]");
+}
+
+TEST(Rankings, WhatPartitionKeepsIsTheBestOfTheDeclaredOrder) {
+  expect_the_declared_order<Top<std::int64_t, Totals>>();
+  expect_the_declared_order<LocalTop<card, Totals>>();
+}
+
 struct Largest {
   using Args = NoArgs;
   struct Partial {

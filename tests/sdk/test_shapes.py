@@ -125,6 +125,7 @@ struct Base {
 """
 ROW = "static void row(Row<x>, Partial&) {}"
 TWO_ROWS = ROW + "static void row(const Args&, Row<name>, Partial&) {}"
+PARTITION = "static void partition(Rows<x>, Partial&) {}"
 MISTAKES = {
     "static void partition(Rows<id>, Rows<name>, Partial&) {}": "write key(Group<...>, Group<...>, Partial&)",
     "static void partition(Groups<id>, Rows<x>, Partial&) {}": "write a row(Row<...>, Partial&) for each input",
@@ -143,22 +144,43 @@ MISTAKES = {
     "struct Partial { LocalTop<id> top; TH_FIELDS(top) };" + ROW: "add that column to its input, or use Top",
     ROW + "static void key(Group<id>, Partial&) {}": "only one of row(), key() and partition()",
     ROW + "static void rank(Partial&) {}": "`static void rank(const Args& args, Partial& out)`",
+    PARTITION + "static void rank(Partial&) {}": "write rank() as",
+    PARTITION + "void rank(const Args&, Partial&) {}": "write rank() as",
+    PARTITION + "static int rank(const Args&, Partial&);": "write rank() as",
+    PARTITION + "static void rank(auto&) {}": "write rank() as",
     TWO_ROWS: "using Inputs = std::tuple<",
     TWO_ROWS + "using Inputs = std::tuple<Row<x>>;": "using Inputs = std::tuple<",
     ROW + "using Inputs = std::tuple<Row<x>, Row<name>>;": "each of the Inputs needs",
 }
 
 
-def test_a_wrong_signature_is_one_error_that_names_its_stage_and_says_what_to_write(tmp_path: Path) -> None:
+@pytest.mark.parametrize("final", ["", "final"])
+def test_a_wrong_signature_is_one_error_that_names_its_stage_and_says_what_to_write(tmp_path: Path, final: str) -> None:
     mistakes = list(MISTAKES.items())
     for some in (mistakes[:10], mistakes[10:]):  # The compiler stops at 20 errors.
-        stages = (f'struct S{n} : Base {{ {code} }}; TH_ROUTE("GET /{n}", S{n});\n' for n, (code, _) in enumerate(some))
+        stages = (
+            f'struct S{n} {final} : Base {{ {code} }}; TH_ROUTE("GET /{n}", S{n});\n'
+            for n, (code, _) in enumerate(some)
+        )
         (tmp_path / "service.cc").write_text(PRELUDE + "".join(stages))
         errors = re.findall(r":\d+: error: (.*)", tallyhost("build", tmp_path, check=False).stderr)
         assert len(errors) == len(some), errors
         for n, (code, advice) in enumerate(some):
             assert f"<S{n}>" in errors[n], code
             assert advice in errors[n], code
+
+
+@pytest.mark.parametrize("function", [ROW, PARTITION], ids=["row", "partition"])
+@pytest.mark.parametrize(("base", "member"), [("Sum<>", "Tally<int, Own>"), ("Max<>", "Own"), ("Top<int>", "Own")])
+def test_a_struct_adds_only_functions_to_a_measure(tmp_path: Path, function: str, base: str, member: str) -> None:
+    def errors(added: str) -> str:
+        partial = f"struct Own : {base} {{ {added} }}; struct Partial {{ {member} own; TH_FIELDS(own) }};"
+        stage = f'struct S : Base {{ {partial} {function} }}; TH_ROUTE("GET /s", S);'
+        (tmp_path / "service.cc").write_text(PRELUDE + stage)
+        return tallyhost("build", tmp_path, check=False).stderr
+
+    assert errors("int unit() const { return 100; }") == ""
+    assert "make its base a member" in errors("Count count; TH_FIELDS(count)")
 
 
 def test_a_stage_of_partition_may_use_the_other_names_for_its_own(tmp_path: Path) -> None:

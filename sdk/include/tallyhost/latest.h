@@ -65,7 +65,9 @@ class LatestRows : detail::Sightings<When, Others...> {
   using Base::kRanking;
   using Base::read;
   using Base::site;
+  using Base::take_rank;
   using typename Base::Measures;
+  using typename Base::SdkClass;
 };
 
 // The rows as an array of objects, by the names of their columns.

@@ -24,6 +24,14 @@ concept Measure = requires { T::kColumn; };
 template <class T>
 concept AnySlice = abi::shape::is<T, Slice>;
 
+// A struct may derive from a measure or a tally, to add functions. Members that it added would never be merged.
+template <class T>
+constexpr void check_adds_no_member() {
+  static_assert(sizeof(T) == sizeof(typename T::SdkClass),
+                "a struct that derives from a measure or a tally cannot add members: make its "
+                "base a member too, and list all in TH_FIELDS(...)");
+}
+
 // Adds one cell to a measure or to every measure of a struct.
 template <class Target, class Cell>
 [[gnu::always_inline]] inline void feed(Target& target, const Cell& cell) {
@@ -38,6 +46,7 @@ template <class Target, class Cell>
   } else if constexpr (Optional<Cell>) {
     if (cell) feed(target, *cell);
   } else if constexpr (requires { target.add_one(cell); }) {
+    if constexpr (Measure<Target>) check_adds_no_member<Target>();
     target.add_one(cell);
   } else {
     static_assert(Record<Target>, "this measure does not take a value of this type");
@@ -51,6 +60,8 @@ template <class Target, class Cell>
 template <class Self>
 class Addable {
  public:
+  using SdkClass = Self;
+
   template <class Given>
   [[gnu::always_inline]] void add(const Given& given) {
     feed(static_cast<Self&>(*this), given);

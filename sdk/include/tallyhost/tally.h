@@ -64,6 +64,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   }
 
   // The rest is for the SDK.
+  using SdkClass = Tally;
   using Measures = Value;
   static constexpr abi::KeyKind kKeyKind = Base::kIntegerKey ? abi::KeyKind::integer : abi::KeyKind::bytes;
   static constexpr abi::Ranking kRanking = abi::Ranking::none;
@@ -180,6 +181,7 @@ class List {
   }
 
   // The rest is for the SDK.
+  using SdkClass = List;
   using Measures = Count;
   static constexpr abi::KeyKind kKeyKind = abi::KeyKind::bytes;
   static constexpr abi::Ranking kRanking = abi::Ranking::none;

@@ -61,6 +61,7 @@ class TallyVia {
   const Tally<Label, Value>& value() const { return by_label_; }
 
   // The rest is for the SDK.
+  using SdkClass = TallyVia;
   using Measures = Value;
   using LabelStage = detail::ReadLabels<KeyColumn, LabelColumn>;
   static constexpr abi::KeyKind kKeyKind = ByKey::kKeyKind;

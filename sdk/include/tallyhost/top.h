@@ -139,15 +139,21 @@ class Ranked : public Tally<Key, Value> {
   }
 
   // The rest is for the SDK. An abi::Rank is of integers, and across partitions only of their sums.
+  using SdkClass = Ranked;
   static constexpr abi::Ranking kRanking =
       !kFirst.sparse && (Kind == abi::Ranking::local || kFirst.merge == abi::Merge::sum) ? Kind : abi::Ranking::none;
   const Declaration& declared() const { return declared_; }
   void declare(Declaration declared) { declared_ = std::move(declared); }
+  // One of the Keeps.
+  void take_rank(std::optional<std::uint32_t> count) {
+    knows_order_ = count.has_value();
+    if (count) keep(*count);
+  }
   void begin_partition() { is_partial_ = true; }
 
   void write(Writer& out, abi::TallyHeader header) {
     header.keep = declared_.ordering.keep;
-    header.ranking = header.keep != abi::kKeepAll ? kRanking : abi::Ranking::none;
+    header.ranking = header.keep != abi::kKeepAll && knows_order_ ? kRanking : abi::Ranking::none;
     All::write(out, header);
   }
 
@@ -206,6 +212,8 @@ class Ranked : public Tally<Key, Value> {
   }
 
   Declaration declared_;
+  // partition() is not told an order that rank() declares. Then only the reducer may apply what partition() keeps.
+  bool knows_order_ = true;
 
  private:
   typename All::Order by_rank() const {
@@ -245,6 +253,7 @@ class LocalTop : public detail::Ranked<detail::TypeOf<Column>, Value, abi::Ranki
   static_assert(Column.kPartition, "LocalTop needs a PartitionColumn: use Top for any other key");
 
  public:
+  using SdkClass = LocalTop;
   using PartitionKey = detail::TypeOf<Column>;
 
   template <class Given>
@@ -265,7 +274,8 @@ class LocalTop : public detail::Ranked<detail::TypeOf<Column>, Value, abi::Ranki
   // For the SDK, once partition() has returned. `input` reads a partition column of this type.
   void end_partition(std::uint32_t input) {
     if (has_unchecked_keys_) check_keys(input);
-    if (this->index_.size() > this->declared_.depth()) this->trim(this->winners(this->declared_, &this->values_));
+    if (this->knows_order_ && this->index_.size() > this->declared_.depth())
+      this->trim(this->winners(this->declared_, &this->values_));
     // Asking about every key costs more than adding it up, so slices of the partition column are taken on trust, and
     // only the winners are checked.
     if (!has_unchecked_keys_) check_keys(input);

@@ -47,6 +47,7 @@ const auto& first_measure(const Value& value) {
 template <class Value>
 constexpr std::size_t count_measures() {
   if constexpr (Measure<Value>) {
+    check_adds_no_member<Value>();
     return 1;
   } else if constexpr (StdArray<Value>) {
     return std::tuple_size_v<Value> * count_measures<typename Value::value_type>();

@@ -59,6 +59,7 @@ void read_partial(std::string_view bytes, Partial& partial, std::size_t window =
   each_field(partial, [&]<class Member>(std::string_view name, Member& member) {
     if (tally == tallies->end() || tally->header.name != name) fail("the partial is not of this stage");
     if constexpr (Keyed<Member>) {
+      check_adds_no_member<Member>();
       if constexpr (Purpose == Reading::to_reduce || !Relabelled<Member>) member.read(*tally, window);
     } else if (tally->size() == 1) {
       read_columns(*tally, &member, window);
@@ -101,11 +102,13 @@ bool is_untouched(const Member& member) {
 template <class Member>
 concept AnyTop = requires(Member member) { member.declared(); };
 
-using Keeps = std::vector<std::uint32_t>;  // For each member, the `keep` of its abi::Rank.
+// For each member, the `keep` of its abi::Rank, or nothing if it has an order that a Rank cannot say.
+using Keeps = std::vector<std::optional<std::uint32_t>>;
 
 // What rank() has declared, as a plan takes it.
 struct Rankings {
   std::vector<abi::Rank> ranks;
+  Keeps keeps;
   std::vector<abi::Ordering> orderings;
   std::string declarations;   // Of each top, for the reducer.
   std::uint32_t windows = 1;  // They name none beyond so many.
@@ -122,6 +125,7 @@ struct Rankings {
       ordering.keep = declared.depth();
     }
     ranks.push_back({plain ? declared.depth() : abi::kKeepAll});
+    keeps.push_back(declared.is_plain() ? std::optional(ranks.back().keep) : std::nullopt);
   }
 };
 
@@ -140,7 +144,7 @@ Rankings rankings_of(const typename Stage::Args& args) {
           !HasWindows<Stage> || !requires { typename Member::Kept; }, "a stage with windows has no LatestRows");
       rankings.add(member.declared(), Member::kRanking != abi::Ranking::none && !HasWindows<Stage>);
     } else {
-      rankings.ranks.emplace_back();
+      rankings.keeps.emplace_back(rankings.ranks.emplace_back().keep);
     }
   });
   return rankings;
@@ -149,7 +153,7 @@ Rankings rankings_of(const typename Stage::Args& args) {
 template <class Partial>
 void apply_keeps(const Keeps& keeps, Partial& partial) {
   each_field(partial, [next = keeps.begin()]<class Member>(std::string_view /*name*/, Member& member) mutable {
-    if constexpr (AnyTop<Member>) member.keep(*next);
+    if constexpr (AnyTop<Member>) member.take_rank(*next);
     ++next;
   });
 }

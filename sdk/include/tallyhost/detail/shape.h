@@ -203,8 +203,35 @@ template <class Stage>
 struct WithNames : std::conditional_t<std::is_final_v<Stage>, NoArgs, Stage>, Names {};
 template <class Stage>
 concept NamesRow = !requires { &WithNames<Stage>::row; };
-template <class Stage>
-concept NamesRank = !requires { &WithNames<Stage>::rank; };
+
+template <class Stage, class... Given>
+concept RankTakes = requires(Stage& stage, Given&... given) { stage.rank(given...); };
+// Nothing derives from a final stage, so its rank() is found by its address, or by a call if it has none.
+template <class Stage, class Args = typename Stage::Args, class Partial = typename Stage::Partial>
+concept NamesRank = !requires { &WithNames<Stage>::rank; } || requires { &Stage::rank; } || RankTakes<Stage, Partial> ||
+                    RankTakes<Stage, Args, Partial> || RankTakes<Stage, Partial, Args>;
+
+template <class Returned, class... All>
+Types<Returned, All...> signature_of(Returned (*)(All...));
+template <class Returned, class Owner, class... All>
+Types<Returned, All...> signature_of(Returned (Owner::*)(All...));
+template <class Returned, class Owner, class... All>
+Types<Returned, All...> signature_of(Returned (Owner::*)(All...) const);
+
+// A stage of partition() may have a `rank` of its own, if that plainly cannot declare anything for a Partial.
+template <class Stage, class Partial = typename Stage::Partial>
+constexpr bool has_misdeclared_rank() {
+  if constexpr (HasRank<Stage>) {
+    return false;
+  } else if constexpr (HasPartition<Stage> && requires { signature_of(&Stage::rank); }) {
+    return decltype(signature_of(&Stage::rank))::count(
+               []<class T> { return std::is_same_v<std::remove_pointer_t<std::remove_reference_t<T>>, Partial>; }) != 0;
+  } else if constexpr (HasPartition<Stage> && requires { sizeof(Stage::rank); }) {
+    return RankTakes<Stage, Partial> || RankTakes<Stage, typename Stage::Args, Partial>;
+  } else {
+    return NamesRank<Stage>;
+  }
+}
 
 // Its row() of last resort is chosen only if none of the stage's fits, and not if several do.
 template <class Stage>
@@ -219,7 +246,10 @@ constexpr bool has_unlisted_row(Types<Listed...> /*inputs*/) {
   struct AnyPartial {
     operator typename Stage::Partial &() const { __builtin_unreachable(); }
   };
-  if constexpr (!NamesRow<Stage> || requires { &Stage::row; }) {
+  if constexpr (std::is_final_v<Stage> && !requires { &Stage::row; }) {
+    return requires(OtherRow<Listed...> other) { Stage::row(other, AnyPartial{}); } ||
+           requires(OtherRow<Listed...> other) { Stage::row(Anything{}, other, AnyPartial{}); };
+  } else if constexpr (!NamesRow<Stage> || requires { &Stage::row; }) {
     return false;
   } else {
     return !requires(OtherRow<Listed...> other) {
@@ -361,7 +391,7 @@ auto check_shape() {
     static_assert(kIsRight<Stage>,
                   "a LocalTop takes only keys from a PartitionColumn, and this stage does not read it: add that column "
                   "to its input, or use Top");
-  } else if constexpr (kShapeOf<Stage> != abi::Shape::partition && NamesRank<Stage> && !HasRank<Stage>) {
+  } else if constexpr (has_misdeclared_rank<Stage>()) {
     static_assert(kIsRight<Stage>, "write rank() as `static void rank(const Args& args, Partial& out)`");
   } else if constexpr (kShapeOf<Stage> == abi::Shape::row) {
     return check_row<Stage>();

@@ -102,9 +102,7 @@ struct StageAdapter {
       call.orderings = std::move(rankings.orderings);
       call.least_windows = rankings.windows;
       if constexpr (kShape == abi::Shape::partition) {
-        Keeps keeps;
-        for (const abi::Rank rank : rankings.ranks) keeps.push_back(rank.keep);
-        put_sortable<Keeps>(call.args, keeps);
+        put_sortable<Keeps>(call.args, rankings.keeps);
       } else {
         call.ranks = std::move(rankings.ranks);
       }
