@@ -53,9 +53,19 @@ std::string with_turn_lent(const std::string& call, bool lends) {
   return fmt::format("TH_LEND_TURN {} th_take_turn_back(instance, turn);", call);
 }
 
+// wasm2c breaks a function's head after every eight parameters.
+std::string with_lists_joined(std::string_view source) {
+  constexpr std::string_view kBreak = ", \n";
+  std::string joined(source);
+  for (std::size_t at = joined.find(kBreak); at != std::string::npos; at = joined.find(kBreak, at))
+    joined[at + kBreak.size() - 1] = ' ';
+  return joined;
+}
+
 }  // namespace
 
-BarredCode::BarredCode(std::string_view source, CallGraph::Functions need_turn) : need_turn_(std::move(need_turn)) {
+BarredCode::BarredCode(std::string_view source, CallGraph::Functions need_turn) : source_(with_lists_joined(source)), need_turn_(std::move(need_turn)) {
+  source = source_;
   for (const auto range : std::views::split(source, '\n')) {
     const std::string_view line(range);
     const std::size_t name = line.find(" w2c_g_f");

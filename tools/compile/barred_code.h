@@ -17,8 +17,10 @@ namespace th {
 // copied, and one that has it must be of a known form, or the module is not compiled. No text comes from the module.
 class BarredCode {
  public:
-  // `source` outlives this. `need_turn` are the functions that may read cells or emit.
+  // `need_turn` are the functions that may read cells or emit.
   BarredCode(std::string_view source, CallGraph::Functions need_turn);
+  BarredCode(const BarredCode&) = delete;
+  BarredCode& operator=(const BarredCode&) = delete;
 
   // Of th_barred_f<function>.
   std::string declaration(wabt::Index function) const;
@@ -40,7 +42,8 @@ class BarredCode {
   Result<std::string> bar_body(wabt::Index function, bool in_loop);
   Result<std::string> bar_statement(std::string_view statement, bool in_loop);
 
-  std::map<wabt::Index, Function> functions_;
+  const std::string source_;
+  std::map<wabt::Index, Function> functions_;  // Views of `source_`.
   CallGraph::Functions need_turn_;
   std::set<std::string> set_globals_;
 };

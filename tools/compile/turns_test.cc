@@ -185,6 +185,36 @@ TEST_P(EitherShape, EveryWriteOutsideTheScratchTraps) {
   EXPECT_THAT(refusal(run(*program, 0, {kThree})), HasSubstr("in poke, called from body1"));
 }
 
+TEST_P(EitherShape, CallsFunctionsOfAnySignature) {
+  constexpr std::array kTypes{"i32", "i64", "f32", "f64"};
+  constexpr std::array kCounts{1, 7, 8, 9, 16, 17, 100};
+  std::string functions;
+  std::string table;
+  std::vector<std::string> bodies;
+  for (const int count : kCounts) {
+    std::string parameters;
+    std::string arguments;
+    for (int at = 1; at < count; ++at) {
+      parameters += fmt::format("{} ", kTypes[at % kTypes.size()]);
+      arguments += fmt::format("({}.const 0)", kTypes[at % kTypes.size()]);
+    }
+    for (const bool has_two_results : {false, true}) {
+      const std::size_t index = bodies.size();
+      const std::string type = fmt::format("(param {}i32) (result i32{})", parameters, has_two_results ? " f64" : "");
+      functions += fmt::format("(func $last{} {} (local.get {}) {})", index, type, count - 1,
+                               has_two_results ? "(f64.const 0)" : "");
+      table += fmt::format(" $last{}", index);
+      bodies.push_back(fmt::format(
+          "{0} (i32.const {1}) (call $last{2}) {4} (call $note)"
+          "{0} (i32.const {1}) (i32.const {2}) (call_indirect {3}) {4} (call $note)",
+          arguments, count, index, type, has_two_results ? "(drop)" : ""));
+    }
+  }
+  const auto program = load_bodies(GetParam(), bodies, functions, table);
+  for (std::size_t i = 0; i < bodies.size(); ++i)
+    EXPECT_EQ(run(*program, i, {kThree}).value().at("0/"), 2 * 3 * kCounts[i / 2]) << bodies[i];
+}
+
 TEST_P(EitherShape, EveryTurnStartsFromTheSameState) {
   // Each notes what it finds in some place, and then changes that.
   const auto count_at = [](const std::string& address) {
