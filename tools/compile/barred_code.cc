@@ -64,7 +64,8 @@ std::string with_lists_joined(std::string_view source) {
 
 }  // namespace
 
-BarredCode::BarredCode(std::string_view source, CallGraph::Functions need_turn) : source_(with_lists_joined(source)), need_turn_(std::move(need_turn)) {
+BarredCode::BarredCode(std::string_view source, CallGraph::Functions need_turn)
+    : source_(with_lists_joined(source)), need_turn_(std::move(need_turn)) {
   source = source_;
   for (const auto range : std::views::split(source, '\n')) {
     const std::string_view line(range);

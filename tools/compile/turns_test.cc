@@ -204,10 +204,10 @@ TEST_P(EitherShape, CallsFunctionsOfAnySignature) {
       functions += fmt::format("(func $last{} {} (local.get {}) {})", index, type, count - 1,
                                has_two_results ? "(f64.const 0)" : "");
       table += fmt::format(" $last{}", index);
-      bodies.push_back(fmt::format(
-          "{0} (i32.const {1}) (call $last{2}) {4} (call $note)"
-          "{0} (i32.const {1}) (i32.const {2}) (call_indirect {3}) {4} (call $note)",
-          arguments, count, index, type, has_two_results ? "(drop)" : ""));
+      bodies.push_back(
+          fmt::format("{0} (i32.const {1}) (call $last{2}) {4} (call $note)"
+                      "{0} (i32.const {1}) (i32.const {2}) (call_indirect {3}) {4} (call $note)",
+                      arguments, count, index, type, has_two_results ? "(drop)" : ""));
     }
   }
   const auto program = load_bodies(GetParam(), bodies, functions, table);

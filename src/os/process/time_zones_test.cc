@@ -6,8 +6,11 @@ namespace th {
 namespace {
 
 TEST(TimeZones, FindsOnlyNamesOfTheDatabase) {
-  EXPECT_TRUE(find_system_zone("America/Port-au-Prince"));
-  for (const char* name : {"Mars/Olympus", "Europe/../UTC", "/etc/localtime", "localtime", "Europe/", ""}) {
+  for (const char* name : {"America/Port-au-Prince", "Singapore", "CET", "GMT"}) {
+    EXPECT_TRUE(find_system_zone(name)) << name;
+  }
+  for (const char* name : {"Mars/Olympus", "Europe/../UTC", "/etc/localtime", "localtime", "posixrules", "Factory",
+                           "Europe", "Europe/", ""}) {
     EXPECT_FALSE(find_system_zone(name)) << name;
   }
 }
