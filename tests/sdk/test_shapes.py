@@ -53,7 +53,11 @@ def source(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.mark.parametrize("shape", ["row", "key"])
 @pytest.mark.parametrize(
-    "how", ["text", "global map", "function", "shared", "hash map", "stable sort", "aligned", "own tally", "many"]
+    "how",
+    [
+        *("text", "global map", "function", "shared", "hash map", "stable sort", "aligned", "own tally", "many"),
+        *("found in a Map", "loop over a Map", "global tally"),
+    ],
 )
 def test_ordinary_code_is_answered(cluster: Cluster, source: Path, shape: str, how: str) -> None:
     sums: defaultdict[str, int] = defaultdict(int)

@@ -35,6 +35,20 @@ struct Summing {
 };
 
 const std::map<std::string, std::int64_t> kFactors{{"one", 1}, {"two", 2}};
+const Map<std::tuple<std::string, int>, std::int64_t> kShares = [] {
+  Map<std::tuple<std::string, int>, std::int64_t> shares;
+  shares[std::tuple("a name that is not short", 1)] = 3;
+  shares[std::tuple("b", 2)] = -1;
+  return shares;
+}();
+const auto kCopiedShares = kShares;
+const struct Weights {
+  Weights() {
+    for (const double weight : {1e100, 1.0, -1e100}) tally[1] += weight;
+    tally[0] += 0;
+  }
+  Tally<int, Sum<double>> tally;
+} kWeights;
 std::int64_t previous = 0;
 
 std::vector<std::int64_t> parts_of(std::int64_t paid) {
@@ -47,6 +61,13 @@ std::vector<std::int64_t> parts_of(std::int64_t paid) {
 [[gnu::noinline]] std::int64_t pass_through(const std::string& how, std::int64_t paid, Summing::Partial& out) {
   if (how == "text") return std::stoll(std::string(40, ' ') + std::to_string(paid));
   if (how == "global map") return paid * kFactors.at("one");
+  if (how == "found in a Map") return -paid * *kShares.find(std::tuple("b", 2));
+  if (how == "loop over a Map") {
+    std::int64_t sum = 0;
+    for (const auto& [key, share] : paid % 2 == 0 ? kShares : kCopiedShares) sum += paid * share * std::get<1>(key);
+    return sum;
+  }
+  if (how == "global tally") return paid * std::llround(std::next(kWeights.tally.begin())->second.value());
   if (how == "function") return std::function([parts = std::array<std::int64_t, 9>{paid}] { return parts[0]; })();
   if (how == "shared") return *std::make_shared<std::int64_t>(paid);
   if (how == "hash map") return std::unordered_map<std::int64_t, std::int64_t>{{1, paid}, {2, 0}}[1];

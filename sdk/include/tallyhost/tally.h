@@ -121,6 +121,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
   Order ascending() const {
     detail::check_readable(this);
     if (in_order_) return nullptr;
+    if (detail::TurnHeap::current() != nullptr) return detail::ascending_rows(this->index_);  // It may be a global.
     if (!ascending_ || ascending_->size() != size()) ascending_ = detail::ascending_rows(this->index_);
     return ascending_;
   }
@@ -149,8 +150,7 @@ class Tally : protected detail::KeyedValues<Key, Value> {
     } else if constexpr (detail::PlainPair<Key, Given>) {
       handle = detail::enter_pair<Key>(detail::tally_at(this), key);
     } else {
-      // Even unused room is a store, which costs a function its vector loop.
-      std::conditional_t<Base::kIntegerKey || std::is_same_v<Key, std::string>, std::nullptr_t, detail::KeyRoom> room{};
+      typename Base::LocalRoom room{};
       handle = detail::enter(detail::tally_at(this), Base::encode(key, room));
     }
     Value& value = detail::remote_value<Value>(this, handle);

@@ -29,6 +29,11 @@ class Counters {
   template <class Emit>
   void entries(Emit&& emit) const {
     check_readable(this);
+    if (!are_strays_sorted() && TurnHeap::current() != nullptr) {
+      const Counters own = *this;  // This may be a global, to which row() and key() cannot write.
+      own.sort_strays();
+      return own.entries(emit);
+    }
     const auto give = [&](std::int32_t index, Cell sum) {
       if (sum != Cell{}) emit(index, abi::Wide{sum});
     };
@@ -104,9 +109,13 @@ class Counters {
     return true;
   }
 
+  bool are_strays_sorted() const {
+    return std::ranges::adjacent_find(strays_, std::greater_equal<>(), &Stray::index) == strays_.end();
+  }
+
   // Leaves one stray for each index, in ascending order.
   [[gnu::noinline]] void sort_strays() const {
-    if (std::ranges::adjacent_find(strays_, std::greater_equal<>(), &Stray::index) == strays_.end()) return;
+    if (are_strays_sorted()) return;
     std::ranges::sort(strays_, {}, &Stray::index);
     auto last = strays_.begin();
     for (auto next = last + 1; next != strays_.end(); ++next) {

@@ -72,23 +72,27 @@ TH_EXPORT("th_manifest") void th_manifest() {
 
 TH_EXPORT("th_handle") void th_handle(std::uint32_t index, const char* data, std::uint32_t size) {
   using namespace tallyhost::detail;
+  is_making_globals = false;
   const RouteEntry& route = Registered<RouteEntry>::at(index);
   output_decision(route.handle(decode_input<tallyhost::Request>(data, size), route.path));
 }
 
 TH_EXPORT("th_partition") void th_partition(std::uint32_t stage, const char* data, std::uint32_t size) {
   using namespace tallyhost::detail;
+  is_making_globals = false;
   Registered<StageEntry>::at(stage).start({data, size});
 }
 
 TH_EXPORT("th_prepare") int* th_prepare(std::uint32_t stage, const char* data, std::uint32_t size) {
   using namespace tallyhost::detail;
+  is_making_globals = false;
   Registered<StageEntry>::at(stage).start({data, size});
   return &errno;
 }
 
 TH_EXPORT("th_reduce") void th_reduce(std::uint32_t stage, const char* data, std::uint32_t size) {
   using namespace tallyhost::detail;
+  is_making_globals = false;
   const auto input = decode_input<ReductionView>(data, size);
   output_decision(Registered<StageEntry>::at(stage).reduce(input.state, input.partial));
 }

@@ -48,6 +48,13 @@ struct FunctionName {
 };
 inline FunctionName running_function;
 
+// Until the runtime calls one of the service's functions. Only a module is told so.
+#ifdef __wasm__
+constinit inline bool is_making_globals = true;
+#else
+constinit inline bool is_making_globals = false;
+#endif
+
 // `mistake` continues a sentence that begins with the name of the function that reads the rows.
 [[noreturn, gnu::noinline, gnu::cold]] inline void fail_in_function(const char* mistake,
                                                                     abi::Failure failure = abi::Failure::trap) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tallyhost/detail/key_index.h"
+#include "tallyhost/detail/key_room.h"
 #include "tallyhost/detail/sortable.h"
 #include "tallyhost/detail/stable_vector.h"
 #include "tallyhost/values.h"
@@ -38,7 +39,7 @@ class KeyedValues {
   using value_type = std::pair<Key, const Value&>;
 
   KeyedValues() = default;
-  KeyedValues(const KeyedValues& other) : index_(other.index_), values_(other.values_) {}
+  KeyedValues(const KeyedValues& other) : index_(other.index_), values_(other.values_) { decode_if_global(); }
   KeyedValues(KeyedValues&& other) noexcept { swap(other); }
   KeyedValues& operator=(KeyedValues other) noexcept {
     swap(other);
@@ -52,14 +53,18 @@ class KeyedValues {
   template <class Given>
   Value& operator[](const Given& key) {
     const std::uint32_t row = row_of(key);
-    if (row == values_.size()) values_.emplace_back();
+    if (row == values_.size()) {
+      values_.emplace_back();
+      decode_if_global();
+    }
     return values_[row];
   }
 
   // Null if the key is absent.
   template <class Given>
   const Value* find(const Given& key) const {
-    const std::optional<std::uint32_t> row = index_.find(encode(key, scratch_));
+    LocalRoom room{};
+    const std::optional<std::uint32_t> row = index_.find(encode(key, room));
     return row ? &values_[*row] : nullptr;
   }
 
@@ -103,6 +108,8 @@ class KeyedValues {
 
  protected:
   static constexpr bool kIntegerKey = Ordered<Key>;
+  // For encode(). Even unused room is a store, which costs a function its vector loop.
+  using LocalRoom = std::conditional_t<kIntegerKey || std::is_same_v<Key, std::string>, std::nullptr_t, KeyRoom>;
 
   // A key as a partial has it: an integer, or bytes that may lie in `room`.
   template <class Given, class Room>
@@ -170,6 +177,13 @@ class KeyedValues {
     return entries_[row];
   }
 
+  // row() and key() cannot write to a global, so its entries must be there before they loop over it.
+  void decode_if_global() const {
+    if (is_making_globals && !empty()) [[unlikely]] {
+      [[clang::noinline]] entry(size() - 1);
+    }
+  }
+
   void swap(KeyedValues& other) noexcept {
     std::swap(index_, other.index_);
     values_.swap(other.values_);
@@ -185,7 +199,7 @@ class KeyedValues {
   };
   std::unique_ptr<Recent[]> recent_;
   mutable StableVector<value_type> entries_;  // Those of the first rows, decoded when an iterator first needs them.
-  mutable std::string scratch_;
+  std::string scratch_;
 };
 
 }  // namespace tallyhost::detail
