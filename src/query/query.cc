@@ -134,7 +134,7 @@ Result<Prepared> prepare(const abi::Request& request, const Catalog& catalog) {
     return fail(Code::bad_request, "bad_body", R"(the body must be {{"sql": "SELECT ..."}})");
   const Statement statement = TH_TRY(parse(sql));
   const auto& [name, table] = *TH_TRY(find_table(catalog, statement.select->table, request.caller));
-  Prepared prepared{.plan = TH_TRY(plan(statement, name, table.schema, request.accepted_us))};
+  Prepared prepared{.plan = TH_TRY(plan(statement, name, table.schema, request.accepted_us, catalog.level))};
   const Digest hash = hash_of(prepared.plan.args);
   prepared.version = {.artifact = hash, .native = hash, .tables = {name}};
   prepared.program = find_program(hash, prepared.plan.args);

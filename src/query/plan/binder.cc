@@ -24,8 +24,8 @@ constexpr std::size_t kVisitsOfANode = 50;
 
 class Binder {
  public:
-  Binder(const Statement& statement, const Schema& schema, std::int64_t now_us)
-      : text_(statement.text), select_(*statement.select), schema_(schema), names_(schema), now_us_(now_us) {}
+  Binder(const Statement& statement, const Schema& schema, std::int64_t now_us, Level level)
+      : text_(statement.text), select_(*statement.select), schema_(schema), names_(schema), now_us_(now_us), bound_{Terms(level)} {}
 
   Result<Bound> run() && {
     if (select_.items.empty() ||
@@ -345,7 +345,7 @@ class Binder {
 
   Result<TermId> bind_sign(const std::string& sign, std::span<const TermId> args) {
     if (args.size() == 1 && sign == "+") return terms_.number(args[0], sign);
-    if (args.size() == 1 && sign == "-") return terms_.arithmetic('-', TH_TRY(terms_.integer(0)), args[0]);
+    if (args.size() == 1 && sign == "-") return terms_.opposite(args[0]);
     if (args.size() == 2 && contains(Names{"+", "-", "*", "/", "%"}, sign))
       return terms_.arithmetic(sign[0], args[0], args[1]);
     if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
@@ -402,8 +402,8 @@ class Binder {
 
 }  // namespace
 
-Result<Bound> bind(const Statement& statement, const Schema& schema, std::int64_t now_us) {
-  return Binder(statement, schema, now_us).run();
+Result<Bound> bind(const Statement& statement, const Schema& schema, std::int64_t now_us, Level level) {
+  return Binder(statement, schema, now_us, level).run();
 }
 
 }  // namespace th::query

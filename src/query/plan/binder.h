@@ -25,6 +25,6 @@ struct Bound {
 };
 
 // Nothing in `groups` rests on a column but through a key or an aggregate.
-Result<Bound> bind(const Statement& statement, const Schema& schema, std::int64_t now_us);
+Result<Bound> bind(const Statement& statement, const Schema& schema, std::int64_t now_us, Level level);
 
 }  // namespace th::query

@@ -30,12 +30,16 @@ std::optional<Constant> read_exact(std::string_view text) {
                   is_negative ? -value : value};
 }
 
-Result<Constant> read_number(std::string_view text) {
-  if (std::optional<Constant> exact = read_exact(text)) return *std::move(exact);
+Result<Constant> read_real(std::string_view text) {
   double number = 0;
   if (!absl::SimpleAtod({text.data(), text.size()}, &number) || !std::isfinite(number))
     return bad_sql("{} is not a number that a float64 can hold", quoted_text(text));
-  return Constant{{Kind::real}, ordered(number)};
+  return Constant{{Kind::real}, cell_of(number)};
+}
+
+Result<Constant> read_number(std::string_view text) {
+  if (std::optional<Constant> exact = read_exact(text)) return *std::move(exact);
+  return read_real(text);
 }
 
 Result<Constant> read_time(std::string_view text, Kind kind) {
@@ -97,7 +101,8 @@ Kind kind_for_quoted(Kind one, Kind other) {
 Result<Constant> read_as(Constant constant, Kind kind) {
   if (constant.type.kind != Kind::text || !constant.value || kind == Kind::text || kind == Kind::unknown)
     return constant;
-  if (Type{kind}.is_number()) return read_number(constant.text);
+  if (kind == Kind::real) return read_real(constant.text);
+  if (kind == Kind::exact) return read_number(constant.text);
   if (Type{kind}.is_time()) return read_time(constant.text, kind);
   if (kind == Kind::interval) return read_interval(constant.text);
   bool truth = false;

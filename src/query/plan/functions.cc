@@ -71,7 +71,8 @@ Result<TermId> extreme(Terms& terms, std::string_view sign, TermId a, TermId b) 
 
 Result<TermId> abs(Terms& terms, TermId number) {
   const TermId zero = TH_TRY(terms.integer(0));
-  const TermId is_negative = TH_TRY(terms.compare("<", number, zero));
+  // A float's zero may be negative.
+  const TermId is_negative = TH_TRY(terms.compare(terms.type(number).kind == Kind::real ? "<=" : "<", number, zero));
   return terms.choose(is_negative, TH_TRY(terms.arithmetic('-', zero, number)), number);
 }
 

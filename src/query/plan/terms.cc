@@ -11,6 +11,7 @@ using abi::Wide;
 
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
+constexpr Level kLevelOfSignedZeros = 2;
 constexpr std::size_t kMostOddItems = 100;  // Each is looked up among all terms.
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
@@ -34,7 +35,7 @@ bool has_place_for(Type type, Type constant) {
 
 // The least integer of the type that is not below a constant, and the greatest that is not above it.
 std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
-  Int128 value = constant.value.value_or(0);
+  Int128 value = comparable(constant.value.value_or(0), constant.type);
   if (type == kReal && constant.type != kReal) {
     value =
         ordered(quotient(static_cast<long double>(value), static_cast<long double>(power_of_ten(constant.type.scale))));
@@ -171,8 +172,14 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   }
   std::tie(a, b) = TH_TRY(unify(a, b, what));
   const auto op = static_cast<Op>(std::to_underlying(Op::add) + std::string_view("+-*/%").find(sign));
-  const bool is_never_zero = terms_[b].op == Op::constant && terms_[b].low != Wide();
-  return add({op, type(a), /*nullable=*/op == Op::remainder && !is_never_zero, {a, b}});
+  const bool is_never_zero = terms_[b].op == Op::constant && comparable(terms_[b].low.value(), type(b)) != 0;
+  const Wide heeds_sign{op == Op::divide && level_ >= kLevelOfSignedZeros && !is_never_zero ? 1 : 0};
+  return add({op, type(a), /*nullable=*/op == Op::remainder && !is_never_zero, {a, b}, heeds_sign});
+}
+
+// Unlike 0 - x, it turns the sign of a float's zero.
+Result<TermId> Terms::opposite(TermId id) {
+  return type(id) == kReal ? arithmetic('*', TH_TRY(integer(-1)), id) : arithmetic('-', TH_TRY(integer(0)), id);
 }
 
 Result<TermId> Terms::shift(TermId time, TermId interval, int sign) {

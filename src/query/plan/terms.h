@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/level.h"
 #include "query/plan/constant.h"
 
 namespace th::query {
@@ -11,6 +12,8 @@ namespace th::query {
 // side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
 class Terms {
  public:
+  explicit Terms(Level level) : level_(level) {}
+
   // Until the next is made.
   const Term& operator[](TermId id) const { return terms_[id]; }
   Type type(TermId id) const { return terms_[id].type; }
@@ -33,6 +36,7 @@ class Terms {
   Result<TermId> time(TermId id, std::string_view what);
 
   Result<TermId> arithmetic(char sign, TermId a, TermId b);
+  Result<TermId> opposite(TermId id);
   Result<TermId> round(TermId id, Rounding rounding, int digits);
   Result<TermId> compare(std::string_view sign, TermId a, TermId b);
   Result<TermId> listed(TermId id, std::vector<Constant> items);
@@ -52,6 +56,7 @@ class Terms {
   Result<TermId> shift(TermId time, TermId interval, int sign);
   Result<TermId> within(TermId id, Int128 low, Int128 high);
 
+  Level level_;
   std::vector<Term> terms_;
 };
 

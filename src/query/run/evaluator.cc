@@ -60,6 +60,8 @@ class Step {
       for (std::size_t at = 0; at < values_.size(); ++at) flags_[at] &= kOverflow;
     } else if (types_[0].kind == Kind::text) {
       TH_TRY(on_texts());
+    } else if (term_.type.kind == Kind::boolean && types_[0].kind == Kind::real) {
+      test(Reals{a.values}, Reals{b.values});
     } else if (term_.type.kind == Kind::boolean) {
       test(a.values, b.values);
     } else if (term_.type.kind == Kind::real) {
@@ -120,12 +122,21 @@ class Step {
     return a.may_have_flags() || b.may_have_flags();
   }
 
-  void test(const Number* a, const Number* b) {
+  struct Reals {
+    const Number* cells;
+    Number operator[](std::size_t at) const { return comparable(cells[at], {Kind::real}); }
+  };
+
+  template <class Values>
+  void test(Values a, Values b) {
     const Int128 low = term_.low.value();
     const Int128 high = term_.high.value();
     switch (term_.op) {
       case Op::within:
-        return fill([=](std::size_t at) { return (a[at] >= low) & (a[at] <= high); });
+        return fill([=](std::size_t at) {
+          const Number value = a[at];
+          return (value >= low) & (value <= high);
+        });
       case Op::listed:
         return fill([&](std::size_t at) { return std::binary_search(term_.list.begin(), term_.list.end(), a[at]); });
       case Op::less:
@@ -163,20 +174,21 @@ class Step {
 
   void on_reals(const Number* a, const Number* b) {
     const auto each = [&](auto compute) {
-      fill([&](std::size_t at) { return ordered(compute(real_of(a[at]), b != nullptr ? real_of(b[at]) : 0)); });
+      fill([&](std::size_t at) { return cell_of(compute(real_of(a[at]), b != nullptr ? real_of(b[at]) : 0)); });
     };
     if (types_[0].kind != Kind::real) {
       const auto a_unit = static_cast<long double>(power_of_ten(types_[0].scale));
       const auto b_unit = static_cast<long double>(power_of_ten(types_[1].scale));
       return fill([&](std::size_t at) {
-        return ordered(quotient(static_cast<long double>(a[at]) * b_unit,
+        return cell_of(quotient(static_cast<long double>(a[at]) * b_unit,
                                 b != nullptr ? static_cast<long double>(b[at]) * a_unit : a_unit));
       });
     }
     if (term_.op == Op::add) return each(std::plus());
     if (term_.op == Op::subtract) return each(std::minus());
     if (term_.op == Op::multiply) return each(std::multiplies());
-    if (term_.op == Op::divide) return each(std::divides());
+    if (term_.op == Op::divide && term_.low.low == 1) return each(std::divides());
+    if (term_.op == Op::divide) return each([](double x, double y) { return x / (y == 0 ? 0.0 : y); });
     if (term_.op == Op::remainder) return each([](double x, double y) { return std::fmod(x, y); });
     const auto rounding = static_cast<Rounding>(term_.low.low);
     const auto unit = static_cast<double>(power_of_ten(static_cast<int>(term_.high.low)));

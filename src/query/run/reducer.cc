@@ -216,7 +216,8 @@ class Reducer {
       for (const TermId id : wanted) {
         auto& [values, flags] = results_[id];
         if (values.size() > first) continue;
-        values.insert(values.end(), evaluator_[id].values, evaluator_[id].values + count);
+        for (const Int128 cell : std::span(evaluator_[id].values, count))
+          values.push_back(comparable(cell, plan_.terms[id].type));
         flags.insert(flags.end(), evaluator_[id].flags, evaluator_[id].flags + count);
       }
     }

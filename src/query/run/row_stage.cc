@@ -139,7 +139,7 @@ class RowRun {
       case abi::ColumnType::boolean:
         return convert(std::uint8_t(), std::identity());
       case abi::ColumnType::float64:
-        return convert(double(), ordered);
+        return convert(double(), cell_of);
       case abi::ColumnType::string: {
         const std::uint32_t base = std::exchange(dictionaries_.codes, dictionaries_.codes + cells.codes);
         dictionaries_.parts.push_back({base, cells.bounds, cells.text, cells.edition, cells.lexicon});
@@ -166,17 +166,19 @@ class RowRun {
     return Places(kept, count);
   }
 
-  std::span<const std::int64_t> gather(const std::int64_t* values, Places rows) {
-    if (rows.data() == kEveryPlace.data()) return {values, rows.size()};
+  std::span<const std::int64_t> gather(TermId id, Places rows) {
+    const std::int64_t* const values = evaluator_[id].values;
+    const Type type = plan_.terms[id].type;
+    if (rows.data() == kEveryPlace.data() && type.kind != Kind::real) return {values, rows.size()};
     std::int64_t* const out = numbers_.take();
-    std::ranges::transform(rows, out, [values](std::uint16_t row) { return values[row]; });
+    std::ranges::transform(rows, out, [=](std::uint16_t row) { return comparable(values[row], type); });
     return {out, rows.size()};
   }
 
   Result<std::span<const std::int64_t>> simple_keys(const RowPlan::Tally& tally, Places rows) {
     if (tally.keys.empty()) return {};
     const Column column = evaluator_[tally.keys[0]];
-    if (TH_TRY(keep(rows, column, /*only_true=*/false)).size() == rows.size()) return gather(column.values, rows);
+    if (TH_TRY(keep(rows, column, /*only_true=*/false)).size() == rows.size()) return gather(tally.keys[0], rows);
     const std::int64_t null_code = dictionaries_.codes;
     std::int64_t* const out = numbers_.take();
     std::ranges::transform(rows, out,
@@ -193,7 +195,7 @@ class RowRun {
       for (const TermId id : tally.keys) {
         const Term& term = plan_.terms[id];
         const std::uint8_t flags = evaluator_[id].flags[row];
-        const std::int64_t value = evaluator_[id].values[row];
+        const std::int64_t value = comparable(evaluator_[id].values[row], term.type);
         if ((flags & kOverflow) != 0) return overflow();
         if (term.nullable) bytes += flags != 0 ? kNullKey[0] : '\0';
         if (flags != 0) continue;
@@ -211,7 +213,7 @@ class RowRun {
     const Places valued = TH_TRY(keep(rows, column, /*only_true=*/false));
     const Places entries = places_among(rows, valued);
     if (measure.fold == Fold::count) return EmittedValues{std::span(kOnes).first(valued.size()), entries};
-    if (!is_real_sum(plan_, measure)) return EmittedValues{gather(column.values, valued), entries};
+    if (!is_real_sum(plan_, measure)) return EmittedValues{gather(measure.term, valued), entries};
     std::int64_t* const values = numbers_.take();
     std::uint16_t* const places = places_.take();
     std::int32_t* const indexes = indexes_.take();

@@ -13,7 +13,7 @@ using abi::Int128;
 // Every value is one integer.
 enum class Kind : std::uint8_t {
   exact,  // An integer or a decimal, without its point.
-  real,   // See ordered().
+  real,   // See cell_of().
   boolean,
   text,      // A code of a dictionary.
   time,      // Microseconds since 1970.
@@ -47,7 +47,16 @@ inline std::int64_t ordered(double number) {
   const auto magnitude = std::bit_cast<std::int64_t>(std::fabs(number));
   return number < 0 ? -magnitude : magnitude;
 }
+// Between operations a float keeps the sign of a zero, as a division shows it.
+inline constexpr std::int64_t kNegativeZero = INT64_MIN;
+inline std::int64_t cell_of(double number) { return number == 0 && std::signbit(number) ? kNegativeZero : ordered(number); }
+// From cell_of() to ordered(), for whatever compares, groups or prints a value.
+template <class Number>
+Number comparable(Number cell, Type type) {
+  return type.kind == Kind::real && cell == kNegativeZero ? 0 : cell;
+}
 inline double real_of(Int128 value) {
+  if (value == kNegativeZero) return -0.0;
   const auto magnitude = std::bit_cast<double>(static_cast<std::uint64_t>(value < 0 ? -value : value));
   return value < 0 ? -magnitude : magnitude;
 }
@@ -82,7 +91,7 @@ enum class Op : std::uint8_t {
   add,
   subtract,
   multiply,
-  divide,     // Gives a real.
+  divide,     // Gives a real. A divisor of zero counts as positive, unless `low` is 1, which needs level 2.
   remainder,  // Null if the second is zero.
   less,
   equal,
