@@ -153,6 +153,36 @@ class Questions:
         time = START + datetime.timedelta(hours=self.draw.randrange(-50, DAYS * 25))
         return self.pick(f"'{time}'", f"date '{time.date()}'", f"'{time.date()}'", f"timestamp '{time}'")
 
+    def quoted_time(self) -> str:
+        time = START + datetime.timedelta(hours=self.draw.randrange(DAYS * 24))
+        return f"'{self.pick(str(time), time.isoformat(), str(time.date()))}'"
+
+    def quoted_integer(self) -> str:
+        return self.pick("'7'", "'25'", "'100'", "'-3'", "'007'")
+
+    def extreme(self, value: str, quoted: Callable[[], str]) -> str:
+        args = self.some(quoted, 3)
+        args.insert(self.draw.randrange(2), value)  # DuckDB refuses it after two texts.
+        return f"{self.pick('least', 'greatest')}({', '.join(args)})"
+
+    def quoted_condition(self) -> str:
+        """No constant has more digits than its column, as DuckDB would round it."""
+        value, quoted = self.draw.choice(
+            [
+                (self.pick("amount", "score"), self.quoted_integer),
+                (self.pick("price", "ratio"), lambda: self.pick("'12.5'", "'9'", "'-0.25'", "'0'")),
+                ("flag", lambda: self.pick("'true'", "'f'", "'1'", "'FALSE'")),
+                (self.pick("ts", "seen", "ts::date", "time_bucket(interval '3 days', ts::date)"), self.quoted_time),
+                ("ts::date", lambda: self.pick(self.quoted_time, "'2026-01-10T23:00:00-05:00'")),
+            ]
+        )
+        return self.pick(
+            f"{self.pick(value, self.extreme(value, quoted))} {self.sign()} {quoted()}",
+            f"{quoted()} {self.sign()} {value}",
+            f"{value} between {quoted()} and {quoted()}",
+            f"{value} in ({', '.join(self.some(quoted, 4))})",
+        )
+
     def sign(self) -> str:
         return self.pick("=", "<>", "<", "<=", ">", ">=", "!=")
 
@@ -167,6 +197,7 @@ class Questions:
         return self.pick(
             lambda: f"({inner()} {self.pick('+', '-', '*', '%')} {self.pick(inner, self.constant)})",
             lambda: f"{self.pick('abs', 'round', 'floor', 'ceil', '-')}({self.pick('price', 'fee')})",
+            lambda: self.extreme(self.pick("amount", "score"), self.quoted_integer),
             lambda: f"round({inner()}, {self.draw.randrange(3)})",
             lambda: f"{self.pick('coalesce', 'nullif', 'least', 'greatest')}({inner()}, {self.pick(inner, '0')})",
             lambda: f"case when {self.condition(0)} then {inner()} {self.pick('', 'else 0', 'else 1.5')} end",
@@ -226,6 +257,8 @@ class Questions:
             f"(score is {negation}distinct from {self.pick('shop', '7', 'null')})",
             f"(flag is {negation}{self.pick('true', 'false')})",
             f"{negation}flag",
+            f"amount / {self.pick('ratio', '-ratio', 'round(ratio)', '(ratio * score)')} {self.sign()} 0",
+            *[self.quoted_condition] * 3,
         )
 
     def key(self) -> str:
@@ -259,8 +292,24 @@ class Questions:
     def direction(self) -> str:
         return self.pick("", " desc", " desc", " asc", " nulls first", " desc nulls first", " desc nulls last")
 
+    def query_with_hidden_columns(self) -> str:
+        """Its aliases are the names of columns, and it sorts by expressions of those names."""
+        column, other = self.draw.sample(["amount", "score", "shop", "account"], 2)
+        key = self.pick(f"-{column}", f"floor({column} / 8)", f"{column} % 7", f"5 - {column}", f"abs({column} - 20)")
+        name, total = self.draw.choice([(column, other), (column, "total"), (other, column), (column.upper(), "n")])
+        sort = self.pick(key, f"({key}) % 3", f"-({key})", name) + self.direction()
+        if self.draw.random() < 0.25:
+            return f"select distinct {key} as {name} from {self.table} order by {sort}, 1 limit 20"
+        group = self.pick(key, "1", column)
+        sort = self.pick(sort, sort, f"max({column}) - sum({other})", f"{column} % 5" if group == column else total)
+        having = self.pick("", "", f"having {name} {self.sign()} 2", f"having sum({column}) > 0")
+        items = f"{key} as {name}, sum({other}) as {total}"
+        return f"select {items} from {self.table} group by {group} {having} order by {sort}, 1, 2 limit 20"
+
     def query(self) -> str:
         """Its order is total."""
+        if self.draw.random() < 0.1:
+            return self.query_with_hidden_columns()
         keys = [self.key() for _ in range(self.draw.choice([0, 1, 1, 1, 2, 3]))]
         values = [self.measure(), *[self.output() for _ in range(self.draw.randrange(3))]]
         items = [f"{value} as c{number}" for number, value in enumerate(keys + values, start=1)]

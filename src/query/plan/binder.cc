@@ -25,7 +25,12 @@ constexpr std::size_t kVisitsOfANode = 50;
 class Binder {
  public:
   Binder(const Statement& statement, const Schema& schema, std::int64_t now_us, Level level)
-      : text_(statement.text), select_(*statement.select), schema_(schema), names_(schema), now_us_(now_us), bound_{Terms(level)} {}
+      : text_(statement.text),
+        select_(*statement.select),
+        schema_(schema),
+        names_(schema),
+        now_us_(now_us),
+        bound_{Terms(level)} {}
 
   Result<Bound> run() && {
     if (select_.items.empty() ||

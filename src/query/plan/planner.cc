@@ -122,8 +122,8 @@ class Planner {
 
 }  // namespace
 
-Result<abi::Plan> plan(const Statement& statement, const std::string& table, const Schema& schema,
-                       std::int64_t now_us, Level level) {
+Result<abi::Plan> plan(const Statement& statement, const std::string& table, const Schema& schema, std::int64_t now_us,
+                       Level level) {
   return Planner(TH_TRY(bind(statement, schema, now_us, level)), table, schema).run();
 }
 

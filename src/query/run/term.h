@@ -49,7 +49,9 @@ inline std::int64_t ordered(double number) {
 }
 // Between operations a float keeps the sign of a zero, as a division shows it.
 inline constexpr std::int64_t kNegativeZero = INT64_MIN;
-inline std::int64_t cell_of(double number) { return number == 0 && std::signbit(number) ? kNegativeZero : ordered(number); }
+inline std::int64_t cell_of(double number) {
+  return number == 0 && std::signbit(number) ? kNegativeZero : ordered(number);
+}
 // From cell_of() to ordered(), for whatever compares, groups or prints a value.
 template <class Number>
 Number comparable(Number cell, Type type) {
