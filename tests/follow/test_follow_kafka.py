@@ -215,25 +215,6 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     assert "column account" in reject["cause"]
 
 
-def test_a_stop_remembers_the_last_delete_of_32_partitions(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
-    table, lanes = create(cluster, MOVING), range(34)
-    url = server.create(table, len(lanes))
-    with following(cluster, table, url, FULL) as follower:
-        for lane in lanes:
-            server.send(table, lane, {"op": "c", "after": as_object((lane, 7, 1))}, key={"id": lane})
-        follower.until(lambda: len(stored(cluster, table)) == len(lanes))
-        for lane in lanes:
-            server.send(table, lane, {"op": "d", "before": as_object((lane, 7, 1))}, key={"id": lane})
-        follower.until(lambda: not stored(cluster, table))
-        follower.stop()
-    for lane in lanes:
-        server.send(table, lane, None, key={"id": lane})
-        server.send(table, lane, {"op": "c", "after": as_object((100 + lane, 7, 1))}, key={"id": 100 + lane})
-    with following(cluster, table, url, FULL, "--rejects", tmp_path / "rejects") as follower:
-        follower.until(lambda: stored(cluster, table) == [(100 + lane, 7, 1) for lane in lanes])
-    assert len(rejects_in(tmp_path / "rejects")) == 2
-
-
 def test_a_stop_stores_no_part_of_a_batch_that_a_crash_left_open(start_cluster: StartCluster, server: Kafka) -> None:
     cluster = start_cluster(nodes=4, replicas=1)
     table = create(cluster, MOVING)

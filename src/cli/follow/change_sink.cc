@@ -101,6 +101,7 @@ Result<> ChangeSink::finish(const Result<>& outcome) {
 
 Result<> ChangeSink::start_sending() {
   TH_TRY(await_sending());
+  if (before_sending_) TH_TRY(failure_ = before_sending_());
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
   other_bytes_ = 0;
@@ -125,8 +126,8 @@ Result<> ChangeSink::await_sending() {
   const Result<ChangesOutcome> outcome = sending_.get();
   if (!outcome) return failure_ = std::unexpected(outcome.error());
   saved_ = saving_;
-  // The row may have expired, or the copy may be from after its delete.
-  if (schema_.retention_s > 0 || follower_.state().copying) return {};
+  // The row may have expired, or the copy of a database may be from after its delete.
+  if (schema_.retention_s > 0 || (follower_.state().copying && !by_version_)) return {};
   for (const RowChange& patch : outcome->unmatched) {
     const BadRecord record{
         spell_(patch.lane, patch.position),

@@ -29,6 +29,9 @@ class ChangeSink {
   // For a note that must be saved before the rows which it tells of, and not after them.
   void note_ahead(std::function<Bytes()> note) { note_ = std::move(note); }
 
+  // It runs before each batch or state is sent, and may use the follower. After an error nothing more is sent.
+  void before_sending(std::function<Result<>()> step) { before_sending_ = std::move(step); }
+
   // The positions of a lane ascend. A clear needs no row.
   Result<> add(RowChange change, std::span<const Value> row = {});
   // For a source that has been emptied. It is a bad record if that could erase other rows.
@@ -53,6 +56,7 @@ class ChangeSink {
   const bool by_version_;
   const Spell spell_;
   std::function<Bytes()> note_;
+  std::function<Result<>()> before_sending_;
   FeedState state_;
   std::vector<RowChange> changes_;
   RowBatchBuilder rows_;

@@ -32,6 +32,8 @@ class JsonEvents {
   // A hash of all but the values of a message's key. It is 0 unless that has only columns of the primary key, so two
   // keys of one row that have the same spelling are the same bytes.
   std::uint32_t spelling_of(std::string_view key);
+  // A column of the primary key that the message's key lacks, or null.
+  const Column* missing_from(std::string_view key);
 
  private:
   // The fields of an object, with the buffers that they point into.
@@ -57,8 +59,6 @@ class JsonEvents {
   enum class Version : std::uint8_t { counts, may_be_a_filler };
   Result<std::vector<Value>> read_key(JsonRows& reader, const Object& object, ConnectSchema& described,
                                       Version version);
-  // A column of the primary key that the message's key lacks, or null.
-  const Column* missing_from(std::string_view key);
 
   const Schema schema_;
   const Schema of_keys_;

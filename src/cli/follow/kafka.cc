@@ -3,7 +3,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <absl/time/clock.h>
 
 #include <deque>
 
@@ -13,6 +12,7 @@
 #include "cli/follow/json_events.h"
 #include "cli/follow/kafka_consumer.h"
 #include "cli/follow/kafka_gaps.h"
+#include "cli/follow/kafka_history.h"
 #include "cli/follow/kafka_order.h"
 #include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
@@ -22,9 +22,14 @@ namespace th::follow {
 namespace {
 
 using Edge = KafkaConsumer::Edge;
+using Sees = KafkaConsumer::Sees;
 
 constexpr Duration kIdleWait = 10ms;
 constexpr std::size_t kMostSightings = 1000;
+constexpr Duration kWholeProofInterval = 5s;
+// Each commit leaves a gap, and compaction spares the segment that is being written. So gaps that a running follower
+// meets within this lag are taken for those of transactions.
+constexpr Duration kLiveLag = 5s;
 
 // FeedState::note.
 struct Note {
@@ -32,8 +37,20 @@ struct Note {
   bool envelopes = false;
   std::map<std::uint32_t, std::uint32_t> deleted;  // By lane, mark_of() the last message's key if that was a delete.
   RowOrder::State order;
+  Since<2, History::State> history;
+  Since<2, bool> may_lack_changes;  // Compaction may have dropped messages whose successors are still unread.
 };
-constexpr std::size_t kMostSavedMarks = 32;  // They share 4,096 bytes with the positions.
+constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
+
+Note note_of(const FeedState& state) { return decode<Note>(state.note).value_or(Note()); }
+
+Bytes encode_note(Note note, Level level, History::State history) {
+  note.history.set(level, std::move(history));
+  if (level == kFirstLevel)
+    note.deleted.erase(std::ranges::next(note.deleted.begin(), kMostMarksAtFirstLevel, note.deleted.end()),
+                       note.deleted.end());
+  return encode(note);
+}
 
 std::uint32_t mark_of(std::string_view key) { return static_cast<std::uint32_t>(checksum(key)) | 1U; }
 
@@ -64,15 +81,21 @@ struct Sighting {
   std::vector<std::uint64_t> ends;
 };
 
-std::int64_t now_us() { return absl::ToUnixMicros(absl::Now()); }
-
 Result<Sighting> sight(KafkaConsumer& watcher) {
-  const std::int64_t time_us = now_us();
+  const std::int64_t time_us = wall_time_us();
   return Sighting{time_us, TH_TRY(watcher.offsets(Edge::end))};
 }
 
+// What outlasts the sessions.
+struct Topic {
+  Gaps gaps;
+  std::unique_ptr<KafkaConsumer> watcher;
+  std::unique_ptr<KafkaConsumer> prover;  // For History.
+};
+
 // Gives every partition a position that the topic still has, or fails.
-Result<> find_start(Follower& follower, KafkaConsumer& watcher, bool skips_lost) {
+Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
+  KafkaConsumer& watcher = *topic.watcher;
   const std::vector<std::uint64_t> firsts = TH_TRY(watcher.offsets(Edge::first));
   const std::vector<std::uint64_t> ends = TH_TRY(watcher.offsets(Edge::end));
   const std::string cluster = TH_TRY(watcher.cluster_id());
@@ -82,12 +105,15 @@ Result<> find_start(Follower& follower, KafkaConsumer& watcher, bool skips_lost)
   FeedState state = follower.state();
   const bool is_new = state.note.empty();
   if (is_new) state.note = encode(Note{cluster});
-  if (decode<Note>(state.note).value_or(Note()).cluster != cluster) {
+  // A follower of the first level would never end the copy.
+  if (is_new) state.copying = follower.table().level() > kFirstLevel;
+  if (note_of(state).cluster != cluster) {
     return fail(Code::conflict, "source_gap",
                 "{} was followed in another cluster of Kafka, whose offsets mean nothing here. To read this topic from "
                 "its start, give it a name of its own with --source",
                 follower.name());
   }
+  History history(*topic.prover, topic.gaps, *note_of(state).history, state.positions);
   state.positions.resize(std::max(firsts.size(), state.positions.size()));
   for (std::uint32_t lane = 0; FeedPosition & position : state.positions) {
     if (lane >= std::min(firsts.size(), ends.size()) || position.major > ends[lane]) {
@@ -106,21 +132,31 @@ Result<> find_start(Follower& follower, KafkaConsumer& watcher, bool skips_lost)
     }
     position = std::max(position, {firsts[lane++], 0});
   }
+  const Result<> proof = history.prove(History::Lanes::all);
+  if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
+  if (!proof) fmt::print(stderr, "Going on though the topic has other messages than those that were read.\n");
+  state.note =
+      encode_note(note_of(state), follower.table().level(), proof ? history.state(state.positions) : History::State());
   return follower.save(std::move(state));
 }
 
 class Session {
  public:
-  Session(Follower& follower, KafkaConsumer& consumer, KafkaConsumer& watcher, Gaps& gaps, const ReadOptions& options)
-      : consumer_(consumer),
-        watcher_(watcher),
-        gaps_(gaps),
+  Session(Follower& follower, KafkaConsumer& consumer, Topic& topic, const ReadOptions& options)
+      : follower_(follower),
+        consumer_(consumer),
+        watcher_(*topic.watcher),
+        gaps_(topic.gaps),
         id_(follower.id()),
         numbering_(numbering_columns(follower.table().schema())),
-        note_(decode<Note>(follower.state().note).value_or(Note())),
+        note_(note_of(follower.state())),
+        history_(*topic.prover, gaps_, *note_.history, follower.state().positions),
         events_(follower.table().schema(), options, follower.options().replica_identity, note_.envelopes),
-        order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), now_us()),
-        sink_(follower, /*by_version=*/true, spell_position) {}
+        order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), wall_time_us()),
+        sink_(follower, /*by_version=*/true, spell_position) {
+    if (*note_.may_lack_changes) last_gap_us_ = wall_time_us();
+    sink_.before_sending([this] { return prove_and_note(); });
+  }
 
   // If a crash has left a batch open, it reads and stores only that, and the next session goes on.
   Result<> run() { return sink_.finish(read()); }
@@ -142,8 +178,13 @@ class Session {
   Result<> pass(const KafkaConsumer::Message& message) {
     const std::uint32_t lane = message.partition;
     const std::uint64_t next = sink_.state().positions.at(lane).major;
-    if (message.offset > next && !numbering_)
-      TH_TRY(gaps_.check({lane, next, message.offset}, sink_.state().current_us, now_us()));
+    if (message.offset > next && TH_TRY(gaps_.may_hide_changes({lane, next, message.offset}, sink_.state()))) {
+      const bool is_live = has_caught_up_ && Duration(wall_time_us() - sink_.state().current_us) < kLiveLag;
+      // A replaced message lies before its successor, and matters only to rows that are stored.
+      const bool has_stored = sink_.state().changes > 0 || history_.has_witnesses();
+      if (!is_live && !message.is_end && has_stored) last_gap_us_ = wall_time_us();
+    }
+    if (!message.is_end) history_.note(message);
     if (!message.is_end) TH_TRY(take(message));
     sink_.reach(lane, {message.offset + (message.is_end ? 0 : 1), 0});
     return {};
@@ -158,12 +199,18 @@ class Session {
     const std::uint32_t deleted = note_deleted(lane, 0);
     if (!message.value && deleted == mark_of(message.key)) return {};
     Result<std::span<JsonEvents::Change>> changes = events_.read(message.key, message.value);
-    if (events_.has_seen_envelopes() && !std::exchange(note_.envelopes, true)) save_note();
+    note_.envelopes = events_.has_seen_envelopes();
     if (!changes && changes.error().code == Code::conflict)
       return fail(Code::conflict, changes.error().reason, "{}: {}", spell_position(lane, position),
                   changes.error().detail);
     if (const Result<> ordered = changes ? check_order(message, *changes) : Result<>(); !ordered)
       return sink_.reject(lane, position, ordered.error(), std::string(message.value.value_or(message.key)));
+    if (changes && last_gap_us_ && !changes->empty() && TH_TRY(needs_erasure_first(message, changes->back()))) {
+      std::vector<Value> key = changes->back().row;
+      key.at(position_of(sink_.schema(), sink_.schema().version_by)) = Value();
+      TH_TRY(sink_.add({RowChange::Kind::erase, lane, position}, key));
+      ++position.minor;
+    }
     if (!changes) {
       std::string& cause = changes.error().detail;
       if (cause.starts_with("line 1, ") || cause.starts_with("line 1: ")) cause.erase(0, cause.find(' ', 5) + 1);
@@ -183,30 +230,59 @@ class Session {
     return {};
   }
 
+  // After a gap, a message must also stand for earlier ones of its key that were never read. Fails if it cannot. One of
+  // them may have been a delete without a version, after which the row may have a lower one than is stored.
+  Result<bool> needs_erasure_first(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
+    if (message.key.empty() || change.kind == RowChange::Kind::clear) return false;
+    const bool may_be_reborn = change.kind == RowChange::Kind::put && sink_.schema().version_by && note_.envelopes &&
+                               follower_.options().replica_identity != ReplicaIdentity::full;
+    std::string lack;
+    if (const Column* const missing = events_.missing_from(message.key)) {
+      lack = fmt::format("its key lacks {}, so they may have been of other rows", missing->name);
+    } else if (change.kind == RowChange::Kind::patch) {
+      lack = fmt::format("it leaves out {}, which they may have changed", sink_.schema().columns[change.kept[0]].name);
+    } else if (may_be_reborn && order_.state().has_new_placement) {
+      lack = "a delete among them would have no order with the other partitions";
+    } else {
+      return may_be_reborn;
+    }
+    const std::string loss = fmt::format("compaction may have dropped unread messages with the key of {}, and {}",
+                                         spell_position(message.partition, {message.offset}), lack);
+    if (gaps_.forgives(loss, sink_.state())) return false;
+    return fail(Code::conflict, "source_gap",
+                "{}. Raise the topic's min.compaction.lag.ms above any lag, and fill an empty table from a new "
+                "snapshot. To go on with rows that may be outdated, give --skip-lost once",
+                loss);
+  }
+
   Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
     const Schema& schema = sink_.schema();
     if (!schema.version_by || numbering_ || changes.empty() || changes.front().kind == RowChange::Kind::clear)
       return {};
     const bool lacks_version = changes.front().row.at(position_of(schema, schema.version_by)) == Value();
     const std::uint32_t spelling = sink_.state().positions.size() > 1 ? events_.spelling_of(message.key) : 0;
-    TH_TRY(order_.admit({message.partition, message.key, spelling, lacks_version}, now_us()));
-    if (note_.order != order_.state()) save_note();
-    return {};
+    return order_.admit({message.partition, message.key, spelling, lacks_version}, wall_time_us());
   }
 
   // Gives the lane's earlier mark. 0 is none.
   std::uint32_t note_deleted(std::uint32_t lane, std::uint32_t mark) {
     const std::uint32_t earlier = std::exchange(note_.deleted[lane], mark);
     if (mark == 0) note_.deleted.erase(lane);
-    if (earlier != mark) save_note();
     return earlier;
   }
 
-  void save_note() {
+  // Nothing is stored without a proof. The witnesses of a batch are saved ahead of it, as the partitions may have it
+  // while the record still has the positions from before.
+  Result<> prove_and_note() {
+    const bool asks_all = trouble_.empty() && Clock::now() >= next_whole_proof_;
+    if (asks_all) next_whole_proof_ = Clock::now() + kWholeProofInterval;
+    TH_TRY(history_.prove(asks_all ? History::Lanes::all : History::Lanes::with_news));
+    const Level level = follower_.table().level();
+    follower_.set_note(encode_note(note_of(follower_.state()), level, history_.state(follower_.state().positions)));
     note_.order = order_.state();
-    const auto first = note_.deleted.begin();
-    const auto last = std::ranges::next(first, kMostSavedMarks, note_.deleted.end());
-    sink_.state().note = encode(Note{note_.cluster, note_.envelopes, {first, last}, note_.order});
+    note_.may_lack_changes.set(level, last_gap_us_.has_value());
+    sink_.state().note = encode_note(note_, level, history_.state(sink_.state().positions));
+    return {};
   }
 
   Result<> watch() {
@@ -228,20 +304,27 @@ class Session {
          sightings_.pop_front()) {
       sink_.state().current_us = sightings_.front().time_us;
       order_.note_current(sightings_.front().time_us);
-      save_note();
+      sink_.state().copying = false;
+      has_caught_up_ = true;
+      if (last_gap_us_ < sightings_.front().time_us) last_gap_us_.reset();
     }
     return {};
   }
 
+  Follower& follower_;
   KafkaConsumer& consumer_;
   KafkaConsumer& watcher_;
   Gaps& gaps_;
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
+  History history_;
   JsonEvents events_;
   RowOrder order_;
   ChangeSink sink_;
+  std::optional<std::int64_t> last_gap_us_;  // When it was met, while Note::may_lack_changes holds.
+  bool has_caught_up_ = false;
+  Clock::time_point next_whole_proof_ = Clock::now() + kWholeProofInterval;
   Clock::time_point next_look_;
   std::string trouble_;
   std::deque<Sighting> sightings_;
@@ -260,18 +343,22 @@ Result<> follow_kafka(const Options& options) {
   if (options.end) return follower.forget();
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
-  Gaps gaps = TH_TRY(Gaps::open(settings, topic, options.skip_lost ? now_us() : 0));
-  const auto watcher = TH_TRY(KafkaConsumer::open(settings, topic));
-  std::ignore = TH_TRY(sight(*watcher));  // A wrong address or password is an error only now, and later an outage.
+  Topic opened{TH_TRY(Gaps::open(settings, topic)), TH_TRY(KafkaConsumer::open(settings, topic, Sees::all))};
+  KafkaSettings for_peeks{{"fetch.wait.max.ms", "1"}, {"max.partition.fetch.bytes", "65536"}};
+  for_peeks.insert(settings.begin(), settings.end());
+  opened.prover = TH_TRY(KafkaConsumer::open(for_peeks, topic, Sees::all));
+  // A wrong address or password is an error only now, and later an outage.
+  std::ignore = TH_TRY(sight(*opened.watcher));
   TH_TRY(follower.take_over());
+  if (options.skip_lost) opened.gaps.forgive_until_now();
   return follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
-    TH_TRY(find_start(follower, *watcher, skips_lost));
+    TH_TRY(find_start(follower, opened, skips_lost));
     skips_lost = false;
     fmt::print(stderr, "Following {}.\n", follower.name());
     Result<> outcome;
     while (outcome && !is_stopping()) {
-      const auto consumer = TH_TRY(KafkaConsumer::open(settings, topic));
-      outcome = Session(follower, *consumer, *watcher, gaps, reading).run();
+      const auto consumer = TH_TRY(KafkaConsumer::open(settings, topic, Sees::committed));
+      outcome = Session(follower, *consumer, opened, reading).run();
     }
     if (!outcome && outcome.error().code == Code::expired)
       outcome.error().code = Code::unavailable;  // find_start() says more.

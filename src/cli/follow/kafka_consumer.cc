@@ -1,11 +1,13 @@
 #include "cli/follow/kafka_consumer.h"
 
-#include <absl/strings/numbers.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <array>
+#include <set>
 #include <span>
 
 #include "base/contains.h"
+#include "base/hash.h"
 
 namespace th::follow {
 namespace {
@@ -16,14 +18,8 @@ std::string_view bytes_at(const void* start, std::size_t size) { return {static_
 
 }  // namespace
 
-Result<Duration> parse_retention(const std::string& milliseconds) {
-  std::uint64_t count = 0;
-  if (!absl::SimpleAtoi(milliseconds, &count))
-    return fail(Code::bad_request, "kafka", "{} is '{}', and no whole number", kRetentionOfDeletes, milliseconds);
-  return std::min<std::uint64_t>(count, Duration::max() / 1ms) * 1ms;
-}
-
-Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings settings, const std::string& topic) {
+Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings settings, const std::string& topic,
+                                                           Sees sees) {
   // A full queue pauses a partition for a second, so only its bytes bound it.
   settings.merge(KafkaSettings{{"client.id", "tallyhost"},
                                {"check.crcs", "true"},
@@ -32,11 +28,12 @@ Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings setting
                                {"reconnect.backoff.max.ms", "2000"},
                                {"log_level", settings.contains("debug") ? "7" : "0"}});
   // Any other value could pass over messages, or store those of an aborted transaction.
-  for (const auto& [name, value] : KafkaSettings{{"auto.offset.reset", "error"},
-                                                 {"enable.auto.commit", "false"},
-                                                 {"topic.auto.commit.enable", "false"},
-                                                 {"enable.partition.eof", "true"},
-                                                 {"isolation.level", "read_committed"}})
+  for (const auto& [name, value] :
+       KafkaSettings{{"auto.offset.reset", "error"},
+                     {"enable.auto.commit", "false"},
+                     {"topic.auto.commit.enable", "false"},
+                     {"enable.partition.eof", "true"},
+                     {"isolation.level", sees == Sees::all ? "read_uncommitted" : "read_committed"}})
     settings[name] = value;
   settings.erase("group.id");
 
@@ -99,7 +96,7 @@ Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
   return found;
 }
 
-Result<std::optional<Duration>> KafkaConsumer::retention_of_deletes() {
+Result<KafkaSettings> KafkaConsumer::settings_of_topic() {
   const Owned<rd_kafka_ConfigResource_t, rd_kafka_ConfigResource_destroy> resource(
       rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, rd_kafka_topic_name(topic_.get())));
   const Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> answers(rd_kafka_queue_new(client_.get()));
@@ -118,8 +115,7 @@ Result<std::optional<Duration>> KafkaConsumer::retention_of_deletes() {
   for (const rd_kafka_ConfigEntry_t* const entry : std::span(entries, count)) {
     if (const char* const value = rd_kafka_ConfigEntry_value(entry)) settings[rd_kafka_ConfigEntry_name(entry)] = value;
   }
-  if (!settings["cleanup.policy"].contains("compact")) return std::nullopt;
-  return parse_retention(settings[kRetentionOfDeletes]);
+  return settings;
 }
 
 Result<> KafkaConsumer::start_next(std::uint64_t offset) {
@@ -143,7 +139,38 @@ Result<std::optional<KafkaConsumer::Message>> KafkaConsumer::receive(Duration ti
   if (message_->err != RD_KAFKA_RESP_ERR_NO_ERROR) return failure(message_->err);
   message.key = bytes_at(message_->key, message_->key_len);
   if (message_->payload != nullptr) message.value = bytes_at(message_->payload, message_->len);
+  message.time_ms = rd_kafka_message_timestamp(message_.get(), nullptr);
   return message;
+}
+
+KafkaConsumer::Trace KafkaConsumer::trace_of(const Message& message) {
+  const std::uint64_t content = 31 * checksum(message.key) + (message.value ? checksum(*message.value) : 0);
+  return {message.offset, content + static_cast<std::uint64_t>(message.time_ms), message.time_ms};
+}
+
+Result<std::map<std::uint32_t, KafkaConsumer::Trace>> KafkaConsumer::peek(const Starts& starts) {
+  const auto stop = [this](std::uint32_t partition) {
+    rd_kafka_consume_stop(topic_.get(), static_cast<std::int32_t>(partition));
+  };
+  std::set<std::uint32_t> waiting;
+  const absl::Cleanup stop_the_rest = [&] { std::ranges::for_each(waiting, stop); };
+  for (const auto& [partition, start] : starts) {
+    const std::int64_t offset = start ? static_cast<std::int64_t>(*start) : RD_KAFKA_OFFSET_BEGINNING;
+    if (rd_kafka_consume_start_queue(topic_.get(), static_cast<std::int32_t>(partition), offset, queue_.get()) != 0)
+      return failure(rd_kafka_last_error());
+    waiting.insert(partition);
+  }
+  std::map<std::uint32_t, Trace> found;
+  while (!waiting.empty()) {
+    const auto message = receive(kAskTimeoutMs * 1ms);
+    if (!message && message.error().code != Code::expired) return std::unexpected(message.error());
+    if (!message_) return failure(RD_KAFKA_RESP_ERR__TIMED_OUT);
+    const auto partition = static_cast<std::uint32_t>(message_->partition);
+    if (waiting.erase(partition) == 0) continue;
+    if (message && !(*message)->is_end) found[partition] = trace_of(**message);
+    stop(partition);
+  }
+  return found;
 }
 
 std::unexpected<Error> KafkaConsumer::failure(rd_kafka_resp_err_t code) {

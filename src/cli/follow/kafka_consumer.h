@@ -13,14 +13,13 @@ namespace th::follow {
 
 using KafkaSettings = std::map<std::string, std::string>;
 
-inline constexpr const char* kRetentionOfDeletes = "delete.retention.ms";
-Result<Duration> parse_retention(const std::string& milliseconds);
-
 // Reads the partitions of one topic from given offsets. It joins no group and commits nothing, since the table's record
 // has the offsets. An error is Code::unavailable if it may pass. One thread at a time.
 class KafkaConsumer {
  public:
-  static Result<std::unique_ptr<KafkaConsumer>> open(KafkaSettings settings, const std::string& topic);
+  // For a consumer of committed messages, a partition ends where its first open transaction begins.
+  enum class Sees : std::uint8_t { committed, all };
+  static Result<std::unique_ptr<KafkaConsumer>> open(KafkaSettings settings, const std::string& topic, Sees sees);
   KafkaConsumer() = default;
   KafkaConsumer(const KafkaConsumer&) = delete;
   ~KafkaConsumer();
@@ -29,8 +28,7 @@ class KafkaConsumer {
   Result<std::string> cluster_id();
   enum class Edge : std::uint8_t { first, end };
   Result<std::vector<std::uint64_t>> offsets(Edge edge);  // By partition.
-  // For how long compaction spares a delete. Nothing if the topic is not compacted.
-  Result<std::optional<Duration>> retention_of_deletes();
+  Result<KafkaSettings> settings_of_topic();
 
   // Partitions are started in their order.
   Result<> start_next(std::uint64_t offset);
@@ -41,9 +39,20 @@ class KafkaConsumer {
     bool is_end = false;  // Then it is no message, but says that none lies before the offset.
     std::string_view key;
     std::optional<std::string_view> value;
+    std::int64_t time_ms = 0;
   };
   // It lasts until the next call. Code::expired if the topic no longer has the offset that is to be read.
   Result<std::optional<Message>> receive(Duration timeout);
+
+  struct Trace {
+    std::uint64_t offset = 0;
+    std::uint64_t hash = 0;  // Of the message's key, value and time. It is stored, so its arithmetic is fixed.
+    std::int64_t time_ms = 0;
+  };
+  static Trace trace_of(const Message& message);
+  using Starts = std::map<std::uint32_t, std::optional<std::uint64_t>>;  // By partition. Nothing is its beginning.
+  // The first message from each of these on, where there is one. No partition may have been started.
+  Result<std::map<std::uint32_t, Trace>> peek(const Starts& starts);
 
  private:
   std::unexpected<Error> failure(rd_kafka_resp_err_t code);

@@ -1,36 +1,50 @@
 #pragma once
 
 #include "cli/follow/kafka_consumer.h"
+#include "partition/source_record.h"
 
 namespace th::follow {
 
 // Judges offsets that a partition has no message for. Transactions leave such gaps, and so does compaction. One thread.
 //
-// Compaction drops a delete no sooner than delete.retention.ms after it was written, and all that is unread was written
-// after the time up to which the table is current. So a gap hides no delete unless the lag is as long as that setting.
+// All that is unread was written after the time up to which the table is current. Compaction drops no message before
+// min.compaction.lag.ms, and a key's last one only if it is a delete and older than delete.retention.ms. So the lag
+// says what a gap can hide.
 class Gaps {
  public:
-  // Takes kRetentionOfDeletes out of the settings, and asks the brokers for it if they lack it. Every gap passes until
-  // the table is current up to `forgiven_us`.
-  static Result<Gaps> open(KafkaSettings& settings, std::string topic, std::int64_t forgiven_us);
+  // Takes those of the topic out of the settings, or else asks the brokers for them.
+  static Result<Gaps> open(KafkaSettings& settings, std::string topic);
+  // Every loss passes until the table is current up to this moment.
+  void forgive_until_now();
+
+  Result<bool> is_compacted();
 
   struct Gap {
     std::uint32_t partition = 0;
     std::uint64_t first = 0;
     std::uint64_t end = 0;
   };
-  // Code::conflict if it may have had a delete.
-  Result<> check(Gap gap, std::int64_t current_us, std::int64_t now_us);
+  // Whether it may have had messages that later ones of their keys replace. Code::conflict if it may have had the last.
+  Result<bool> may_hide_changes(Gap gap, const FeedState& state);
+  // Whether the user has chosen to go on after such a loss. It says so the first time.
+  bool forgives(std::string_view loss, const FeedState& state);
 
  private:
-  Result<> ask_brokers();
+  struct Compaction {
+    Duration spares_all{};
+    Duration spares_deletes{};
+  };
+
+  Result<> adopt(KafkaSettings of_topic);
 
   KafkaSettings settings_;
   std::string topic_;
   std::int64_t forgiven_us_ = 0;
-  std::optional<Duration> retention_;  // Nothing if the topic is not compacted.
+  std::optional<Compaction> compaction_;
   std::int64_t next_question_us_ = 0;
   bool has_warned_ = false;
 };
+
+std::int64_t wall_time_us();
 
 }  // namespace th::follow

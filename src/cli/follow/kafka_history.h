@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include "cli/follow/kafka_gaps.h"
+#include "partition/source_record.h"
+
+namespace th::follow {
+
+// Makes sure that a topic's offsets still mean what they did. One that is made again, or cut back by an unclean
+// election, gives them to other messages, and the library tells of neither. One thread.
+//
+// Each lane has a *witness*: the last message that was read before the last proof. A proof reads it again, which shows
+// that the messages since then have come from the same log.
+class History {
+ public:
+  // It is saved with the positions.
+  struct State {
+    std::vector<std::uint64_t> witnesses;  // By lane, in 56 bits: the distance from the position, and a hash. Or 0.
+    std::int64_t newest_ms = 0;            // No message that has been read has a later time.
+
+    bool operator==(const State&) const = default;
+  };
+
+  // The consumer reads uncommitted messages too, and nothing else uses it.
+  History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions);
+
+  void note(const KafkaConsumer::Message& message);
+  bool has_witnesses() const { return !witnesses_.empty(); }
+  enum class Lanes : std::uint8_t { with_news, all };
+  // Code::conflict if one of them has another log. Otherwise the messages that were noted last become the witnesses.
+  Result<> prove(Lanes lanes);
+  State state(std::span<const FeedPosition> positions) const;
+
+ private:
+  using Traces = std::map<std::uint32_t, KafkaConsumer::Trace>;
+
+  Result<> explain_absence(const Traces& absent);
+
+  KafkaConsumer& consumer_;
+  Gaps& gaps_;
+  Traces witnesses_;
+  Traces latest_;  // Since the last proof.
+  std::int64_t newest_ms_;  // As of the last proof.
+  std::int64_t noted_ms_ = 0;
+};
+
+}  // namespace th::follow

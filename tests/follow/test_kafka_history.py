@@ -1,0 +1,161 @@
+"""What happens to a topic behind its follower's back: it is made again, cut back, compacted or held up."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import pytest
+from broker import IN_TRANSACTION, Broker, Log
+from feeds import MOVING, NUMBERED, as_object, stored
+from harness import Cluster
+from servers import following, report_of
+from small_tables import create
+from test_debezium_events import KEY, with_columns
+from test_follow_kafka import FULL, UNCHANGED
+
+
+@pytest.fixture(scope="module")
+def broker() -> Iterator[Broker]:
+    with contextlib.closing(Broker()) as running:
+        yield running
+
+
+def add_rows(log: Log, numbers: Iterable[int], step: int = 1) -> None:
+    for number in numbers:
+        log.add(as_object((number, 7, step)), {"id": number, "account": 7})
+
+
+@pytest.mark.parametrize("runs", [False, True])
+@pytest.mark.parametrize("fate", ["longer", "as long", "cut back", "compacted"])
+def test_another_log_at_the_same_offsets_stops_it(cluster: Cluster, broker: Broker, fate: str, runs: bool) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table, policy="compact")
+    add_rows(broker.topics[table][0], range(5))
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 5)
+        if not runs:
+            follower.kill()
+        with broker.lock:
+            if fate != "cut back":
+                broker.create(table, policy="compact")
+            (log,) = broker.topics[table]
+            log.cut(min(log.end, 4))
+            add_rows(log, range(10, 15))
+            add_rows(log, [] if fate == "as long" else [14, 15])
+            if fate == "compacted":
+                log.compact()
+        if not runs:
+            follower.start()
+        assert "offset 4 of partition 0 no longer has the message" in follower.failure()
+    assert len(stored(cluster, table)) == 5
+    with following(cluster, table, url) as follower:
+        assert "no longer has the message" in follower.failure()
+    add_rows(log, [20])
+    with following(cluster, table, url, "--skip-lost") as follower:
+        follower.until(lambda: (20, 7, 1) in stored(cluster, table))
+    cluster.cli("follow", table, url, "--end")
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (10, 7, 1) in stored(cluster, table))
+
+
+@pytest.mark.parametrize("policy", ["delete", "compact"])
+def test_it_goes_on_when_the_last_read_message_has_gone(cluster: Cluster, broker: Broker, policy: str) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table, policy=policy)
+    (log,) = broker.topics[table]
+    add_rows(log, [1, 2])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 2)
+        with broker.lock:
+            add_rows(log, [2], step=2)
+            log.compact()
+            log.first = 2 if policy == "delete" else 0
+        follower.until(lambda: stored(cluster, table) == [(1, 7, 1), (2, 7, 2)])
+
+
+def test_a_stop_remembers_the_last_delete_of_every_partition(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table, partitions=512, first=2**60)
+    lanes = list(enumerate(broker.topics[table]))
+    for lane, log in lanes:
+        log.add({"op": "c", "after": as_object((lane, 6, 1))}, {"id": lane})
+        log.add({"op": "u", "before": as_object((lane, 6, 1)), "after": as_object((lane, 7, 1))}, {"id": lane})
+    with following(cluster, table, url, FULL) as follower:
+        follower.until(lambda: stored(cluster, table) == [(lane, 7, 1) for lane, _ in lanes])
+        for lane, log in lanes:
+            log.add({"op": "d", "before": as_object((lane, 7, 1))}, {"id": lane})
+        follower.until(lambda: not stored(cluster, table))
+        follower.stop()
+    for lane, log in lanes:
+        log.add(None, {"id": lane})
+        log.add({"op": "c", "after": as_object((lane, 8, 1))}, {"id": lane})
+    with following(cluster, table, url, FULL) as follower:
+        follower.until(lambda: stored(cluster, table) == [(lane, 8, 1) for lane, _ in lanes])
+
+
+def test_the_lag_counts_messages_behind_an_open_transaction(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    log.add(as_object((1, 7, 1)), flags=IN_TRANSACTION)
+    add_rows(log, [2])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: report_of(cluster, table).get("lag_us", 0) > 4e6)
+        follower.until(lambda: report_of(cluster, table).get("copying"))
+        with broker.lock:
+            log.abort()
+        follower.until(lambda: report_of(cluster, table).get("copying") is False)
+        assert stored(cluster, table) == [(2, 7, 1)]
+        follower.until(lambda: report_of(cluster, table).get("lag_us", 4e6) < 4e6)
+
+
+def change(operation: str, step: int, note: str = "", account: int = 7) -> dict[str, Any]:
+    row = {"id": 1, "account": account, "step": step, "note": note}
+    return {"op": operation, "before" if operation == "d" else "after": row}
+
+
+def compact_during_a_stop(cluster: Cluster, broker: Broker, table: str, values: list[Any], key: Any) -> list[str]:
+    """The follower reads only the first of the values. Gives its arguments."""
+    arguments = [broker.create(table, policy="compact")]
+    (log,) = broker.topics[table]
+    log.add(values[0], key)
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: stored(cluster, table))
+    for value in values[1:]:
+        log.add(value, key)
+    log.compact()
+    return arguments
+
+
+@pytest.mark.parametrize("last_step", [1, 2])
+def test_a_row_is_born_again_after_a_compacted_delete(cluster: Cluster, broker: Broker, last_step: int) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    values = [change("r", 5), change("d", 0), None, change("c", 1), change("u", 2)][: 3 + last_step]
+    with following(cluster, table, *compact_during_a_stop(cluster, broker, table, values, KEY)) as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 7, last_step)])
+
+
+@pytest.mark.parametrize(
+    ("schema", "values", "key", "cause"),
+    [
+        (
+            with_columns(note="string"),
+            [change("c", 1, "old"), change("u", 2, "new"), change("u", 3, UNCHANGED)],
+            KEY,
+            "it leaves out note",
+        ),
+        (MOVING, [as_object((1, account, 1)) for account in (7, 8, 9)], {"id": 1}, "its key lacks account"),
+        (NUMBERED, [as_object((1, 7, step)) for step in (1, 2, 3)], KEY, "its key lacks _row"),
+    ],
+)
+def test_a_message_that_cannot_stand_for_compacted_ones_stops_it(
+    cluster: Cluster, broker: Broker, schema: dict[str, Any], values: list[Any], key: Any, cause: str
+) -> None:
+    table = create(cluster, schema)
+    arguments = compact_during_a_stop(cluster, broker, table, values, key)
+    for _ in range(2):
+        with following(cluster, table, *arguments) as follower:
+            assert cause in follower.failure()
+    assert stored(cluster, table) == [(1, 7, 1)]
+    with following(cluster, table, *arguments, "--skip-lost") as follower:
+        follower.until(lambda: stored(cluster, table) != [(1, 7, 1)])
