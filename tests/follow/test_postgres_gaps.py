@@ -1,6 +1,7 @@
 """A follower of PostgreSQL goes on only where it can prove that it has missed nothing."""
 
 import contextlib
+import shlex
 from pathlib import Path
 
 import pytest
@@ -93,5 +94,20 @@ def test_the_lag_counts_a_backlog_of_other_tables(cluster: Cluster, server: Post
     with pair.follow() as follower:
         assert pair.catches_up(follower)
     pair.run("insert into $_other select generate_series(1, 2000000); insert into $ values (1, 1, 1)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+
+
+def test_an_ended_source_needs_a_new_copy(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1), (2, 2, 2)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    cluster.cli("follow", pair.name, server.url, "--end")
+    pair.run("delete from $ where id = 1")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "an ended source")
+    assert "ended:" not in cluster.cli("source", "list", pair.name).stdout
+    cluster.cli("follow", pair.name, server.url, "--end")
+    cluster.cli(*shlex.split(pair.refusal().split("run: tallyhost")[1]))
     with pair.follow() as follower:
         assert pair.catches_up(follower)

@@ -86,12 +86,14 @@ Result<> Follower::take_over() {
   }
 }
 
-Result<> Follower::forget() {
+Result<> Follower::forget(bool leaves_mark) {
   const SourceTicket own = ticket_;
   if (const std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
-    TH_TRY(table_.change_sources(client_, std::array{SourceChange{.expected = record}}));
+    std::vector<SourceChange> changes{{.expected = record}};
+    if (leaves_mark) changes.push_back({.wanted = SourceRecord{ended_mark(name_)}});
+    TH_TRY(table_.change_sources(client_, changes));
   }
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));
   return {};
@@ -99,7 +101,7 @@ Result<> Follower::forget() {
 
 Result<> Follower::check_sole_source() {
   for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
-    if (other.name == name_ || other.name == kAdoptionMark) continue;
+    if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
     return fail(
         Code::bad_request, "other_sources",
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",

@@ -16,6 +16,9 @@ void pause_for(Duration time);
 // While nothing changes, the record is told so this often. That is the lag of an idle source.
 inline constexpr Duration kReportInterval = 1s;
 
+// The name of a record that only says that the table has rows of this source, which has been ended.
+inline std::string ended_mark(std::string_view source) { return fmt::format("ended:{}", source); }
+
 struct BadRecord {
   std::string position;  // As the source's own tools spell it.
   Error cause;
@@ -42,7 +45,8 @@ class Follower {
 
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();
-  Result<> forget();
+  // With `leaves_mark`, a record of the name ended_mark() stays for its rows.
+  Result<> forget(bool leaves_mark = false);
   // For what erases all rows of the table.
   Result<> check_sole_source();
   Result<std::uint32_t> partitions();

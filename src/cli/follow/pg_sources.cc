@@ -83,7 +83,24 @@ Result<> end_source(const Options& options, PgConnection& connection) {
   Follower follower = TH_TRY(Follower::open(options, found[0].name));
   TH_TRY(follower.take_over());
   TH_TRY(TH_TRY(PgSlot::claim(follower, connection)).drop());
-  return follower.forget();
+  return follower.forget(/*leaves_mark=*/!follower.state().note.empty());
+}
+
+Result<> check_none_ended(Follower& follower) {
+  for (const SourceRecord& record : TH_TRY(follower.table().use(follower.client(), ListSources()))) {
+    if (!record.name.starts_with(ended_mark("postgres:")) && record.name != ended_mark(follower.name())) continue;
+    return fail(
+        Code::conflict, kSourceGap,
+        "the table has the rows of an ended source, which may have been deleted there since. To delete them and "
+        "copy anew, give --copy-again once. To keep them, run: tallyhost source forget {} {}",
+        follower.table().name(), load::shell_word(record.name));
+  }
+  return {};
+}
+
+Result<> remove_ended_mark(Follower& follower) {
+  const SourceChange change{.expected = SourceRecord{ended_mark(follower.name())}};
+  return follower.table().change_sources(follower.client(), {&change, 1});
 }
 
 }  // namespace th::follow

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/follow/options.h"
+#include "cli/follow/follower.h"
 #include "cli/follow/pg_table.h"
 
 // Finds the record that a command means. A source is known by its server and its table's id, which outlast any name.
@@ -11,5 +11,9 @@ Result<std::string> name_source(const Options& options, PgConnection& connection
 
 // For --end: drops the slot and forgets the record. The table there need not exist any more.
 Result<> end_source(const Options& options, PgConnection& connection);
+// A first copy only adds rows, so it is refused while those of an ended source may be there.
+Result<> check_none_ended(Follower& follower);
+// For a source that will erase them.
+Result<> remove_ended_mark(Follower& follower);
 
 }  // namespace th::follow

@@ -27,7 +27,8 @@ class Postgres {
     FeedState state = follower_.state();
     state.note = encode(PgNote{.clears = true});
     state.copying = true;
-    return follower_.save(std::move(state));
+    TH_TRY(follower_.save(std::move(state)));
+    return remove_ended_mark(follower_);
   }
 
   Result<> session() {
@@ -172,6 +173,7 @@ Result<> follow_postgres(const Options& options) {
   const bool is_new = options.copy_again || TH_TRY(PgNote::of(follower.state())).proof->empty();
   std::ignore = TH_TRY(table.check(*connection, follower.table().schema(), reading,
                                    is_new ? PgTable::Stage::new_source : PgTable::Stage::resuming));
+  if (!options.copy_again && follower.state().note.empty()) TH_TRY(check_none_ended(follower));
   TH_TRY(follower.take_over());
   Postgres postgres(follower, table.name, reading, TH_TRY(Client::open(options.client)));
   connection.reset();

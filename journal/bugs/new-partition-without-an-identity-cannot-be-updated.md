@@ -1,0 +1,14 @@
+# A follower's publication stops the updates of a new partition that has no primary key
+
+**Status:** Open.
+
+**Found by:** the follow tester, who inferred it.
+
+**How it showed:** PostgreSQL refuses `UPDATE` in a new partition of a followed table without a primary key, and names the statement that
+mends it: `ALTER TABLE ... REPLICA IDENTITY`.
+
+**Cause:** A partition does not inherit the replica identity, and any publication of updates demands one.
+
+**Fix:** None yet. A follower cannot act in the transaction that makes the partition, and to refuse such tables would stop some that work.
+
+**Test:** `test_a_new_partition_without_a_primary_key_can_be_updated` in `tests/follow/test_open_postgres_bugs.py`, expected to fail.

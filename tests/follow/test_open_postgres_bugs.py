@@ -1,0 +1,36 @@
+"""Open bugs of following PostgreSQL. See the README's known issues."""
+
+import subprocess
+
+import pytest
+from harness import Cluster
+from pairs import PARTITIONED, Pair, server
+from servers import Postgres
+
+__all__ = ["server"]
+
+HIDDEN = [
+    "begin; truncate $; insert into $ values (1, 1, 1); truncate $_old; commit",
+    "begin; insert into $ values (1, 1, 1); truncate $_old; commit; vacuum full $_old",
+]
+
+
+@pytest.mark.xfail(reason="the catalog shows only a partition's last new file", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("migration", HIDDEN, ids=["by_a_truncation", "by_a_vacuum"])
+def test_a_hidden_truncation_of_a_partition_stops_it(cluster: Cluster, server: Postgres, migration: str) -> None:
+    pair = Pair(cluster, server, definition=PARTITIONED)
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(migration)
+    with pair.follow() as follower:
+        assert not pair.catches_up(follower)
+
+
+@pytest.mark.xfail(reason="a partition inherits no identity", raises=subprocess.CalledProcessError, strict=True)
+def test_a_new_partition_without_a_primary_key_can_be_updated(cluster: Cluster, server: Postgres) -> None:
+    definition = """create table $ (id int unique, account int, step int, note text) partition by range (id);
+        alter table $ replica identity full"""
+    pair = Pair(cluster, server, definition=definition)
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("create table $_1 partition of $ default; insert into $ values (1, 1, 1); update $ set step = 2")
