@@ -11,6 +11,9 @@ partition, the statistics decide. A `TRUNCATE` of the whole table is matched wit
 from the partition's own row in `pg_class`; the seeded test showed a needless stop after a truncation, and it now comes from the oldest of the
 rows of the partition and its indexes.
 
+The seeded test also showed a look in a deadlock with a migration, which PostgreSQL then cancelled. A look now locks the table before its
+partitions, and gives up any wait after 50 ms (`test_a_migration_meets_no_deadlock_with_a_look`).
+
 **Cost:** about a dozen small queries twice a second, or less often if they take over a tenth of the time. The note has a new field at level 2.
 Before `upgrade finish` the proofs last only as long as the process, though a break is saved. Where it cannot tell, the follower stops: after
 `int` becomes `bigint` in a followed column, or a partitioned table is rewritten for any column.

@@ -8,7 +8,7 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster
 from pairs import PLAIN, Pair, server
-from servers import Postgres
+from servers import Postgres, report_of
 
 __all__ = ["server"]
 
@@ -111,3 +111,10 @@ def test_an_ended_source_needs_a_new_copy(cluster: Cluster, server: Postgres) ->
     cluster.cli(*shlex.split(pair.refusal().split("run: tallyhost")[1]))
     with pair.follow() as follower:
         assert pair.catches_up(follower)
+
+
+def test_a_source_that_waits_for_its_slot_is_copying(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1)")
+    with server.transaction("select txid_current()"), pair.follow() as follower:
+        follower.until(lambda: "Copying" in follower.said() and report_of(cluster, pair.name))
+        assert report_of(cluster, pair.name)["copying"]

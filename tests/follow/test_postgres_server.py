@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 from exports import table_rows
 from harness import Cluster
-from pairs import PLAIN, Pair, server
+from pairs import PARTITIONED, PLAIN, Pair, server
 from servers import Postgres, following, rejects_in
 
 __all__ = ["server"]
@@ -90,3 +90,12 @@ def test_a_malformed_url_is_not_printed(cluster: Cluster, server: Postgres, pass
     url = server.url.replace("admin", f"admin:{password}") + "?hostaddr=127.0.0.1"
     said = cluster.cli("follow", "any", url, check=False).stderr
     assert ("cret" in said, "%25" in said) == (False, True)
+
+
+@pytest.mark.parametrize("first", ["only $", "$_next"])
+def test_a_migration_meets_no_deadlock_with_a_look(cluster: Cluster, server: Postgres, first: str) -> None:
+    pair = Pair(cluster, server, definition=PARTITIONED)
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run(f"begin; lock {first}; select pg_sleep(2); alter table $ add more int; commit")
+        assert pair.catches_up(follower), follower.said()

@@ -14,9 +14,17 @@ namespace {
 
 constexpr Duration kStopCheckInterval = 100ms;
 
+constexpr std::string_view kLockNotAvailable = "55P03";
+
+const char* reason_of(std::string_view state) {
+  if (state == kLockNotAvailable) return kPgLocked;
+  return state.starts_with("22") ? kBadPgData : "postgres";
+}
+
 // By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use.
 bool may_pass(std::string_view state) {
-  return state == "55006" || contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
+  return state == "55006" || state == kLockNotAvailable ||
+         contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
 }
 
 // libpq quotes what it cannot parse. After a bare @ or / in a password, it quotes the rest as a host, port or database.
@@ -151,9 +159,8 @@ std::unexpected<Error> PgConnection::failure(const PGresult* result) const {
   std::string text = result != nullptr ? PQresultErrorMessage(result) : PQerrorMessage(connection_.get());
   std::ranges::replace_if(text, absl::ascii_iscntrl, ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
-  const bool is_of_data = state != nullptr && std::string_view(state).starts_with("22");
   return fail(state == nullptr || may_pass(state) ? Code::unavailable : Code::failed,
-              is_of_data ? kBadPgData : "postgres", "PostgreSQL: {}", text);
+              reason_of(state == nullptr ? "" : state), "PostgreSQL: {}", text);
 }
 
 }  // namespace th::follow

@@ -20,6 +20,9 @@ std::uint32_t parse_id(const std::string& text);
 // The reason of an error that is about a value.
 inline constexpr const char* kBadPgData = "postgres_data";
 
+// And that of a wait for a lock that was given up.
+inline constexpr const char* kPgLocked = "postgres_locked";
+
 // A connection for logical replication, which also takes SQL. Values come as text, spelled the same on any server.
 // An error is Code::unavailable if it may pass. One thread.
 class PgConnection {

@@ -19,6 +19,13 @@ constexpr std::string_view kIndexed =
     "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid "
     "AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))";
 
+// The table and all below it. Unlike pg_partition_tree, it takes no locks.
+std::string with_tree_of(const PgTable& table) {
+  return fmt::format(
+      "WITH RECURSIVE tree(id) AS (SELECT {0}::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)",
+      table.id);
+}
+
 // `key` is an array of names. The log has the old values of each partition's own identity.
 Result<PgTable::Keys> check_key(PgConnection& connection, const PgTable& table, const std::string& key,
                                 const std::string& listed, PgTable::Stage stage) {
@@ -38,10 +45,10 @@ Result<PgTable::Keys> check_key(PgConnection& connection, const PgTable& table, 
         table.name, listed);
   }
   const auto blind = TH_TRY(connection.run(
-      "SELECT oid::regclass FROM pg_class c WHERE (oid = {0} OR oid IN (SELECT relid FROM pg_partition_tree({0}))) "
+      "{0} SELECT oid::regclass FROM tree JOIN pg_class c ON oid = id "
       "AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND "
       "(relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident) AND {1} @> {2})",
-      table.id, kIndexed, key));
+      with_tree_of(table), kIndexed, key));
   if (blind.empty()) return keys;
   std::string fix;
   for (const auto& row : blind) fix += fmt::format(" ALTER TABLE {} REPLICA IDENTITY FULL;", row.at(0));
@@ -53,11 +60,11 @@ Result<PgTable::Keys> check_key(PgConnection& connection, const PgTable& table, 
 // Refuses a table of which SELECT can show rows that its log lacks.
 Result<> check_logged(PgConnection& connection, const PgTable& table) {
   const auto unlogged = TH_TRY(connection.run(
-      "WITH RECURSIVE tree(id) AS (SELECT {0}::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id) "
+      "{1} "
       "SELECT id::regclass, CASE WHEN relkind = 'f' THEN 'is a foreign table' WHEN relpersistence <> 'p' THEN "
       "'is unlogged' ELSE 'inherits from it' END FROM tree JOIN pg_class ON oid = id WHERE relkind = 'f' OR "
       "relkind = 'r' AND relpersistence <> 'p' OR id <> {0} AND NOT relispartition LIMIT 1",
-      table.id));
+      table.id, with_tree_of(table)));
   if (unlogged.empty()) return {};
   return unfit("the log of {} lacks the rows of {}, which {}. Only a logged table or logged partitions can be followed",
                table.name, unlogged[0].at(0), unlogged[0].at(1));

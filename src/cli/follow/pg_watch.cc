@@ -13,6 +13,15 @@ constexpr std::size_t kMostLooks = 100'000;
 }  // namespace
 
 Result<> PgWatch::look() {
+  while (true) {
+    Result<> looked = try_look();
+    if (looked || looked.error().reason != kPgLocked) return looked;
+    std::ignore = TH_TRY(connection_.run("ROLLBACK"));
+    pause_for(kReportInterval / 2);
+  }
+}
+
+Result<> PgWatch::try_look() {
   const Clock::time_point began = Clock::now();
   std::ignore = TH_TRY(connection_.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
   // The log of a table that is dropped or swapped for another just falls silent.

@@ -38,6 +38,7 @@ class PgWatch {
   Result<std::optional<std::string>> read_row(const pg::Begin& after, const pg::Tuple& key);
 
  private:
+  Result<> try_look();
   bool has_seen(const pg::Begin& begin) const;
   Result<> await_visible(const pg::Begin& begin);
 

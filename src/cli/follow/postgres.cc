@@ -175,6 +175,7 @@ Result<> follow_postgres(const Options& options) {
                                    is_new ? PgTable::Stage::new_source : PgTable::Stage::resuming));
   if (!options.copy_again && follower.state().note.empty()) TH_TRY(check_none_ended(follower));
   TH_TRY(follower.take_over());
+  follower.begin_with_a_copy();
   Postgres postgres(follower, table.name, reading, TH_TRY(Client::open(options.client)));
   connection.reset();
   if (options.copy_again) TH_TRY(postgres.start_over());
