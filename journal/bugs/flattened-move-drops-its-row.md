@@ -1,6 +1,6 @@
 # A flattened row with a placeholder is dropped if its key has changed
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the review tester, trying to break [the fix for placeholders](debezium-placeholder-overwrites-bytes.md).
 
@@ -8,6 +8,10 @@
 
 **Cause:** Such a row is now a patch, and `ChangeSink` does not stop at a patch that finds no row. Before, the placeholder was stored in silence, and so it was over the value at every flattened update. That was worse, so the fix stays.
 
-**Fix:** None has been tried.
+**Fix:** The messages do not say from which row the value could be taken. So the follower stops, as at any bad record. From level 2 on its note keeps the stop until `--skip-lost`, since later changes of that batch are stored already.
 
-**Test:** None yet.
+**Test:** `test_a_flattened_row_that_moves_without_its_long_value_stops_it`.
+
+**Cost:** A repeated flattened update of a deleted row stops it too.
+
+The loss still goes unnoticed in a table with a retention, where the row may have expired, and if the follower is killed between that batch and the next save.

@@ -98,3 +98,53 @@ def test_a_rejected_move_leaves_the_old_key(cluster: Cluster, server: Kafka) -> 
             before = after
     follow_to_the_end(cluster, server, table, url, FULL, "--rejects=/dev/null")
     assert stored(cluster, table) == [(1, 8, 3), (2, 7, 1), LAST]
+
+
+def noted(number: int, step: object, note: str) -> dict[str, Any]:
+    return {"id": number, "account": 7, "step": step, "note": note}
+
+
+def test_a_flattened_row_that_moves_without_its_long_value_stops_it(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = server.create(table, 1)
+    for number, value in [(1, noted(1, 1, "long")), (1, None), (2, noted(2, 2, UNCHANGED))]:
+        server.send(table, 0, value, {**KEY, "id": number})
+    for _ in range(2):
+        with following(cluster, table, url) as follower:
+            assert "lacks a row that came with a placeholder" in follower.failure()
+    follow_to_the_end(cluster, server, table, url, "--skip-lost")
+
+
+def test_a_placeholder_without_an_order_stops_it(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    url, home = server.create(table, 2), server.home_of(KEY, 2)
+    server.send(table, home, {"op": "c", "after": noted(1, 1, "old")}, KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        server.send(table, 1 - home, {"op": "u", "after": noted(1, 3, UNCHANGED)}, KEY)
+        assert "no order" in follower.failure()
+    assert stored(cluster, table) == [(1, 7, 1)]
+
+
+def test_a_placeholder_does_not_rest_on_a_rejected_update(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
+    table = create(cluster, with_columns(note="string"))
+    arguments = [server.create(table, 1), "--rejects", tmp_path / "rejects"]
+
+    def update(number: int, step: object, note: str) -> None:
+        server.send(table, 0, {"op": "u", "after": noted(number, step, note)}, {**KEY, "id": number})
+
+    for row in [(1, 1, "old"), (1, "bad", "new"), (2, "bad", "new"), (3, 1, "")]:
+        update(*row)
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: (3, 7, 1) in stored(cluster, table))
+        follower.stop()
+    for row in [(1, 3, UNCHANGED), (2, 2, "whole"), (2, 3, UNCHANGED)]:
+        update(*row)
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: (2, 7, 3) in stored(cluster, table))
+        assert sorted(table_rows(cluster, table))[:2] == [(1, 7, 1, "old"), (2, 7, 3, "whole")]
+        for number in range(100, 2, -1):
+            update(number, "bad", "new")
+        update(3, 3, UNCHANGED)
+        assert "too many messages were rejected" in follower.failure()
+    follow_to_the_end(cluster, server, table, *arguments, "--skip-lost")

@@ -14,6 +14,8 @@
 #include "cli/follow/kafka_gaps.h"
 #include "cli/follow/kafka_history.h"
 #include "cli/follow/kafka_order.h"
+#include "cli/follow/kafka_rejects.h"
+#include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
 #include "sandbox/time_zones.h"
@@ -39,6 +41,8 @@ struct Note {
   RowOrder::State order;
   Since<2, History::State> history;
   Since<2, bool> may_lack_changes;  // Compaction may have dropped messages whose successors are still unread.
+  Since<2, RejectedKeys> rejected;
+  Since<2, bool> lacks_row;  // A plain row with a placeholder found none stored, and no file of rejects says so.
 };
 constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
 
@@ -84,6 +88,12 @@ struct Sighting {
 Result<Sighting> sight(KafkaConsumer& watcher) {
   const std::int64_t time_us = wall_time_us();
   return Sighting{time_us, TH_TRY(watcher.offsets(Edge::end))};
+}
+
+std::unexpected<Error> lacks_row() {
+  return fail(Code::conflict, "row_missing",
+              "the table lacks a row that came with a placeholder for a long value, as it does when its key changes. "
+              "Have the connector send whole rows, and that one again. To go on without it, give --skip-lost once");
 }
 
 // What outlasts the sessions.
@@ -132,11 +142,13 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
     }
     position = std::max(position, {firsts[lane++], 0});
   }
+  Note note = note_of(state);
+  if (*note.lacks_row && !skips_lost) return lacks_row();
+  note.lacks_row = {};
   const Result<> proof = history.prove(History::Lanes::all);
   if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
   if (!proof) fmt::print(stderr, "Going on though the topic has other messages than those that were read.\n");
-  state.note =
-      encode_note(note_of(state), follower.table().level(), proof ? history.state(state.positions) : History::State());
+  state.note = encode_note(note, follower.table().level(), proof ? history.state(state.positions) : History::State());
   return follower.save(std::move(state));
 }
 
@@ -150,6 +162,8 @@ class Session {
         id_(follower.id()),
         numbering_(numbering_columns(follower.table().schema())),
         note_(note_of(follower.state())),
+        rejected_(*note_.rejected),
+        earlier_rejects_(follower.state().rejected),
         history_(*topic.prover, gaps_, *note_.history, follower.state().positions),
         events_(follower.table().schema(), options, follower.options().replica_identity, note_.envelopes),
         order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), wall_time_us()),
@@ -171,6 +185,7 @@ class Session {
       if (message && sink_.is_resuming(message->partition) == resumes) TH_TRY(pass(*message));
       TH_TRY(watch());
       TH_TRY(sink_.send_if_due(idle));
+      if (has_lost_a_row()) return lacks_row();
     }
     return {};
   }
@@ -204,7 +219,9 @@ class Session {
       return fail(Code::conflict, changes.error().reason, "{}: {}", spell_position(lane, position),
                   changes.error().detail);
     if (const Result<> ordered = changes ? check_order(message, *changes) : Result<>(); !ordered)
-      return sink_.reject(lane, position, ordered.error(), std::string(message.value.value_or(message.key)));
+      return reject(message, ordered.error());
+    if (changes && !changes->empty() && TH_TRY(rests_on_a_reject(message, changes->back())))
+      return reject(message, bad_value("it leaves out a long value that a rejected message may have changed").error());
     if (changes && last_gap_us_ && !changes->empty() && TH_TRY(needs_erasure_first(message, changes->back()))) {
       std::vector<Value> key = changes->back().row;
       key.at(position_of(sink_.schema(), sink_.schema().version_by)) = Value();
@@ -214,7 +231,7 @@ class Session {
     if (!changes) {
       std::string& cause = changes.error().detail;
       if (cause.starts_with("line 1, ") || cause.starts_with("line 1: ")) cause.erase(0, cause.find(' ', 5) + 1);
-      TH_TRY(sink_.reject(lane, position, changes.error(), std::string(message.value.value_or(message.key))));
+      TH_TRY(reject(message, changes.error()));
       changes = events_.salvage();
     }
     for (auto& [kind, row, kept] : *changes) {
@@ -228,6 +245,36 @@ class Session {
       ++position.minor;
     }
     return {};
+  }
+
+  Result<> reject(const KafkaConsumer::Message& message, Error cause) {
+    TH_TRY(sink_.reject(message.partition, {message.offset, 1}, std::move(cause),
+                        std::string(message.value.value_or(message.key))));
+    rejected_.add(mark_of(message.key));
+    return {};
+  }
+
+  // Without a file of rejects, only a patch that found no row is counted as one. Envelopes show their moves, so among
+  // those it is the repeat of an update whose row has been deleted.
+  bool has_lost_a_row() {
+    return !note_.envelopes && follower_.options().rejects.empty() && sink_.state().rejected > earlier_rejects_;
+  }
+
+  Result<bool> rests_on_a_reject(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
+    if (rejected_.hashes.empty() && !rejected_.lacks_some) return false;
+    const bool is_patch = change.kind == RowChange::Kind::patch;
+    if (const std::uint32_t mark = mark_of(message.key); contains(rejected_.hashes, mark)) {
+      if (!is_patch && events_.missing_from(message.key) == nullptr) std::erase(rejected_.hashes, mark);
+      return is_patch;
+    }
+    if (!is_patch || !rejected_.lacks_some) return false;
+    const std::string loss =
+        fmt::format("{} leaves out a long value, and too many messages were rejected to tell whether one changed it",
+                    spell_position(message.partition, {message.offset}));
+    rejected_.lacks_some = !gaps_.forgives(loss, sink_.state());
+    if (!rejected_.lacks_some) return false;
+    return fail(Code::conflict, "source_gap",
+                "{}. Have the connector send those rows whole again, and give --skip-lost once", loss);
   }
 
   // After a gap, a message must also stand for earlier ones of its key that were never read. Fails if it cannot. One of
@@ -260,8 +307,9 @@ class Session {
     if (!schema.version_by || numbering_ || changes.empty() || changes.front().kind == RowChange::Kind::clear)
       return {};
     const bool lacks_version = changes.front().row.at(position_of(schema, schema.version_by)) == Value();
+    const bool is_patch = changes.back().kind == RowChange::Kind::patch;
     const std::uint32_t spelling = sink_.state().positions.size() > 1 ? events_.spelling_of(message.key) : 0;
-    return order_.admit({message.partition, message.key, spelling, lacks_version}, wall_time_us());
+    return order_.admit({message.partition, message.key, spelling, lacks_version || is_patch}, wall_time_us());
   }
 
   // Gives the lane's earlier mark. 0 is none.
@@ -280,6 +328,8 @@ class Session {
     const Level level = follower_.table().level();
     follower_.set_note(encode_note(note_of(follower_.state()), level, history_.state(follower_.state().positions)));
     note_.order = order_.state();
+    note_.rejected.set(level, rejected_);
+    note_.lacks_row.set(level, has_lost_a_row());
     note_.may_lack_changes.set(level, last_gap_us_.has_value());
     sink_.state().note = encode_note(note_, level, history_.state(sink_.state().positions));
     return {};
@@ -318,6 +368,8 @@ class Session {
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
+  RejectedKeys rejected_;
+  const std::uint64_t earlier_rejects_;
   History history_;
   JsonEvents events_;
   RowOrder order_;

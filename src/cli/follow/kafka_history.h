@@ -40,7 +40,7 @@ class History {
   KafkaConsumer& consumer_;
   Gaps& gaps_;
   Traces witnesses_;
-  Traces latest_;  // Since the last proof.
+  Traces latest_;           // Since the last proof.
   std::int64_t newest_ms_;  // As of the last proof.
   std::int64_t noted_ms_ = 0;
 };

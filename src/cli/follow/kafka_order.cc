@@ -34,26 +34,28 @@ Result<> RowOrder::admit(const Message& message, std::int64_t now_us) {
   const bool fits = placement.partitioners != 0;
   if (!fits) placement = narrowed({partitions_, message.spelling, (1U << kPartitioners.size()) - 1}, message);
   const bool is_new = !fits && (!is_first || placement.partitioners == 0);
-  if (message.is_bare_delete && (is_new || state_.has_new_placement)) {
+  if (message.needs_order && (is_new || state_.has_new_placement)) {
     return bad_value(
-        "a delete without a version has no order with changes of its row in other partitions, and the messages here do "
+        "a delete without a version, or an update without a long value, has no order with changes of its row in other "
+        "partitions, and the messages here do "
         "not all lie where their keys belong. Give deletes their versions, as REPLICA IDENTITY FULL does, or give "
         "each message a key of columns of the primary key");
   }
-  if (is_new && state_.has_bare_delete) {
+  if (is_new && state_.has_needed_order) {
     return bad_value(
-        "it is not placed by its key as the messages before it were, so it has no order with a delete without a "
-        "version that has just been stored. Give deletes their versions, as REPLICA IDENTITY FULL does");
+        "it is not placed by its key as the messages before it were, so it has no order with an update without a long "
+        "value, or a delete without a "
+        "version, that has just been stored. Give deletes their versions, as REPLICA IDENTITY FULL does");
   }
   state_.placement = placement;
   if (is_new) std::tie(state_.has_new_placement, new_placement_us_) = std::pair(true, now_us);
-  if (message.is_bare_delete) std::tie(state_.has_bare_delete, bare_delete_us_) = std::pair(true, now_us);
+  if (message.needs_order) std::tie(state_.has_needed_order, needed_order_us_) = std::pair(true, now_us);
   return {};
 }
 
 void RowOrder::note_current(std::int64_t time_us) {
   if (time_us > new_placement_us_) state_.has_new_placement = false;
-  if (time_us > bare_delete_us_) state_.has_bare_delete = false;
+  if (time_us > needed_order_us_) state_.has_needed_order = false;
 }
 
 }  // namespace th::follow

@@ -5,7 +5,8 @@
 namespace th::follow {
 
 // In a table with a version_by, makes sure that a delete without a version has an order with all other changes of its
-// row. It keeps nothing for each row. One thread.
+// row. All that is said of it also holds for an update that leaves out a long value. It keeps nothing for each row. One
+// thread.
 //
 // Two changes have an order if they lie in one partition, as those of a row do while one rule places every message by
 // its key. They also have one if the first was read before the second was written. So say that a topic gains a
@@ -26,7 +27,7 @@ class RowOrder {
   struct State {
     Placement placement;
     bool has_new_placement = false;  // Since the time up to which the table is current, like the next.
-    bool has_bare_delete = false;
+    bool has_needed_order = false;
 
     bool operator==(const State&) const = default;
   };
@@ -34,11 +35,11 @@ class RowOrder {
     std::uint32_t partition = 0;
     std::string_view key;
     std::uint32_t spelling = 0;
-    bool is_bare_delete = false;
+    bool needs_order = false;
   };
 
   RowOrder(State state, std::uint32_t partitions, std::int64_t now_us)
-      : state_(state), partitions_(partitions), new_placement_us_(now_us), bare_delete_us_(now_us) {}
+      : state_(state), partitions_(partitions), new_placement_us_(now_us), needed_order_us_(now_us) {}
 
   const State& state() const { return state_; }
   // An error is a bad record, and changes nothing.
@@ -50,7 +51,7 @@ class RowOrder {
   State state_;
   const std::uint32_t partitions_;
   std::int64_t new_placement_us_;
-  std::int64_t bare_delete_us_;
+  std::int64_t needed_order_us_;
 };
 
 }  // namespace th::follow
