@@ -20,20 +20,23 @@ CUTS = {
     "float_default": ("return json(optional<int>().value_or(2.5F));", 2),
     "long_default": ("return json(optional<int>().value_or(2.5L));", 2),
     "whole_or_half": ("return json(optional<int64_t>().value_or(2.5));", 2),
-    "long_or": ("return json(optional<long>().value_or(all.n.narrow() + 3200000000));", 3_200_000_000 - 2**32),
     "value_or": ("const int64_t n = 1LL << 40; optional<int> o; return json(o.value_or(n));", 0),
-    "size_or": ("return json(optional<std::size_t>().value_or(1LL << 40));", 0),
-    "unsigned_or": ("return json(optional<long>().value_or(1ULL << 40));", 0),
     "short_or_int": ("return json(optional<short>().value_or(100000));", 100_000 - 2**17),
     "short_or": ("return json(optional<short>().value_or(1LL << 20));", 0),
-    "strtol": (
-        'auto n = std::strtol("3200000000", nullptr, 10); return json(std::pair(n, errno == ERANGE));',
-        [2**31 - 1, True],
-    ),
-    "strtoul": (
-        'auto n = std::strtoul("5000000000", nullptr, 10); return json(std::pair(n, errno == ERANGE));',
-        [2**32 - 1, True],
-    ),
+}
+BEYOND_A_LONG = {
+    "long_or": "return json(optional<long>().value_or(all.n.narrow() + 3200000000));",
+    "long_or_sum": "return json(optional<long>().value_or(all.n.value() + 3200000000));",
+    "size_or": "return json(optional<std::size_t>().value_or(1LL << 40));",
+    "unsigned_or": "return json(optional<long>().value_or(1ULL << 40));",
+    "strtol": 'return json(std::strtol("3200000000", nullptr, 10));',
+    "strtoul": 'return json(std::strtoul("5000000000", nullptr, 10));',
+    "huge_strtoul": 'return json(std::strtoul("18446744073709551615", nullptr, 10));',
+}
+STILL_CUT = {
+    "cast_to_long": "return json(static_cast<long>(all.n.narrow() + 5000000000));",
+    "size_product": "return json(fees.size() * 2500000000U);",
+    "scanned": 'long n = 0; std::sscanf("5000000000", "%ld", &n); return json(n);',
 }
 NARROWED = {
     "bounded_default": "return json(Max<int>().value().value_or(Int<0>(5'000'000'000)));",
@@ -84,6 +87,8 @@ KEPT = {
         True,
     ),
     "fitting_default": ("return json(optional<int>().value_or(Int<INT_MIN>(INT_MIN)));", -(2**31)),
+    "fitting_long": ('return json(optional<long>().value_or(0LL + std::strtol("-2147483648", 0, 10)));', -(2**31)),
+    "fitting_unsigned": ('return json(std::strtoul("ffffffff", nullptr, 16));', 2**32 - 1),
     "unused_default": ("return json(optional<int>(3).value_or(Int<0>(5'000'000'000)));", 3),
 }
 PRELUDE = """#include <cerrno>
@@ -100,7 +105,7 @@ template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return st
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    bodies = NARROWED | {name: body for name, (body, _) in (CUTS | KEPT | LINKED).items()}
+    bodies = NARROWED | BEYOND_A_LONG | STILL_CUT | {name: body for name, (body, _) in (CUTS | KEPT | LINKED).items()}
     bodies |= {name: PAIR + body for name, (body, _) in LARGEST.items()}
     routes = {name: stage(FEES + body) for name, body in bodies.items()}
     folder = write_service(tmp_path_factory.mktemp("fees"), routes)
@@ -133,6 +138,20 @@ def test_a_type_of_the_sdk_is_not_cut_within_the_library(service: Path, name: st
     done = tallyhost("test", service, name, "{}", check=False)
     assert done.returncode != 0, done.stdout
     assert "does not fit" in done.stderr
+
+
+@pytest.mark.parametrize("name", BEYOND_A_LONG)
+def test_the_library_does_not_cut_a_number_to_a_long(service: Path, name: str) -> None:
+    done = tallyhost("test", service, name, "{}", check=False)
+    assert done.returncode != 0, done.stdout
+    assert "a long has 32 bits here" in done.stderr
+
+
+@pytest.mark.xfail(reason="a guest's long and size_t have 32 bits", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("name", STILL_CUT)
+def test_a_number_that_fits_64_bits_is_kept_or_refused(service: Path, name: str) -> None:
+    done = tallyhost("test", service, name, "{}", check=False)
+    assert done.returncode != 0 or json.loads(done.stdout) == 5_000_000_000
 
 
 @pytest.mark.parametrize("name", KEPT)

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
+#include <optional>
 #include <string>
 
 #include "tallyhost/detail/exactly.h"
@@ -40,11 +41,43 @@ struct CheckedConversion {
 
 template <Number Whole>
 long checked_long(Whole whole) {
-  if (!fits<long>(whole)) fail("a long has 32 bits here: use llround(), llrint() or atoll()", abi::Failure::overflow);
+  if (!fits<long>(whole))
+    fail("a long has 32 bits here: use llround(), llrint(), atoll() or strtoll()", abi::Failure::overflow);
   return static_cast<long>(whole);
 }
 
+template <class Long, class Given>
+constexpr Long checked_default(Given given) {
+  Long fitted = 0;
+  if (__builtin_add_overflow(given, 0, &fitted))
+    fail("the operand of value_or() does not fit its type; a long has 32 bits here", abi::Failure::overflow);
+  return fitted;
+}
+
 }  // namespace tallyhost::detail
+
+// value_or() converts by a cast, which the compiler does not check. Where a long has 64 bits, these lose nothing.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define TH_CHECK_VALUE_OR_ON(Long, Given, self)                                                        \
+  template <>                                                                                          \
+  template <>                                                                                          \
+  constexpr Long std::optional<Long>::value_or<Given>(std::add_rvalue_reference_t<Given> other) self { \
+    return has_value() ? **this : tallyhost::detail::checked_default<Long>(other);                     \
+  }
+#define TH_CHECK_VALUE_OR_OF(Long, Given) \
+  TH_CHECK_VALUE_OR_ON(Long, Given, const&) TH_CHECK_VALUE_OR_ON(Long, Given, &&)
+#define TH_CHECK_VALUE_OR(Long, Wide) \
+  TH_CHECK_VALUE_OR_OF(Long, Wide) TH_CHECK_VALUE_OR_OF(Long, Wide&) TH_CHECK_VALUE_OR_OF(Long, const Wide&)
+TH_CHECK_VALUE_OR(long, std::int64_t)
+TH_CHECK_VALUE_OR(long, std::uint64_t)
+TH_CHECK_VALUE_OR(long, __int128_t)
+TH_CHECK_VALUE_OR(unsigned long, std::int64_t)
+TH_CHECK_VALUE_OR(unsigned long, std::uint64_t)
+TH_CHECK_VALUE_OR(unsigned long, __int128_t)
+#undef TH_CHECK_VALUE_OR
+#undef TH_CHECK_VALUE_OR_OF
+#undef TH_CHECK_VALUE_OR_ON
+// NOLINTEND(bugprone-macro-parentheses)
 
 // Weak, so that each source file of a service may define them.
 // NOLINTBEGIN(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
@@ -85,6 +118,16 @@ extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::de
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
 extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
 extern "C" __attribute__((weak)) int atoi(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
+// The library defines these beside strtoll(), so flags.txt has the linker send their callers here.
+extern "C" __attribute__((weak)) long __wrap_strtol(const char* text, char** end, int base) {
+  return tallyhost::detail::checked_long(strtoll(text, end, base));
+}
+// A negative number wraps, as all unsigned arithmetic does.
+extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, char** end, int base) {
+  const std::int64_t whole = strtoll(text, end, base);
+  if (whole > UINT32_MAX || whole < -std::int64_t{UINT32_MAX}) tallyhost::detail::checked_long(whole);
+  return static_cast<unsigned long>(whole);
+}
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
 #endif
