@@ -29,7 +29,7 @@ std::span<const Endpoint> endpoints() {
 
       {"GET", "/v1/services", Need::any_token, list_services},
       {"GET", "/v1/services/{name}", Need::deploy, get_service},
-      {"PUT", "/v1/services/{name}", Need::deploy, put_service, Query::refused, &Limits::wasm_bytes},
+      {"PUT", "/v1/services/{name}", Need::deploy, put_service, Query::taken, &Limits::wasm_bytes},
       {"POST", "/v1/services/{name}/rollback", Need::deploy, roll_back_service},
       {"DELETE", "/v1/services/{name}", Need::deploy, remove_service},
 

@@ -77,6 +77,9 @@ Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
 Result<> put_service(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   Deployment deployment = TH_TRY(deployment_by(parts, exchange));
+  deployment.accepts_earlier_sdk = exchange.query == "earlier_sdk=accept";
+  if (!exchange.query.empty() && !deployment.accepts_earlier_sdk)
+    return fail(Code::bad_request, "bad_query", "a deploy takes no query but earlier_sdk=accept");
   deployment.wasm = std::move(exchange.request.body);
   parts.deployer.deploy(std::move(deployment), exchange.answer<ServiceVersion>(render_version));
   return {};

@@ -16,7 +16,11 @@ def test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named(
 ) -> None:
     (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
     cluster = start_cluster(nodes=1, replicas=1, partitions=1)
-    cluster.deploy("old", tmp_path / "old.wasm")
+    refused = cluster.cli("deploy", tmp_path / "old.wasm", check=False)
+    assert refused.returncode != 0 and "--accept-earlier-sdk" in refused.stderr
+    assert cluster.call("old/parse", {"text": "1"}).status == 404
+    cluster.cli("deploy", tmp_path / "old.wasm", "--accept-earlier-sdk")
+    cluster.retrying("POST", "/v1/services/old/rollback", {"version": 1}).ok()
     assert cluster.call("old/parse", {"text": "3200000000"}).ok() == 2**31 - 1  # LONG_MAX, as C says.
 
     def is_named() -> bool:

@@ -21,7 +21,7 @@ def test_marked_stages_run_plainly_and_two_loops_need_a_rebuild(start_cluster: S
     cluster.insert("sales", ({"account": n % ACCOUNTS, "number": n, "shop": n % 7} for n in range(SALES)))
     cluster.insert("members", ({"account": n} for n in range(MEMBERS)))
     (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
-    cluster.deploy("old", tmp_path / "old.wasm")
+    cluster.cli("deploy", tmp_path / "old.wasm", "--accept-earlier-sdk")
 
     for _ in range(20):
         assert cluster.call("old/accounts", {}).ok() == ACCOUNTS

@@ -35,7 +35,7 @@ namespace tallyhost::abi {
 inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
-inline constexpr std::uint32_t kSdkRevision = 5;
+inline constexpr std::uint32_t kSdkRevision = 6;
 
 inline constexpr std::int32_t kNoZone = INT32_MIN;
 
