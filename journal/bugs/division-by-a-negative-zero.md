@@ -14,6 +14,7 @@ planner does from level 2. A new hash mark would have failed all queries between
 more exact, so they stay, and the manual names them.
 
 **Test:** `test_a_division_heeds_the_sign_of_zero`, which fails against 0.7.0, and `test_both_zeros_are_equal`.
+The tester's script was run without its two cases that the manual now names, as it says to do.
 
 **Cost:** It holds only after `upgrade finish`. Queries that divide or negate floats, or take their `abs`, make their slices again. The
 added comparison for each float was not measured.

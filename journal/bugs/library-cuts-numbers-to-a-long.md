@@ -15,5 +15,6 @@ The compiler has no check for casts, and its check for unsigned overflow would e
 
 **Test:** `test_the_library_does_not_cut_a_number_to_a_long`, which fails against 0.7.0.
 `test_a_number_that_fits_64_bits_is_kept_or_refused` is expected to fail.
+The tester's script still reports its `std::accumulate` from 0.
 
 **Cost:** A service that tested `errno` after `strtol` must call `strtoll`.
