@@ -124,9 +124,8 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
 }
 
 // Those that a request about one node names with it.
-Result<std::vector<NodeId>> other_nodes(std::string_view body) {
-  if (body.empty()) return {};
-  const Json others = TH_TRY(parse_object(body, {"with"})).value("with", Json::array());
+Result<std::vector<NodeId>> other_nodes(const Json& body) {
+  const Json others = body.value("with", Json::array());
   if (!others.is_array()) return fail(Code::bad_request, "bad_field", "with must be a list of nodes' ids");
   std::set<NodeId> distinct;
   for (const Json& other : others) distinct.emplace(TH_TRY(count_field({{"each of with", other}}, "each of with")));
@@ -209,7 +208,9 @@ Result<> drain_node(ApiParts& parts, Exchange& exchange) {
     return response;
   };
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  const DrainNode drain{node, TH_TRY(other_nodes(exchange.request.body))};
+  const Json body =
+      exchange.request.body.empty() ? Json::object() : TH_TRY(parse_object(exchange.request.body, {"with"}));
+  const DrainNode drain{node, TH_TRY(other_nodes(body))};
   parts.cluster.change(drain, exchange.answer<Unheard>(render), std::move(origin));
   return {};
 }
@@ -218,7 +219,13 @@ Result<> lose_node(ApiParts& parts, Exchange& exchange) {
   const NodeId node(TH_TRY(parse_count(exchange.parameters[0], "the node's id")));
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   origin.given_up = exchange.request.given_up;
-  origin.lost_with = TH_TRY(other_nodes(exchange.request.body));
+  const Json body = exchange.request.body.empty()
+                        ? Json::object()
+                        : TH_TRY(parse_object(exchange.request.body, {"with", "keep_tokens"}));
+  origin.lost_with = TH_TRY(other_nodes(body));
+  const Json keeps_tokens = body.value("keep_tokens", Json(false));
+  if (!keeps_tokens.is_boolean()) return fail(Code::bad_request, "bad_field", "keep_tokens must be true or false");
+  origin.keeps_tokens = keeps_tokens;
   parts.cluster.change(DeclareLost{node}, exchange.answer<Unheard>(render_unheard), std::move(origin));
   return {};
 }

@@ -238,6 +238,7 @@ struct Catalog {
   // Restored tables whose rows do not expire until the operator has confirmed the retention, which may have been
   // lengthened after the restored time.
   Since<2, std::vector<std::string>> held_tables;
+  Since<2, std::uint32_t> token_endings;  // How often a rescue has ended the tokens. See DeclareLost.
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

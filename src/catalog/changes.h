@@ -63,6 +63,8 @@ struct DeclareLost {
   Incarnation on_record;        // When `running` was found out. A disk that joins afterwards is not declared lost.
   std::vector<NodeId> command;  // All that the operator's command names. Empty in entries of format 4 and earlier.
   std::vector<Incarnation> forgotten;  // Disks of the node that groups list, and that the catalog has no record of.
+  // The catalog may have forgotten revocations, so every token ends but the author's.
+  Since<2, bool> ends_tokens;
 };
 
 // Closes a new cluster to all but the restore of this backup.
@@ -121,6 +123,7 @@ struct ChangeOrigin {
   // For DeclareLost: the other nodes that the same command declares lost, and whether its client has hung up.
   std::vector<NodeId> lost_with;
   std::shared_ptr<const std::atomic<bool>> given_up;
+  bool keeps_tokens = false;  // The operator's word that no revocation was lost with those disks.
 };
 
 // The nodes that may not know of an acknowledged change yet.

@@ -75,6 +75,17 @@ void note_success(Catalog& catalog, const RequestChange& request) {
   }
 }
 
+void end_other_tokens(Catalog& catalog, const Digest& kept) {
+  for (auto& [name, principal] : catalog.principals)
+    std::erase_if(principal.tokens, [&](const TokenInfo& token) { return token.hash != kept; });
+  for (KeyedChange& change : catalog.keyed_changes) {
+    if (const Result<TokenInfo> token = decode<TokenInfo>(change.made); token && token->hash != kept)
+      change.outcome = fail(Code::expired, "token_ended", "this key's token ended with a rescue; ask under a new key");
+  }
+  catalog.narrowed_at = catalog.version + 1;
+  catalog.token_endings.set(catalog.level, *catalog.token_endings + 1);
+}
+
 // A key gives way only to later ones of its own principal.
 void remember(std::vector<KeyedChange>& changes, KeyedChange change) {
   const std::size_t own = std::ranges::count(changes, change.principal, &KeyedChange::principal);
@@ -101,7 +112,12 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
   const PrincipalId author = request.author ? TH_TRY(identify(catalog, *request.author)) : PrincipalId();
   TH_TRY(take_first_step(catalog, request, announced));
   if (request.notes_old_tables) note_old_tables(catalog);
+  const auto declared_before = catalog.declarations;
   Result<> outcome = apply_change(catalog, request.change, request.draws_ids ? request.id : 0);
+  // A declaration that is given again must not end the tokens that were issued since.
+  const auto* declared = std::get_if<DeclareLost>(&request.change);
+  if (declared != nullptr && *declared->ends_tokens && request.author && catalog.declarations != declared_before)
+    end_other_tokens(catalog, request.author->token);
   if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
   remember(catalog.keyed_changes,

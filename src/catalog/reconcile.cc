@@ -229,6 +229,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.narrowed_at = merged.version;
   merged.chosen.clear();
   merged.level = std::max(group.level, copy.level);
+  merged.token_endings.set(merged.level, std::max(*group.token_endings, *copy.token_endings));
   if (is_early_fork(copy, group)) return merged;
 
   take_newcomers(merged, copy);
@@ -245,6 +246,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.ever_deployed = copy.ever_deployed;
   merged.former_keys = copy.former_keys;
   merged.principals = copy.principals;
+  if (*group.token_endings > *copy.token_endings) keep_only_access_of(merged, group);
   merged.disputed_tables = copy.disputed_tables;
   merged.disputed_services = copy.disputed_services;
   // Releases without a lineage did not note their last edit either.

@@ -14,6 +14,7 @@ struct Arguments {
   ClientOptions client;
   std::vector<std::uint32_t> nodes;
   bool confirmed = false;
+  bool keep_tokens = false;
 };
 
 Result<> declare_lost(const Arguments& arguments) {
@@ -21,15 +22,21 @@ Result<> declare_lost(const Arguments& arguments) {
   if (!arguments.confirmed) {
     return fail(Code::bad_request, "usage",
                 "writes that only node {} still had will be lost, if another node was restored from an old copy or "
-                "most disks of a group are declared lost; add --yes if each disk is gone for good",
+                "most disks of a group are declared lost. If revocations may be lost too, all tokens but yours will "
+                "end; add --yes if each disk is gone for good",
                 fmt::join(arguments.nodes, " and node "));
   }
+  nlohmann::json body;
+  if (arguments.nodes.size() > 1) body["with"] = arguments.nodes;
+  if (arguments.keep_tokens) body["keep_tokens"] = true;
   for (const std::uint32_t node : arguments.nodes) {
     HttpRequest request{.method = "POST", .target = fmt::format("/v1/nodes/{}/lost", node)};
-    if (arguments.nodes.size() > 1) request.body = nlohmann::json{{"with", arguments.nodes}}.dump();
+    if (!body.empty()) request.body = body.dump();
     TH_TRY(client.change(std::move(request), kPatience));
     fmt::print("nothing waits for the lost disk of node {} any more\n", node);
   }
+  if (arguments.nodes.size() > 1 && !arguments.keep_tokens)
+    fmt::print("If most nodes were lost or away, only your token works now; see `tallyhost principal list`.\n");
   return {};
 }
 
@@ -41,6 +48,7 @@ void add_declare_lost_command(CLI::App& app) {
   add_client_options(command, arguments->client);
   command.add_option("id", arguments->nodes, "The node, or all the nodes whose disks are gone")->required();
   command.add_flag("--yes", arguments->confirmed, "Confirm it");
+  command.add_flag("--keep-tokens", arguments->keep_tokens, "End no token, though revocations may be forgotten");
   on_run(command, [arguments] { return declare_lost(*arguments); });
 }
 

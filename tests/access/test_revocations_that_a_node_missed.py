@@ -2,7 +2,7 @@
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster
+from harness import Cluster, tallyhost
 
 
 def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str]:
@@ -23,8 +23,19 @@ def test_a_revoked_token_does_not_read_the_status(start_cluster: StartCluster) -
     assert cluster.request("GET", "/v1/cluster", token=token, node=3).status != 200
 
 
-@pytest.mark.xfail(reason="a rescued catalog keeps its old tokens", raises=AssertionError, strict=True)
-def test_a_rescue_revives_no_removed_admin(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize(("flags", "status"), [((), 401), (("--keep-tokens",), 200)])
+def test_a_rescue_revives_no_removed_admin_unasked(
+    start_cluster: StartCluster, flags: tuple[str, ...], status: int
+) -> None:
     cluster, token = alone_with_an_old_catalog(start_cluster)
-    cluster.cli("declare-lost", 1, 2, "--yes")
-    assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
+    for node in (1, 2):
+        cluster.wipe(node)
+        cluster.start(node)
+    command = ("declare-lost", 1, 2, "--yes", *flags, "--url", cluster.url(3), "--token", cluster.token)
+    tallyhost(*command)
+    for node in cluster.ids:
+        assert cluster.retrying("GET", "/v1/principals", token=token, node=node).status == status
+
+    issued = cluster.retrying("POST", "/v1/principals/admin/tokens", {}).ok()["token"]
+    tallyhost(*command)
+    cluster.retrying("GET", "/v1/principals", token=issued).ok()

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/contains.h"
 #include "base/limits.h"
 #include "base/planted.h"
 #include "cluster/routing/drift.h"
@@ -67,6 +68,22 @@ void note_forgotten(DeclareLost& declared, const Sweeper::Beats& beats) {
         declared.forgotten.push_back(disk.incarnation);
     }
   }
+}
+
+// A revocation is confirmed once most of the catalog's keepers and most of all nodes have it. So it is safe if half of
+// either are left. Only the nodes that have answered on their known disks count as left.
+bool may_forget_revocations(const Catalog& catalog, const std::vector<NodeId>& lost, const Sweeper::Beats& beats) {
+  const auto loses_most = [&](const std::vector<NodeId>& keepers) {
+    return 2 * std::ranges::count_if(keepers, [&](NodeId id) { return contains(lost, id); }) > std::ssize(keepers);
+  };
+  // A moving group's voters are not known, and one disk is never its majority.
+  if (catalog.moving.contains(kCatalogGroup) ? lost.size() < 2 : !loses_most(catalog.placement[kCatalogGroup.value]))
+    return false;
+  const auto left = std::ranges::count_if(beats, [&](const Beat& beat) {
+    return catalog.names(beat.member) && !contains(lost, beat.member.node) &&
+           !dismissed(catalog.find(beat.member.node)->state);
+  });
+  return 2 * left < std::ssize(catalog.current_nodes());
 }
 
 std::size_t count_failures(const std::vector<Result<Bytes>>& outcomes) {
@@ -150,11 +167,14 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
   }
   job->repeater.emplace(context_.env.loop);
   repeat_loss(*job, *lost);
-  sweeper_.sweep({.lost = *lost}, catalog.current_nodes(),
-                 [this, job = std::move(job)](const Sweeper::Beats& told) mutable {
-                   note_forgotten(std::get<DeclareLost>(job->change), told);
-                   commit(std::move(job));
-                 });
+  sweeper_.sweep(
+      {.lost = *lost}, catalog.current_nodes(), [this, job = std::move(job)](const Sweeper::Beats& told) mutable {
+        auto& loss = std::get<DeclareLost>(job->change);
+        note_forgotten(loss, told);
+        loss.ends_tokens.set(context_.env.level, !job->origin.keeps_tokens &&
+                                                     may_forget_revocations(*context_.catalog, loss.command, told));
+        commit(std::move(job));
+      });
 }
 
 void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
