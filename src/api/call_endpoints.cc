@@ -154,20 +154,41 @@ void log_refusal(const Caller& caller, const std::string& service, const CallOut
             quotes_sql ? "(not logged)" : error.detail);
 }
 
+CallId unstarted_id(Env& env) { return {GroupId{}, Term{}, env.loop.random()}; }
+
+// A query's right is checked when it is planned, and a replay is not planned.
+Fn<void(CallOutcome)> guard_replay(Env& env, abi::Request request, std::shared_ptr<const Catalog> catalog,
+                                   Fn<void(CallOutcome)> answer) {
+  auto check = [request = std::move(request), catalog = std::move(catalog)] {
+    return query::check_right(request, *catalog);
+  };
+  return [&env, check = std::move(check), answer = std::move(answer)](CallOutcome outcome) mutable {
+    if (!outcome.replayed) return answer(std::move(outcome));
+    offload(env, Pool::request, std::move(check),
+            [&env, outcome = std::move(outcome), answer = std::move(answer)](const Result<>& allowed) mutable {
+              answer(allowed ? std::move(outcome)
+                             : CallOutcome{.id = unstarted_id(env), .result = std::unexpected(allowed.error())});
+            });
+  };
+}
+
 void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
   if (!call) {
     count_unstarted_call(parts, exchange.parameters[0], call.error());
     return exchange.respond(refuse_unstarted_call(parts, call.error()));
   }
-  parts.calls.call(*std::move(call),
-                   [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
-                    caller = exchange.caller, respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
-                     const Duration took = parts.env.loop.now() - start;
-                     count_call(parts, service, outcome, took);
-                     if (!outcome.result) log_refusal(caller, service, outcome);
-                     const Counts counts = counts_for(caller, service, outcome);
-                     respond(render_outcome(std::move(outcome), took, counts));
-                   });
+  Fn<void(CallOutcome)> answer = [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
+                                  caller = exchange.caller,
+                                  respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
+    const Duration took = parts.env.loop.now() - start;
+    count_call(parts, service, outcome, took);
+    if (!outcome.result) log_refusal(caller, service, outcome);
+    const Counts counts = counts_for(caller, service, outcome);
+    respond(render_outcome(std::move(outcome), took, counts));
+  };
+  if (call->service == query::kService && call->idempotency_key && !exchange.caller.may(Need::read, "*"))
+    answer = guard_replay(parts.env, call->request, exchange.caller.catalog, std::move(answer));
+  parts.calls.call(*std::move(call), std::move(answer));
 }
 
 }  // namespace
@@ -196,7 +217,7 @@ void count_unstarted_call(ApiParts& parts, const std::string& service, const Err
 }
 
 HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error) {
-  const CallId id{GroupId{}, Term{}, parts.env.loop.random()};
+  const CallId id = unstarted_id(parts.env);
   log::info("call {} refused, {}: {}", to_string(id), error.reason, error.detail);
   return render_outcome({.id = id, .result = std::unexpected(error)}, Duration::zero(), Counts::hidden);
 }

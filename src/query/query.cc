@@ -1,5 +1,6 @@
 #include "query/query.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/ranges.h>
 #include <simdjson.h>
@@ -113,10 +114,23 @@ Result<const std::pair<const std::string, TableInfo>*> find_table(const Catalog&
   if (found == catalog.tables.end() && std::ranges::count_if(catalog.tables, is_like) == 1)
     found = std::ranges::find_if(catalog.tables, is_like);
   const bool exists = found != catalog.tables.end();
-  if (!readable.contains(" * ") && !readable.contains(fmt::format(" {} ", exists ? found->first : name)))
+  const bool is_listed =
+      exists ? readable.contains(fmt::format(" {} ", found->first))
+             : absl::AsciiStrToLower(std::string(readable)).contains(fmt::format(" {} ", absl::AsciiStrToLower(name)));
+  if (!readable.contains(" * ") && !is_listed)
     return fail(Code::forbidden, "no_right", "the caller does not have the right to read {}", quoted_text(name));
   if (!exists) return fail(Code::not_found, "unknown_table", "there is no table named {}", quoted_text(name));
   return &*found;
+}
+
+Result<Statement> statement_of(const abi::Request& request) {
+  simdjson::dom::parser parser;
+  simdjson::dom::object body;
+  std::string_view sql;
+  if (parser.parse(request.body).get(body) != simdjson::SUCCESS || body.size() != 1 ||
+      body["sql"].get(sql) != simdjson::SUCCESS)
+    return fail(Code::bad_request, "bad_body", R"(the body must be {{"sql": "SELECT ..."}})");
+  return parse(sql);
 }
 
 }  // namespace
@@ -126,13 +140,7 @@ std::string spell_readable(const Rights& rights) {
 }
 
 Result<Prepared> prepare(const abi::Request& request, const Catalog& catalog) {
-  simdjson::dom::parser parser;
-  simdjson::dom::object body;
-  std::string_view sql;
-  if (parser.parse(request.body).get(body) != simdjson::SUCCESS || body.size() != 1 ||
-      body["sql"].get(sql) != simdjson::SUCCESS)
-    return fail(Code::bad_request, "bad_body", R"(the body must be {{"sql": "SELECT ..."}})");
-  const Statement statement = TH_TRY(parse(sql));
+  const Statement statement = TH_TRY(statement_of(request));
   const auto& [name, table] = *TH_TRY(find_table(catalog, statement.select->table, request.caller));
   Prepared prepared{.plan = TH_TRY(plan(statement, name, table.schema, request.accepted_us, catalog.level))};
   const Digest hash = hash_of(prepared.plan.args);
@@ -140,6 +148,13 @@ Result<Prepared> prepare(const abi::Request& request, const Catalog& catalog) {
   prepared.program = find_program(hash, prepared.plan.args);
   if (!prepared.program) return fail(Code::internal, "bad_plan", "the plan of a query is malformed");
   return prepared;
+}
+
+Result<> check_right(const abi::Request& request, const Catalog& catalog) {
+  const Statement statement = TH_TRY(statement_of(request));
+  const auto table = find_table(catalog, statement.select->table, request.caller);
+  if (table || table.error().code == Code::not_found) return {};
+  return std::unexpected(table.error());
 }
 
 bool is_query(const Digest& hash) { return std::ranges::equal(std::span(hash).first(kHashMark.size()), kHashMark); }

@@ -20,6 +20,8 @@ struct Prepared {
   abi::Plan plan;
 };
 Result<Prepared> prepare(const abi::Request& request, const Catalog& catalog);
+// Whether the caller may read the query's table, which may have been dropped.
+Result<> check_right(const abi::Request& request, const Catalog& catalog);
 
 // Whether a hash is that of a query's function, and not of an artifact.
 bool is_query(const Digest& hash);
