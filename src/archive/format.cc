@@ -15,6 +15,11 @@ struct Sealed {
   std::string_view content;
 };
 
+bool is_before(const std::string& name, std::uint64_t first_kept) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(name, &number) && number < first_kept;
+}
+
 Result<Head> latest_head(ObjectStore& store) {
   Head latest;
   for (const std::string& name : TH_TRY(store.list(kHeads))) {
@@ -91,10 +96,14 @@ Result<> claim(ObjectStore& store, Label label) {
 
 Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {
   for (const std::string& name : TH_TRY(store.list(folder))) {
-    if (std::uint64_t number = 0; absl::SimpleAtoi(name, &number) && number < first_kept)
-      TH_TRY(store.remove(fmt::format("{}/{}", folder, name)));
+    if (is_before(name, first_kept)) TH_TRY(store.remove(fmt::format("{}/{}", folder, name)));
   }
   return {};
+}
+
+Result<> purge_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {
+  TH_TRY(store.remove_unfinished(folder, [&](const std::string& name) { return is_before(name, first_kept); }));
+  return remove_before(store, folder, first_kept);
 }
 
 }  // namespace th::archive

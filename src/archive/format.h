@@ -130,5 +130,7 @@ Result<> claim(ObjectStore& store, Label label);
 Result<Label> read_own_label(ObjectStore& store, ClusterId cluster);
 // Removes all in the folder whose name is a number below this one.
 Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
+// The same, and first what failed puts have left there.
+Result<> purge_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
 
 }  // namespace th::archive

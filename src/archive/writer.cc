@@ -129,9 +129,9 @@ void Writer::drop_older(Task then) {
   connection_->run(
       [head = head_, writer = id_](ObjectStore& store) -> Result<> {
         const Span& kept = head.spans.front();
-        TH_TRY(remove_before(store, kBases, kept.base.value));
-        TH_TRY(remove_before(store, kBlocks, kept.era.value));
-        TH_TRY(remove_before(store, kLogs, writer.value));
+        TH_TRY(purge_before(store, kBases, kept.base.value));
+        TH_TRY(purge_before(store, kBlocks, kept.era.value));
+        TH_TRY(purge_before(store, kLogs, writer.value));
         TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
         return remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment);
       },

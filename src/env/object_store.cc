@@ -26,4 +26,13 @@ Result<> FolderStore::remove(const std::string& name) {
   return files_.sync_folder(folder_of(name));
 }
 
+// Drafts that lie deeper go with their folders.
+Result<> FolderStore::remove_unfinished(const std::string& folder, const Choice& is_old) {
+  for (const std::string& name : TH_TRY(files_.list(folder))) {
+    if (name.ends_with(".draft") && is_old(name.substr(0, name.rfind('.'))))
+      TH_TRY(remove(fmt::format("{}/{}", folder, name)));
+  }
+  return {};
+}
+
 }  // namespace th

@@ -24,6 +24,10 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
   // Removes an object, or all under a folder, durably. A missing one is a success.
   virtual Result<> remove(const std::string& name) = 0;
+  // Removes what failed puts have left under a folder, which list() does not show. `is_old` chooses among the parts
+  // that follow `folder` in their names.
+  using Choice = std::function<bool(const std::string&)>;
+  virtual Result<> remove_unfinished(const std::string& folder, const Choice& is_old) = 0;
 };
 
 // "logs/7" for "logs/7/12".
@@ -41,6 +45,7 @@ class FolderStore : public ObjectStore {
   Result<> put(const std::string& name, std::string_view bytes) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   Result<> remove(const std::string& name) override;
+  Result<> remove_unfinished(const std::string& folder, const Choice& is_old) override;
 
  private:
   FileSystem& files_;

@@ -173,3 +173,10 @@ def test_a_cluster_that_went_back_is_not_joined_to_its_earlier_history(
     source.cli("archive", "start", folder)
     assert rows_of(restored(start_cluster, folder)) == rows_of(source) == [note(n) for n in (0, 2, 3, 4, 5)]
     await_loss(source, "the times from")
+
+
+def test_a_purge_removes_the_draft_of_an_earlier_base(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    (draft := folder / "bases/1.draft").write_text("the bounds of erased values")
+    source.cli("table", "purge", "notes")
+    assert not draft.exists()

@@ -59,6 +59,9 @@ class KeyedStore final : public ObjectStore {
   Result<> create() override { return store_->create(); }
   Result<std::vector<std::string>> list(const std::string& folder) override { return store_->list(folder); }
   Result<> remove(const std::string& name) override { return store_->remove(name); }
+  Result<> remove_unfinished(const std::string& folder, const Choice& is_old) override {
+    return store_->remove_unfinished(folder, is_old);
+  }
 
   Result<> put(const std::string& name, std::string_view bytes) override {
     if (!key_.secret) return store_->put(name, bytes);

@@ -21,6 +21,9 @@ class LocalStore final : public ExternalStore {
   Result<> put(const std::string& name, std::string_view bytes) override { return folder_.put(name, bytes); }
   Result<std::vector<std::string>> list(const std::string& folder) override { return folder_.list(folder); }
   Result<> remove(const std::string& name) override { return folder_.remove(name); }
+  Result<> remove_unfinished(const std::string& folder, const Choice& is_old) override {
+    return folder_.remove_unfinished(folder, is_old);
+  }
   Result<std::shared_ptr<File>> open(const std::string& name) override {
     return files_.open(name, FileSystem::Mode::read);
   }

@@ -134,6 +134,28 @@ class S3Store final : public ExternalStore {
     return name.empty() ? Result<>() : run({"DELETE", prefix_ + name});
   }
 
+  // It lists the uploads of the whole bucket, since MinIO takes a prefix for a whole key.
+  Result<> remove_unfinished(const std::string& folder, const Choice& is_old) override {
+    const std::string start = prefix_ + folder + "/";
+    S3Client::Request request{.query = {{"uploads", ""}}};
+    for (;;) {
+      pugi::xml_document document;
+      const pugi::xml_node page = TH_TRY(ask(request, "ListMultipartUploadsResult", document));
+      for (const pugi::xml_node upload : page.children("Upload")) {
+        const std::string key = upload.child_value("Key");
+        if (!key.starts_with(start) || !is_old(key.substr(start.size(), key.find('/', start.size()) - start.size())))
+          continue;
+        Result<> aborted = run({"DELETE", key, {{"uploadId", upload.child_value("UploadId")}}});
+        if (!aborted && aborted.error().code != Code::not_found) return aborted;
+      }
+      if (!page.child("IsTruncated").text().as_bool()) return {};
+      const auto asked = request.query;
+      request.query["key-marker"] = page.child_value("NextKeyMarker");
+      request.query["upload-id-marker"] = page.child_value("NextUploadIdMarker");
+      if (request.query == asked) return strange_answer();
+    }
+  }
+
   Result<> claim(const std::string& folder) override {
     if (TH_TRY(list("")).empty()) {
       const std::string name = folder + "/_claim";
