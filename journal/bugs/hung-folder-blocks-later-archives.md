@@ -1,6 +1,6 @@
 # After its folder has hung, a node cannot start an archive anywhere
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the archive tester, at 3032c238.
 
@@ -8,6 +8,8 @@
 
 **Cause:** All places share eight threads, and each new writer blocks another.
 
-**Fix:** None has been tried.
+**Fix:** A place has at most 12 calls running, and further ones fail at once. The pool may grow to 256 threads, so a node outlasts 21 places that hang for good.
 
-**Test:** None in the repository yet.
+**Test:** `test_a_hung_folder_blocks_no_other` in `tests/archive/test_archive_ownership.py`.
+
+**Cost:** None, as threads start only when they are needed.

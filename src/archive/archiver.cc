@@ -67,7 +67,8 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
       std::ignore = TH_TRY(read_own_label(store, label.cluster));
       return {};
     };
-    with_store(visit.place, work, std::move(done));
+    const Result<Place> place = open(visit.place);
+    place ? place->run(context_.env, work, std::move(done)) : done(std::unexpected(place.error()));
   });
   detour::serve<StartOver>(context.bus, [this](NodeId /*hop*/, StartOver /*request*/, Done<> done) {
     if (writer_) return writer_->start_over(std::move(done));
@@ -85,11 +86,10 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
 
 Archiver::~Archiver() = default;
 
-void Archiver::with_store(const std::string& place, Fn<Result<>(ObjectStore&)> work, Done<> done) {
-  offload(
-      context_.env, Pool::archive,
-      [store = open_store_(place), work = std::move(work)]() mutable -> Result<> { return work(*TH_TRY(store)); },
-      std::move(done));
+Result<Place> Archiver::open(const std::string& place) {
+  std::shared_ptr<ObjectStore> store = TH_TRY(open_store_(place));
+  std::erase_if(calls_, [](const auto& one) { return one.second.use_count() == 1; });
+  return Place(std::move(store), calls_.try_emplace(place, std::make_shared<Place::Calls>(0)).first->second);
 }
 
 void Archiver::prepare(const std::string& place, Done<> done) {
@@ -145,9 +145,9 @@ void Archiver::tick() {
   }
   if (writer_) watch_writer();
   if (!writer_ && !place_.empty() && now >= retry_at_) {
-    const auto store = open_store_(place_);
-    report_.encrypted = store && (*store)->is_encrypted();
-    store ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *store)) : give_up(store.error());
+    const Result<Place> opened = open(place_);
+    report_.encrypted = opened && opened->is_encrypted();
+    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened)) : give_up(opened.error());
   }
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/log_reading.h"
+#include "archive/place.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/blobs.h"
 
@@ -28,11 +29,12 @@ class Archiver {
   void give_up(const Error& cause);
   void export_lag() const;
   void end_writer(const Error& cause);
-  void with_store(const std::string& place, Fn<Result<>(ObjectStore&)> work, Done<> done);
+  Result<Place> open(const std::string& place);
 
   Context context_;
   deploy::Blobs& blobs_;
   const StoreOpener open_store_;
+  std::map<std::string, std::shared_ptr<Place::Calls>> calls_;  // By place.
   Timer timer_;
 
   std::string place_;  // Empty unless this node keeps the archive.

@@ -2,15 +2,14 @@
 
 #include <set>
 
-#include "env/env.h"
-#include "env/object_store.h"
+#include "archive/place.h"
 
 namespace th::archive {
 
 // Lets the loop use a store without waiting for it, and ends all of one writer's work at once. Loop thread only.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Env& env, std::shared_ptr<ObjectStore> store) : env_(env), store_(std::move(store)) {}
+  Connection(Env& env, Place place) : env_(env), place_(std::move(place)) {}
 
   // Wraps a callback so that it does nothing once the connection has ended.
   template <class Callback>
@@ -24,17 +23,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <class Work, class Then>
   void run(Work work, Then done) {
     using Outcome = std::invoke_result_t<Work, ObjectStore&>;
-    offload(
-        env_, Pool::archive, [store = store_, work = std::move(work)]() mutable { return work(*store); },
-        guard([this, since = waiting_.insert(env_.loop.now()), done = std::move(done)](Outcome outcome) mutable {
-          waiting_.erase(since);
-          if (!outcome) return end(outcome.error());
-          if constexpr (std::is_same_v<Outcome, Result<>>) {
-            done();
-          } else {
-            done(*std::move(outcome));
-          }
-        }));
+    place_.run(env_, std::move(work),
+               guard([this, since = waiting_.insert(env_.loop.now()), done = std::move(done)](Outcome outcome) mutable {
+                 waiting_.erase(since);
+                 if (!outcome) return end(outcome.error());
+                 if constexpr (std::is_same_v<Outcome, Result<>>) {
+                   done();
+                 } else {
+                   done(*std::move(outcome));
+                 }
+               }));
   }
 
   void end(const Error& cause) { ending_ = ending_.value_or(cause); }
@@ -44,7 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   Env& env_;
-  const std::shared_ptr<ObjectStore> store_;
+  const Place place_;
   std::multiset<Instant> waiting_;
   std::optional<Error> ending_;
 };

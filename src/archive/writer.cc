@@ -23,10 +23,10 @@ Result<> check_label(ObjectStore& store, const Label& label) {
 
 }  // namespace
 
-Writer::Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store)
+Writer::Writer(Context context, deploy::Blobs& blobs, Place place)
     : context_(context),
       blobs_(blobs),
-      connection_(std::make_shared<Connection>(context.env, std::move(store))),
+      connection_(std::make_shared<Connection>(context.env, std::move(place))),
       audit_(std::make_shared<Audit>(context.env.loop.random())),
       term_(context.replicas.hint(kCatalogGroup).term) {
   connection_->run(

@@ -21,7 +21,7 @@ namespace th::archive {
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
 class Writer {
  public:
-  Writer(Context context, deploy::Blobs& blobs, std::shared_ptr<ObjectStore> store);
+  Writer(Context context, deploy::Blobs& blobs, Place place);
   Writer(const Writer&) = delete;
   ~Writer();
 

@@ -1,6 +1,8 @@
 """One cluster writes an archive, where it began, and no command or status claims more than the archive has."""
 
+import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -45,6 +47,20 @@ def test_a_keeper_that_has_read_no_head_warns_at_once(start_cluster: StartCluste
     source = without_its_folder(start_cluster, tmp_path / "archive")
     eventually(lambda: "unknown number of seconds behind" in str(source.status()["problems"]), "the warning")
     assert source.metric("archive_lag_seconds", 1) == float("inf")
+
+
+def test_a_hung_folder_blocks_no_other(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """To open a named pipe blocks, as a call to a dead server behind a hard mount does."""
+    source = archived(start_cluster, hung := tmp_path / "hung")
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "pipe").rename(hung / "label")
+    with ThreadPoolExecutor(300) as pool:  # More than a node has threads for.
+        starts = [pool.submit(source.request, "PUT", "/v1/archive", {"destination": str(hung)}) for _ in range(300)]
+    assert all(start.result().status != 200 for start in starts)
+    source.cli("archive", "stop", "--abandon")
+    source.cli("archive", "start", tmp_path / "sound")
+    source.kill(1)
+    assert rows_of(restored(start_cluster, tmp_path / "sound")) == [note(0)]
 
 
 def test_a_damaged_head_brings_a_new_base(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -179,7 +179,7 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::scan, "scan", 2, 10, cores == 1 ? kLoneCorePatience : 0us);
   // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
   add(Pool::spare, "spare", cores + 5, 15);
-  add(Pool::archive, "archive", 7, 5);  // Its threads mostly wait for the store.
+  add(Pool::archive, "archive", 255, 5);  // Its threads mostly wait, and each place that hangs keeps some.
 }
 
 unsigned ThreadPools::width(Pool pool) const {
