@@ -1,6 +1,6 @@
 # A failover during an outage reset the archive's lag
 
-**Status:** Open. The warning and the metric are right, and the figure is not.
+**Status:** Fixed
 
 **Found by:** the archive tester, at 3032c238.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A keeper that had read no head counted from its election.
 
-**Fix:** Such a keeper warns as soon as it has a trouble, and its metric is infinite. The figure in the status still counts from the election.
+**Fix:** Until a keeper has read a head with a whole base, the status has no figure and the metric is infinite. It warns as soon as it has a trouble, which a silent folder gives after five seconds.
 
 **Test:** `tests/archive/test_archive_ownership.py`.
 
-**Cost:** None.
+**Cost:** The metric is also infinite during the first base, and for a moment after each failover.

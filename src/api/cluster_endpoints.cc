@@ -76,7 +76,7 @@ Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>
   };
   return {{"destination", catalog.archive},
           {"following", known.following},
-          {"lag_us", report ? Json(known.lag_us) : Json()},
+          {"lag_us", known.until_us ? Json(known.lag_us) : Json()},
           {"from", time(known.from_us)},
           {"until", time(known.until_us)},
           {"epoch", known.epoch ? Json(known.epoch.value) : Json()},

@@ -19,7 +19,7 @@ constexpr const char* kAdviceOnALostPlace =
     "; bring the archive back there, or run `tallyhost archive stop --abandon` and start a new one";
 
 // A new keeper learns how far the archive goes only from its head.
-bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us && !report.trouble.empty(); }
+bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us; }
 
 // Has a node label the place, or only look for the label.
 struct VisitArchive {
@@ -39,8 +39,9 @@ std::unexpected<Error> out_of_reach(std::string_view why) {
 }
 
 std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
-  if (report && !is_lag_unknown(*report) && Duration(report->lag_us) <= kNotableLag) return {};
   if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
+  const bool is_stuck = is_lag_unknown(*report) && !report->trouble.empty();
+  if (!is_stuck && Duration(report->lag_us) <= kNotableLag) return {};
   const std::string what = is_lag_unknown(*report)
                                ? "The archive is an unknown number of seconds behind"
                                : fmt::format("The archive is {} seconds behind", Duration(report->lag_us) / 1s);
@@ -194,7 +195,8 @@ std::optional<ArchiveReport> Archiver::report() const {
 void Archiver::export_lag() const {
   const ArchiveReport shown = report().value_or(ArchiveReport());
   context_.env.metrics.gauge("archive_lag_seconds", "How far the archive is behind, on the node that keeps it.")
-      .Set(is_lag_unknown(shown) ? std::numeric_limits<double>::infinity() : static_cast<double>(shown.lag_us) / 1e6);
+      .Set(report() && is_lag_unknown(shown) ? std::numeric_limits<double>::infinity()
+                                             : static_cast<double>(shown.lag_us) / 1e6);
   context_.env.metrics.gauge("archive_recent_loss", "1 for a day after something went missing from the archive.")
       .Set(shown.loss.empty() ? 0 : 1);
 }

@@ -90,7 +90,6 @@ def test_a_copy_of_a_cluster_starts_without_the_archive(start_cluster: StartClus
     assert sorted(folder.rglob("*")) == before
 
 
-@pytest.mark.xfail(reason="the figure counts from the keeper's election", raises=AssertionError, strict=True)
 def test_an_unknown_lag_has_no_figure(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = without_its_folder(start_cluster, tmp_path / "archive")
     eventually(lambda: "unknown number of seconds behind" in str(source.status()["problems"]), "the warning")
