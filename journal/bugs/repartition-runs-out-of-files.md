@@ -1,6 +1,6 @@
 # A restore into another number of partitions ran out of open files
 
-**Status:** Fixed.
+**Status:** Fixed
 
 **Found by:** the archive tester, at 3032c238.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Only nodes raised their limit.
 
-**Fix:** The command raises it too. A hard limit below about 4,200 can still be too low.
+**Fix:** All scratch files [share one descriptor](interrupted-restore-leaves-plain-rows.md). Raising the soft limit, which was tried first, left the fault under a low hard limit.
 
-**Test:** None in the repository yet.
+**Test:** `test_a_restore_has_more_blocks_than_it_may_open_files` in `tests/backups/test_other_partitions.py`.
 
 **Cost:** None.

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cli/backup_folder.h"
+#include "os/disk/scratch_files.h"
 
 namespace th {
 namespace {
@@ -16,19 +17,13 @@ Env with_disk(const Env& env, FileSystem& disk) {
 
 }  // namespace
 
-Resharding::Resharding(ObjectStore& store, const archive::Image& image, const fs::path& folder)
+Resharding::Resharding(ObjectStore& store, const archive::Image& image, std::unique_ptr<FileSystem> files)
     : store_(store),
       results_(image),
-      folder_(folder),
-      files_(folder),
-      env_(with_disk(world_.boot(NodeId(1)), files_)),
+      files_(std::move(files)),
+      env_(with_disk(world_.boot(NodeId(1)), *files_)),
       old_(env_, image.catalog.partitions) {
   results_.groups.resize(kFirstPartitionGroup);
-}
-
-Resharding::~Resharding() {
-  std::error_code ignored;
-  fs::remove_all(folder_, ignored);
 }
 
 Result<std::unique_ptr<Resharding>> Resharding::prepare(ObjectStore& store, const archive::Image& image,
@@ -38,9 +33,8 @@ Result<std::unique_ptr<Resharding>> Resharding::prepare(ObjectStore& store, cons
                 "it is from a release before 0.7.0. Restore it into {} partitions, and take another backup",
                 image.catalog.partitions);
   }
-  std::string folder = fs::temp_directory_path() / "tallyhost-restore-XXXXXX";
-  if (mkdtemp(folder.data()) == nullptr) return system_failure("create", folder, errno);
-  std::unique_ptr<Resharding> made(new Resharding(store, image, folder));
+  auto files = TH_TRY(make_scratch_files(fs::temp_directory_path()));
+  std::unique_ptr<Resharding> made(new Resharding(store, image, std::move(files)));
 
   const archive::GroupSink apply = [&](GroupId group, Bytes step) {
     return kind_of(group) == GroupKind::partition ? made->old_.apply(partition_of(group), std::move(step)) : Result<>();

@@ -2,28 +2,25 @@
 
 #include "archive/repartition/repartition.h"
 #include "fake/world.h"
-#include "os/disk/posix_files.h"
 
 namespace th {
 
-// An image on its way into a cluster with another number of partitions. It holds the old ones in a folder of TMPDIR.
+// An image on its way into a cluster with another number of partitions. It holds the old ones in scratch files.
 class Resharding {
  public:
   // The store and the image outlive it.
   static Result<std::unique_ptr<Resharding>> prepare(ObjectStore& store, const archive::Image& image,
                                                      std::uint32_t partitions);
-  ~Resharding();
 
   // In place of archive::cut_steps().
   Result<> cut_steps(const archive::GroupSink& sink, unsigned lane, unsigned lanes) const;
 
  private:
-  Resharding(ObjectStore& store, const archive::Image& image, const std::filesystem::path& folder);
+  Resharding(ObjectStore& store, const archive::Image& image, std::unique_ptr<FileSystem> files);
 
   ObjectStore& store_;
   archive::Image results_;  // Without the partitions.
-  std::filesystem::path folder_;
-  PosixFiles files_;
+  std::unique_ptr<FileSystem> files_;
   fake::World world_;  // The row store uses only its limits and its metrics.
   Env env_;
   archive::OldPartitions old_;

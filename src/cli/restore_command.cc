@@ -11,7 +11,6 @@
 #include "cli/resharding.h"
 #include "ingest/formats/timestamps.h"
 #include "os/net/secret.h"
-#include "os/process/process.h"
 #include "os/store/encryption.h"
 #include "os/store/external_store.h"
 
@@ -171,7 +170,6 @@ Result<> send_all(Client& client, const Arguments& arguments, const std::string&
 Result<> reshard(Source& source, std::uint32_t partitions) {
   fmt::print("The cluster has {} partitions, so the rows are dealt out anew.\n", partitions);
   std::fflush(stdout);
-  raise_file_limit();  // The old partitions keep as many blocks open as a node does.
   auto prepared = Resharding::prepare(source.store, source.image, partitions);
   if (!prepared) {
     return fail(prepared.error().code, prepared.error().reason, "cannot change the number of partitions: {}",

@@ -1,7 +1,10 @@
 """A backup or an archive fills a cluster that has another number of partitions."""
 
 import json
+import os
 import random
+import resource
+import subprocess
 import tarfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,7 +13,7 @@ from typing import Any
 import pytest
 from conftest import StartCluster, clusters_in
 from format_fixtures import FIXTURES
-from harness import Cluster, Response, tallyhost
+from harness import TALLYHOST, Cluster, Response, tallyhost
 from relay import relay
 from traffic import ALL_TIME, Ledger
 
@@ -173,7 +176,40 @@ def test_a_restore_that_is_cut_short_goes_on(start_cluster: StartCluster, large:
     assert rows_of(cluster, "plain") == large[1]
 
 
-def test_a_load_that_was_under_way_is_refused_before_anything_changes(start_cluster: StartCluster, tmp_path: Path):
+def test_a_killed_restore_leaves_no_file(
+    start_cluster: StartCluster, large: tuple[Path, list[str]], tmp_path: Path
+) -> None:
+    def kill_at_a_step(_method: str, path: str, _body: bytes) -> bool:
+        if "?step=" in path:
+            restore.kill()
+        return True
+
+    cluster, scratch = start_cluster(nodes=1, partitions=3), tmp_path / "scratch"
+    scratch.mkdir()
+    with relay(cluster, kill_at_a_step) as url:
+        command = [str(TALLYHOST), "restore", str(large[0]), "--url", url, "--token", cluster.token]
+        restore = subprocess.Popen(command, env={**os.environ, "TMPDIR": str(scratch)})
+        assert restore.wait() < 0
+    assert not list(scratch.iterdir())
+
+
+def test_a_restore_has_more_blocks_than_it_may_open_files(start_cluster: StartCluster, tmp_path: Path) -> None:
+    old, new = start_cluster(nodes=1, partitions=24), start_cluster(nodes=1, partitions=3)
+    tables = [f"plain{number}" for number in range(8)]
+    for table in tables:
+        old.create_table(table, TABLES["plain"])
+        old.insert(table, ({"k": key, "n": 0, "version": 0} for key in range(KEYS)))
+    old.cli("backup", folder := tmp_path / "backup")
+    tallyhost(
+        "restore", folder, "--dir", new.dir, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (96, 96))
+    )
+    assert all(rows_of(new, table) == rows_of(old, table) for table in tables)
+
+
+@pytest.mark.parametrize("way_on", ["load", "source forget"])
+def test_a_load_that_was_under_way_is_refused_before_anything_changes(
+    start_cluster: StartCluster, tmp_path: Path, way_on: str
+) -> None:
     cluster, file = start_cluster(nodes=1, partitions=2), tmp_path / "a.csv"
     cluster.create_table("tills", TABLES["tills"])
     file.write_text("k,n\n1,1\n2,2\n")
@@ -186,12 +222,18 @@ def test_a_load_that_was_under_way_is_refused_before_anything_changes(start_clus
     with relay(cluster, lose_the_position) as url:
         tallyhost("load", "tills", file, "--url", url, "--token", cluster.token, check=False)
     cluster.cli("backup", tmp_path / "during")
-    cluster.cli("load", "tills", file)
+    if way_on == "load":
+        cluster.cli("load", "tills", file)
+    else:
+        cluster.cli("source", "forget", "tills", file)
     cluster.cli("backup", tmp_path / "after")
     other = start_cluster(nodes=1, partitions=3)
-    assert f"a part of a load or a batch of {file}" in other.cli("restore", tmp_path / "during", check=False).stderr
+    refusal = other.cli("restore", tmp_path / "during", check=False).stderr
+    assert f"a part of a load or a batch of {file}" in refusal and way_on in refusal
     other.cli("restore", tmp_path / "after")
-    assert "0 inserted, 2 already there" in other.cli("load", "tills", file).stdout
+    assert len(rows_of(other, "tills")) == 2
+    if way_on == "load":
+        assert "0 inserted, 2 already there" in other.cli("load", "tills", file).stdout
 
 
 def test_a_backup_of_an_earlier_release_is_taken_once_more(start_cluster: StartCluster, tmp_path: Path) -> None:
