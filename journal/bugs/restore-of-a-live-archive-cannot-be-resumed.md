@@ -1,6 +1,6 @@
 # A restore of a running archive could not be taken up with its printed time
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the archive tester, at 3032c238.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A time was cut at its point only while that was the span's end.
 
-**Fix:** A time that equals a stored point is cut at that point. The points of idle rounds are not stored, and are still cut by dates.
+**Fix:** A time that equals a stored point is cut at that point. The point of the last idle round is stored in an empty segment before the next commands, so none of those can join an idle time by its date.
 
-**Test:** None in the repository yet.
+**Test:** `tests/archive/test_slow_commits.py`.
 
-**Cost:** None.
+**Cost:** One more small object each time that writes follow an idle second. The format is the same.

@@ -10,6 +10,6 @@
 
 **Fix:** A command whose epoch is not after the interval's first point is in time.
 
-**Test:** None in the repository yet.
+**Test:** `tests/archive/test_slow_commits.py`.
 
 **Cost:** None.

@@ -188,12 +188,23 @@ void Writer::take(Epoch epoch, Reading reading) {
     }
     if (page->through > page->after) segment.pages.push_back(*std::move(page));
   }
+  if (!segment.pages.empty()) keep_idle_point();
   const auto name = segment.pages.empty() ? std::nullopt : std::optional(head_.segment_name(head_.segments++));
   if (trouble_.empty() && !has_more) extend(segment.point.emplace(reading.point_at(epoch)));
+  if (name && segment.point) stored_point_ = epoch;
   const Duration pause = has_more ? 0us : trouble_.empty() ? kRoundInterval : kRetryPause;
   wanted_artifacts_.merge(listed_modules(*context_.cluster.catalog()));
   store_artifacts(
       [this, segment = std::move(segment), name, pause]() mutable { store_round(std::move(segment), name, pause); });
+}
+
+// An idle round leaves its point only in the head. The last one gets a segment of its own before any new command does,
+// so that every idle time keeps the image that it gave while it was the latest.
+void Writer::keep_idle_point() {
+  if (!head_.growing) return;
+  const Span& span = head_.spans.back();
+  if (span.end_segment == head_.segments && span.until.epoch != stored_point_ && span.until.epoch != span.from.epoch)
+    idle_segment_.emplace(head_.segment_name(head_.segments++), Segment{.point = span.until});
 }
 
 void Writer::extend(Point point) {
@@ -238,8 +249,9 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
   if (!found_old_head_) head_.written_us = context_.bus.epochs().time_us();
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
-       writer = id_](ObjectStore& store) -> Result<> {
+       idle = std::exchange(idle_segment_, std::nullopt), writer = id_](ObjectStore& store) -> Result<> {
         TH_TRY(check_label(store, label));
+        if (idle) TH_TRY(write(store, idle->first, idle->second));
         if (name) TH_TRY(write(store, *name, segment));
         TH_TRY(write(store, name_in(kHeads, writer), head));
         return remove_before(store, kHeads, writer.value);

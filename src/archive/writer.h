@@ -52,6 +52,7 @@ class Writer {
   void take(Epoch epoch, Reading reading);
   void break_off(std::string_view why, bool is_planned);
   void note_loss(std::string what);
+  void keep_idle_point();
   void extend(Point point);
   void store_artifacts(Task then);
   void store_round(Segment segment, std::optional<std::string> name, Duration pause);
@@ -71,6 +72,8 @@ class Writer {
   // By GroupId. A cluster that is put back in time has a new writer, so its first page of each log shows it.
   std::vector<std::uint64_t> unchecked_sums_;
   bool found_old_head_ = false;
+  Epoch stored_point_;                                           // The latest that this writer has put into a segment.
+  std::optional<std::pair<std::string, Segment>> idle_segment_;  // For the next store_round(), with its name.
   Instant round_began_;
   std::optional<Instant> covered_at_;
   std::string trouble_;
