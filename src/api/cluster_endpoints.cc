@@ -62,12 +62,6 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"free_bytes", node.free_bytes}};
 }
 
-std::optional<ArchiveReport> archive_of(const ClusterReport& report) {
-  const auto keeper =
-      std::ranges::find(report.nodes, report.groups.at(kCatalogGroup.value).hint.leader, &NodeReport::id);
-  return keeper == report.nodes.end() ? std::nullopt : keeper->archive;
-}
-
 Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
   if (catalog.archive.empty()) return nullptr;
   const ArchiveReport known = report.value_or(ArchiveReport{.trouble = "no node keeps it just now"});

@@ -67,6 +67,8 @@ Result<std::optional<TableId>> table_id_of(const Exchange& exchange);
 Result<TableId> table_of(const Exchange& exchange);
 std::unexpected<Error> foreign_body();
 HttpResponse render_unheard(const Unheard& unheard);
+// What the catalog's leader says of the archive.
+std::optional<ArchiveReport> archive_of(const ClusterReport& report);
 std::unexpected<Error> unknown_call();
 
 // Purges this node's files when another asks.

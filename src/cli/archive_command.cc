@@ -56,7 +56,7 @@ Result<> start(const Arguments& arguments) {
 Result<> stop(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   if (arguments.abandon) {
-    TH_TRY(client.change({"DELETE", "/v1/archive"}));
+    TH_TRY(end_archive(client));
     fmt::print("The cluster keeps no archive now. What it kept may lack the latest writes.\n");
     return {};
   }
@@ -66,7 +66,7 @@ Result<> stop(const Arguments& arguments) {
                 "the archive was not stopped, as it may lack the latest writes: {}; mend that, or give --abandon",
                 until.error().detail);
   }
-  TH_TRY(client.change({"DELETE", "/v1/archive"}));
+  TH_TRY(end_archive(client));
   if (until) {
     fmt::print("The archive ends at {}. Its files stay, and no purge reaches them any more.\n", *until);
   } else {

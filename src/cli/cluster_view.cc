@@ -72,4 +72,6 @@ Result<ClusterView> view_cluster(Client& client, Duration patience) {
   }
 }
 
+Result<> end_archive(Client& client) { return client.change({"DELETE", "/v1/archive", {{"tallyhost-abandon", "1"}}}); }
+
 }  // namespace th

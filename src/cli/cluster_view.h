@@ -56,4 +56,7 @@ struct ClusterView {
 
 Result<ClusterView> view_cluster(Client& client, Duration patience);
 
+// Stops the archive at once, whatever it lacks.
+Result<> end_archive(Client& client);
+
 }  // namespace th

@@ -43,6 +43,15 @@ def test_a_stop_leaves_an_archive_running_that_lacks_writes(start_cluster: Start
     assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
 
 
+def test_a_stop_over_http_waits_for_confirmed_writes(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = without_its_folder(start_cluster, folder := tmp_path / "archive")
+    assert source.request("DELETE", "/v1/archive").json().get("reason") == "archive_behind"
+    (tmp_path / "away").rename(folder)
+    source.insert("notes", [note(2)])
+    source.retrying("DELETE", "/v1/archive").ok()
+    assert rows_of(restored(start_cluster, folder)) == [note(n) for n in range(3)]
+
+
 def test_a_keeper_that_has_read_no_head_warns_at_once(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = without_its_folder(start_cluster, tmp_path / "archive")
     eventually(lambda: "unknown number of seconds behind" in str(source.status()["problems"]), "the warning")
