@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 import secrets
 import shutil
 import subprocess
@@ -81,6 +82,23 @@ class ObjectServer:
     def place(self) -> str:
         """A URL under which nothing lies yet."""
         return f"s3://{BUCKET}/{secrets.token_hex(4)}"
+
+    def _ask_uploads(self, method: str, path: str) -> str:
+        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{self.key_id}:{self.secret}"]
+        request = [
+            "-X",
+            method,
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            f"http://{self._address}/{path}?uploads=",
+        ]
+        return subprocess.check_output(["curl", "-fsS", "--noproxy", "127.0.0.1", *signing, *request], text=True)
+
+    def begin_upload(self, url: str) -> None:
+        self._ask_uploads("POST", url.removeprefix("s3://"))
+
+    def unfinished_uploads(self) -> list[str]:
+        return [f"s3://{BUCKET}/{key}" for key in re.findall("<Key>(.*?)</Key>", self._ask_uploads("GET", BUCKET))]
 
     def files(self) -> Any:
         """Arrow's client, as a second opinion. Its paths are URLs without `s3://`."""

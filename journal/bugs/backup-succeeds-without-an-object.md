@@ -10,6 +10,6 @@
 
 **Fix:** The completion of an upload and a deletion must be answered with their root elements.
 
-**Test:** None in the repository yet.
+**Test:** `tests/archive/test_s3_uploads.py`.
 
 **Cost:** None.

@@ -5,7 +5,6 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
 from archives import rows_of
 from conftest import StartCluster
 from harness import Cluster, eventually
@@ -66,7 +65,7 @@ def test_a_hung_folder_blocks_no_other(start_cluster: StartCluster, tmp_path: Pa
     with ThreadPoolExecutor(300) as pool:  # More than a node has threads for.
         starts = [pool.submit(source.request, "PUT", "/v1/archive", {"destination": str(hung)}) for _ in range(300)]
     assert all(start.result().status != 200 for start in starts)
-    source.cli("archive", "stop", "--abandon")
+    source.retrying("DELETE", "/v1/archive", headers={"Tallyhost-Abandon": "1"}).ok()
     source.cli("archive", "start", tmp_path / "sound")
     source.kill(1)
     assert rows_of(restored(start_cluster, tmp_path / "sound")) == [note(0)]

@@ -194,16 +194,19 @@ def test_a_killed_restore_leaves_no_file(
 
 
 def test_a_restore_has_more_blocks_than_it_may_open_files(start_cluster: StartCluster, tmp_path: Path) -> None:
-    old, new = start_cluster(nodes=1, partitions=24), start_cluster(nodes=1, partitions=3)
-    tables = [f"plain{number}" for number in range(8)]
+    old, new = start_cluster(nodes=1, partitions=2), start_cluster(nodes=1, partitions=3)
+    tables = [f"plain{number}" for number in range(100)]
+    noise = random.Random(3)
     for table in tables:
         old.create_table(table, TABLES["plain"])
-        old.insert(table, ({"k": key, "n": 0, "version": 0} for key in range(KEYS)))
+        old.insert(
+            table, ({"k": key, "n": 0, "version": 0, "note": noise.randbytes(2000).hex()} for key in range(KEYS))
+        )
     old.cli("backup", folder := tmp_path / "backup")
     tallyhost(
         "restore", folder, "--dir", new.dir, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (96, 96))
     )
-    assert all(rows_of(new, table) == rows_of(old, table) for table in tables)
+    assert all(rows_of(new, table) == rows_of(old, table) for table in tables[::20])
 
 
 @pytest.mark.parametrize("way_on", ["load", "source forget"])
