@@ -102,7 +102,7 @@ struct SourceRecord {
   // the source with this ticket's id, whose first name this is.
   std::optional<std::string> copy_of;
   std::uint64_t inode = 0;        // Of a file whose rows have keys. It is known by that after a rotation.
-  std::optional<FeedState> feed;  // If set, it has only a name and a ticket beside this.
+  std::optional<FeedState> feed;  // If set, it has only a name, a ticket and options beside this.
   FileBytes bytes;
   Since<2, FileOrigin> origin;  // Of a file whose rows have keys.
 

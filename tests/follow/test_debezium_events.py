@@ -72,7 +72,7 @@ def test_each_count_has_the_unit_of_its_schema(cluster: Cluster, server: Kafka) 
     row = {**KEY, "step": 1, "micro": day * 86_400_000_000, "milli": day * 86_400_000, "day": day}
     schema = {"fields": [{"field": "after", "fields": fields}]}
     server.send(table, 0, {"schema": schema, "payload": {"op": "c", "after": row}}, KEY)
-    follow_to_the_end(cluster, server, table, url, "--epoch=us")
+    follow_to_the_end(cluster, server, table, url, "--epoch=us", "--timezone=UTC")
     rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key=7").ok()["rows"]
     assert {each[name] for each in rows if each["id"] == 1 for name in types} == {"9999-12-31T00:00:00Z"}
 
@@ -148,3 +148,25 @@ def test_a_placeholder_does_not_rest_on_a_rejected_update(cluster: Cluster, serv
         update(3, 3, UNCHANGED)
         assert "too many messages were rejected" in follower.failure()
     follow_to_the_end(cluster, server, table, *arguments, "--skip-lost")
+
+
+def test_a_flattened_delete_deletes(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    for number, mark in [(1, "false"), (2, "false"), (3, False), (2, "true"), (3, True)]:
+        key = {"id": number, "account": 7}
+        server.send(table, 0, {**key, "step": 1, "__deleted": mark}, key)
+    follow_to_the_end(cluster, server, table, url, "--unknown-columns=ignore")
+    assert stored(cluster, table) == [(1, 7, 1), LAST]
+
+
+def test_an_update_that_mends_a_key_stores_its_row(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    before = None
+    for account in (7, None, 8):
+        after = {"id": 1, "account": account, "step": 1}
+        server.send(table, 0, {"op": "u" if before else "c", "before": before, "after": after}, {"id": 1})
+        before = after
+    follow_to_the_end(cluster, server, table, url, FULL, "--rejects=/dev/null")
+    assert stored(cluster, table) == [(1, 8, 1), LAST]

@@ -39,6 +39,7 @@ void ConnectSchema::reset(std::string_view json) {
   if (json == json_) return;
   json_ = json;
   logical_types_.clear();
+  of_envelope_ = false;
   const auto note_types = [this](const nlohmann::json& row) {
     for (const nlohmann::json& field : fields_of(row)) {
       if (std::string type = text_of(field, "name"); !type.empty() && fields_of(field).empty())
@@ -48,11 +49,14 @@ void ConnectSchema::reset(std::string_view json) {
   const auto schema = nlohmann::json::parse(json, nullptr, /*allow_exceptions=*/false);
   note_types(schema);
   for (const nlohmann::json& field : fields_of(schema)) {
-    if (const std::string name = text_of(field, "field"); name == "before" || name == "after") note_types(field);
+    if (const std::string name = text_of(field, "field"); name != "before" && name != "after") continue;
+    of_envelope_ = true;
+    note_types(field);
   }
 }
 
-Result<> ConnectSchema::interpret(JsonField& field, const Column& column) {
+Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const Schema& table,
+                                  const ReadOptions& options) {
   const auto found = logical_types_.find(field.name);
   if (found == logical_types_.end()) return {};
   const std::string& type = found->second;
@@ -66,9 +70,19 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column) {
   if (!unit || !absl::SimpleAtoi(std::string(field.text), &count))
     return bad_value("column {}: {} of the type {} is no time", column.name, quoted_text(field.text),
                      quoted_text(type));
+  // Debezium counts what a wall clock shows, and sends instants as text. Other connectors mean an instant by Connect's
+  // own type. Old releases took every count for one, and the stored keys must still be found.
+  const bool is_date = type.ends_with("Date");
+  const bool is_instant = (!is_date && !of_envelope_ && !type.starts_with("io.debezium.")) ||
+                          (options.old_feed && (!options.timezone || is_key_or_version(table, column)));
+  if (!is_instant && !is_date && !options.timezone)
+    return fail(Code::conflict, "unknown_zone", "the column {} has no time zone; give one, as in --timezone=UTC",
+                column.name);
+  std::string format = "%E4Y-%m-%d";
+  if (is_instant || !is_date) format += "T%H:%M:%E*S";
+  if (is_instant) format += 'Z';
   field.kind = JsonField::Kind::string;
-  field.text = times_.emplace_back(
-      absl::FormatTime("%E4Y-%m-%dT%H:%M:%E*SZ", absl::UnixEpoch() + count * *unit, absl::UTCTimeZone()));
+  field.text = times_.emplace_back(absl::FormatTime(format, absl::UnixEpoch() + count * *unit, absl::UTCTimeZone()));
   return {};
 }
 

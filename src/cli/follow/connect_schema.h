@@ -4,7 +4,7 @@
 #include <map>
 
 #include "ingest/formats/json_fields.h"
-#include "rows/column/schema.h"
+#include "ingest/formats/read_options.h"
 
 namespace th::follow {
 
@@ -16,12 +16,13 @@ class ConnectSchema {
   void reset(std::string_view json);
 
   // Makes a field of the message's row mean for this column what the schema says: a count becomes the text of its time,
-  // which lasts until the next reset().
-  Result<> interpret(JsonField& field, const Column& column);
+  // which lasts until the next reset(). Code::conflict if the options lack the zone of that time.
+  Result<> interpret(JsonField& field, const Column& column, const Schema& table, const ReadOptions& options);
 
  private:
   std::string json_;
   std::map<std::string, std::string, std::less<>> logical_types_;  // By field.
+  bool of_envelope_ = false;
   std::deque<std::string> times_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "cli/cluster_view.h"
 #include "cli/descriptors.h"
+#include "cli/follow/feed_options.h"
 #include "cli/printing.h"
 
 namespace th::follow {
@@ -84,6 +85,22 @@ Result<> Follower::take_over() {
     if (taken.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(taken.error());
     std::ignore = TH_TRY(read_record());
   }
+}
+
+Result<ReadOptions> Follower::choose_reading(bool anew) {
+  const std::optional<SourceRecord> record = TH_TRY(read_record());
+  std::optional<load::Query> before;
+  if (record && !anew && (state_.changes > 0 || !state_.sent.empty())) before = record->options;
+  reading_ = TH_TRY(options_to_record(table_.schema(), options_->reading.file.read, before));
+  return options_to_read_with(options_->reading.file.read, reading_);
+}
+
+Result<> Follower::record_reading() {
+  const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
+  if (found.empty() || found.front().ticket != ticket_) return feed_fenced();
+  SourceRecord wanted = found.front();
+  if (std::exchange(wanted.options, reading_) == reading_) return {};
+  return table_.change_sources(client_, std::array{SourceChange{found.front(), wanted}});
 }
 
 Result<> Follower::forget(bool leaves_mark) {

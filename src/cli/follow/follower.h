@@ -47,6 +47,10 @@ class Follower {
   Result<> take_over();
   // With `leaves_mark`, a record of the name ended_mark() stays for its rows.
   Result<> forget(bool leaves_mark = false);
+  // How to read the feed's values. `anew` is for a feed whose stored rows are about to go. It changes nothing.
+  Result<ReadOptions> choose_reading(bool anew);
+  // Makes that choice last. It follows take_over(), and comes before any row.
+  Result<> record_reading();
   // For what erases all rows of the table.
   Result<> check_sole_source();
   Result<std::uint32_t> partitions();
@@ -73,6 +77,7 @@ class Follower {
   std::string name_;
   SourceTicket ticket_;
   FeedState state_;
+  load::Query reading_;          // For the record.
   std::uint64_t saves_ = 0;      // That the record has taken.
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   std::uint32_t partitions_ = 0;

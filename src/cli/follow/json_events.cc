@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "base/hash.h"
+#include "cli/follow/feed_options.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/json_records.h"
 #include "ingest/write/partition_key.h"
@@ -89,7 +90,8 @@ Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std
   }
   TH_TRY(value_.parse_unwrapped(*value));
   const bool enveloped = TH_TRY(is_envelope());
-  TH_TRY(enveloped ? read_envelope(value_.find("op", Json::string)->text, key) : read_row(value_));
+  TH_TRY(enveloped ? read_envelope(value_.find("op", Json::string)->text, key) : read_plain(key));
+  for (const JsonRows* reader : {&rows_, &patches_}) TH_TRY(check_marks(reader->marks(), schema_, partial_));
   return changes_;
 }
 
@@ -118,7 +120,7 @@ Result<bool> JsonEvents::is_envelope() const {
 Result<> JsonEvents::interpret(std::span<JsonField> fields, ConnectSchema& described) const {
   for (JsonField& field : fields) {
     if (const std::optional<std::size_t> at = names_.find(field.name))
-      TH_TRY(described.interpret(field, schema_.columns[*at]));
+      TH_TRY(described.interpret(field, schema_.columns[*at], schema_, partial_));
   }
   return {};
 }
@@ -156,6 +158,20 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
   return {};
 }
 
+// A connector that flattens its envelopes may send a delete as the old row with a mark. A table with a column for that
+// mark keeps such rows.
+Result<> JsonEvents::read_plain(std::string_view key) {
+  const auto mark = std::ranges::find(value_.fields, "__deleted", &JsonField::name);
+  if (mark == value_.fields.end() || names_.find(mark->name)) return read_row(value_);
+  const bool deleted = mark->text == "true";
+  value_.fields.erase(mark);
+  if (!deleted) return read_row(value_);
+  if (numbered_) return bad_value("a table without a key takes no delete");
+  const Version version = TH_TRY(version_of_old_row(key));
+  changes_.push_back({erase, TH_TRY(read_key(keys_, value_, value_.schema, version))});
+  return {};
+}
+
 Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view key) {
   envelopes_ = true;
   if (operation == "t") changes_.push_back({clear});
@@ -190,7 +206,7 @@ Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view 
   return {};
 }
 
-Result<> JsonEvents::read_before(const JsonField& before, std::string_view key, RowChange::Kind kind) {
+Result<JsonEvents::Version> JsonEvents::version_of_old_row(std::string_view key) {
   const bool is_whole = identity_ == ReplicaIdentity::full;
   if (const Column* const missing = is_whole ? nullptr : missing_from(key)) {
     if (identity_ == ReplicaIdentity::key) return lacks_identity(missing->name);
@@ -201,9 +217,18 @@ Result<> JsonEvents::read_before(const JsonField& before, std::string_view key, 
         "earlier events as bad records with --replica-identity=key",
         missing->name);
   }
+  return is_whole ? Version::counts : Version::may_be_a_filler;
+}
+
+Result<> JsonEvents::read_before(const JsonField& before, std::string_view key, RowChange::Kind kind) {
+  const Version version = TH_TRY(version_of_old_row(key));
   TH_TRY(before_.parse(value_, before));
-  const Version version = is_whole ? Version::counts : Version::may_be_a_filler;
-  changes_.push_back({kind, TH_TRY(read_key(keys_, before_, value_.schema, version))});
+  Result<std::vector<Value>> row = read_key(keys_, before_, value_.schema, version);
+  if (!row && kind == leave && row.error().code == Code::bad_request && missing_from(before_) == nullptr) {
+    row = read_key(keys_, before_, value_.schema, Version::may_be_a_filler);
+    if (!row) return {};  // A row whose old key cannot be read was never stored, so its update is like an insert.
+  }
+  changes_.push_back({kind, TH_TRY(std::move(row))});
   return {};
 }
 
@@ -248,9 +273,13 @@ const Column* JsonEvents::missing_from(std::string_view key) {
   // A key that is no object is the bare value of a single column.
   if (!key_.parse_unwrapped(key))
     return !key.empty() && schema_.primary_key.size() == 1 ? nullptr : schema_.find(schema_.partition_by);
+  return missing_from(key_);
+}
+
+const Column* JsonEvents::missing_from(const Object& object) const {
   for (const ColumnId id : schema_.primary_key) {
     const auto names_it = [&](const JsonField& field) { return names_.find(field.name) == position_of(schema_, id); };
-    if (std::ranges::none_of(key_.fields, names_it)) return schema_.find(id);
+    if (std::ranges::none_of(object.fields, names_it)) return schema_.find(id);
   }
   return nullptr;
 }

@@ -50,13 +50,17 @@ class JsonEvents {
     std::vector<JsonField> fields;
   };
 
+  const Column* missing_from(const Object& object) const;
   Result<bool> is_envelope() const;
   Result<> interpret(std::span<JsonField> fields, ConnectSchema& described) const;
   Result<> read_tombstone(std::string_view key);
+  Result<> read_plain(std::string_view key);
   Result<> read_envelope(std::string_view operation, std::string_view key);
   Result<> read_before(const JsonField& before, std::string_view key, RowChange::Kind kind);
   Result<> read_row(Object& object);
   enum class Version : std::uint8_t { counts, may_be_a_filler };
+  // It fails unless the primary key of that row is sure to be no filler.
+  Result<Version> version_of_old_row(std::string_view key);
   Result<std::vector<Value>> read_key(JsonRows& reader, const Object& object, ConnectSchema& described,
                                       Version version);
 

@@ -18,7 +18,6 @@
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
-#include "sandbox/time_zones.h"
 
 namespace th::follow {
 namespace {
@@ -390,9 +389,9 @@ Result<> follow_kafka(const Options& options) {
   if (parts.size() > 4 || parts.at(2).empty() || options.place.find_first_of("@?") != std::string::npos)
     return fail(Code::bad_request, "usage", "give kafka://BROKER:PORT,.../TOPIC, and any settings in --kafka-config");
   const std::string topic = parts.size() == 4 && !parts[3].empty() ? parts[3] : options.table;
-  const ReadOptions reading = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   Follower follower = TH_TRY(Follower::open(options, options.source_or("kafka:" + topic)));
   if (options.end) return follower.forget();
+  const ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
   Topic opened{TH_TRY(Gaps::open(settings, topic)), TH_TRY(KafkaConsumer::open(settings, topic, Sees::all))};
@@ -403,6 +402,7 @@ Result<> follow_kafka(const Options& options) {
   std::ignore = TH_TRY(sight(*opened.watcher));
   TH_TRY(follower.take_over());
   if (options.skip_lost) opened.gaps.forgive_until_now();
+  TH_TRY(follower.record_reading());
   return follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
     TH_TRY(find_start(follower, opened, skips_lost));
     skips_lost = false;

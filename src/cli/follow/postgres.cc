@@ -6,7 +6,6 @@
 #include "cli/follow/pg_slot.h"
 #include "cli/follow/pg_sources.h"
 #include "cli/follow/pg_stream.h"
-#include "sandbox/time_zones.h"
 
 namespace th::follow {
 namespace {
@@ -164,11 +163,11 @@ class Postgres {
 }  // namespace
 
 Result<> follow_postgres(const Options& options) {
-  const ReadOptions reading = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   std::optional connection = TH_TRY(PgConnection::open(options.place));
   if (options.end) return end_source(options, *connection);
   const PgTable table = TH_TRY(PgTable::find(*connection, options.from_or_table()));
   Follower follower = TH_TRY(Follower::open(options, TH_TRY(name_source(options, *connection, table))));
+  const ReadOptions reading = TH_TRY(follower.choose_reading(options.copy_again));
   // Without a fingerprint, only the guess about misspellings shows a renamed column.
   const bool is_new = options.copy_again || TH_TRY(PgNote::of(follower.state())).proof->empty();
   std::ignore = TH_TRY(table.check(*connection, follower.table().schema(), reading,
@@ -179,6 +178,7 @@ Result<> follow_postgres(const Options& options) {
   Postgres postgres(follower, table.name, reading, TH_TRY(Client::open(options.client)));
   connection.reset();
   if (options.copy_again) TH_TRY(postgres.start_over());
+  TH_TRY(follower.record_reading());
   return follower.keep_trying([&postgres] { return postgres.session(); });
 }
 

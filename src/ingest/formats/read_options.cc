@@ -188,6 +188,10 @@ bool means_null(const std::optional<std::string>& folder_value, const ReadOption
   return options.nan_folders ? folder_value == "nan" : folder_value == options.null_text;
 }
 
+bool is_key_or_version(const Schema& schema, const Column& column) {
+  return contains(schema.primary_key, column.id) || column.id == schema.version_by;
+}
+
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options) {
   return options.partial_rows ? contains(schema.primary_key, column.id) : !column.nullable;
 }

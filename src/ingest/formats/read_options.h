@@ -70,6 +70,10 @@ struct ReadOptions {
   bool keep_null_folders = false;  // `null_text` does not apply to them.
   bool nan_folders = false;        // The text `nan` takes its place there.
 
+  // For a follower, which must read a key as it did for the rows that it has stored.
+  bool dates_in_utc = false;  // `timezone` moves no date's midnight.
+  bool old_feed = false;      // A release up to 0.7.0 began it.
+
   // For a table that numbers its rows.
   std::optional<std::string> source;  // Sets a body apart from an equal one, in the place of its key.
   std::uint64_t source_id = 0;        // As digest_of() takes it.
@@ -87,6 +91,9 @@ void read_as_before(ReadOptions& options);
 
 // Whether the value of a folder stands for none, if its column can do without one.
 bool means_null(const std::optional<std::string>& folder_value, const ReadOptions& options);
+
+// Whether its value decides which stored row a change replaces.
+bool is_key_or_version(const Schema& schema, const Column& column);
 
 // Whether every row must have the column.
 bool is_needed(const Schema& schema, const Column& column, const ReadOptions& options);

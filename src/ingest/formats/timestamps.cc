@@ -211,7 +211,7 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
     const std::optional<int> written = parse_offset(cursor.rest);
     if (!written) return bad_value("ends in {}, which is not an offset like Z or +05:30", quoted_text(cursor.rest));
     offset_s = *written;
-  } else if (options.timezone) {
+  } else if (options.timezone && !(whole_day && options.dates_in_utc)) {
     offset_s = TH_TRY(offset_in(*options.timezone, local_s, whole_day));
   } else if (!whole_day) {
     return ambiguous(

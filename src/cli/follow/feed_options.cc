@@ -1,0 +1,65 @@
+#include "cli/follow/feed_options.h"
+
+#include "sandbox/time_zones.h"
+
+namespace th::follow {
+namespace {
+
+// Every record has this entry, but those of releases that kept no options.
+constexpr const char* kBegun = "begun";
+constexpr const char* kWithZone = "with-zone";
+constexpr const char* kWithoutZone = "without-zone";
+constexpr const char* kUnrecorded = "unrecorded";
+
+// Whether the change can give a text another value. Most new options only settle what has been refused until then.
+bool can_move(const Column& column, std::string_view option, bool is_new, std::string_view value) {
+  if (option != "decimal_mark") return !is_new && column.type == ColumnType::timestamp;
+  if (is_new) return takes_doubtful_numbers(column) && (value == "comma" || value == ",");
+  return column.type != ColumnType::timestamp && column.type != ColumnType::string;
+}
+
+}  // namespace
+
+Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
+                                      const std::optional<load::Query>& before) {
+  load::Query recorded = before.value_or(load::Query{{kBegun, given.contains("timezone") ? kWithZone : kWithoutZone}});
+  recorded.try_emplace(kBegun, kUnrecorded);
+  for (const char* option : {"timezone", "epoch", "date_order", "century_start", "decimal_mark"}) {
+    if (!given.contains(option)) continue;
+    const std::string& value = given.at(option);
+    const std::string earlier = std::exchange(recorded[option], value);
+    if (!before || before->empty() || earlier == value) continue;
+    // A zone leaves the dates alone only if the feed is known to have begun without one.
+    const bool is_new = earlier.empty() && (option != std::string_view("timezone") || recorded[kBegun] == kWithoutZone);
+    for (const Column& column : schema.columns) {
+      if (!is_key_or_version(schema, column) || !can_move(column, option, is_new, value)) continue;
+      return fail(Code::conflict, "other_options",
+                  "{} could give the column {} other values than the stored rows have, which were read {}. Leave the "
+                  "option out, or start anew: from PostgreSQL with --copy-again, and from Kafka in an empty table",
+                  load::spell_options({{option, value}}), column.name,
+                  earlier.empty() ? "without it" : "with " + load::spell_options({{option, earlier}}));
+    }
+  }
+  return recorded;
+}
+
+Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Query& recorded) {
+  load::Query all = recorded;
+  all.erase(kBegun);
+  all.insert(given.begin(), given.end());
+  ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
+  options.dates_in_utc = recorded.at(kBegun) == kWithoutZone;
+  options.old_feed = recorded.at(kBegun) == kUnrecorded;
+  return options;
+}
+
+Result<> check_marks(const DecimalMarks& marks, const Schema& schema, const ReadOptions& options) {
+  if (!marks.saw_comma || options.decimal_mark != 0 || std::ranges::none_of(schema.columns, takes_doubtful_numbers))
+    return {};
+  return fail(
+      Code::conflict, "unknown_decimal_mark",
+      "a text has a decimal comma, so the point in one like 1.234 may separate thousands. Give --decimal-mark=comma, "
+      "or --decimal-mark=point if this is a bad record");
+}
+
+}  // namespace th::follow

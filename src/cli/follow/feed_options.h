@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cli/follow/options.h"
+#include "ingest/formats/cells.h"
+
+// A feed's record keeps the options that decide what a value means. Were a key read in two ways, an update would add a
+// second row, and a delete would miss.
+namespace th::follow {
+
+// What the record of a feed is to keep. `before` is nothing if no stored row has come from the feed.
+// It refuses options that could read a stored key or version otherwise.
+Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
+                                      const std::optional<load::Query>& before);
+
+Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Query& recorded);
+
+// A feed has no end at which its numbers could be judged together, as a file's are. So its first decimal comma is
+// Code::conflict, if 1.234 could otherwise be stored with a decimal point.
+Result<> check_marks(const DecimalMarks& marks, const Schema& schema, const ReadOptions& options);
+
+}  // namespace th::follow

@@ -1,0 +1,68 @@
+"""A follower reads values as `load` does, and a key always in one way."""
+
+from typing import Any
+
+from harness import Cluster
+from pairs import Pair
+from pairs import server as postgres
+from servers import Kafka, Postgres, following
+from small_tables import create
+from test_follow_kafka import server as kafka
+
+__all__ = ["kafka", "postgres"]
+
+
+def schema_of(*key: str, **types: str) -> dict[str, Any]:
+    columns = [{"name": name, "type": kind, "nullable": name not in key} for name, kind in types.items()]
+    return {"columns": [{"name": "id", "type": "int64"}, *columns], "partition_by": "id", "primary_key": ["id", *key]}
+
+
+def values(cluster: Cluster, table: str, key: int = 1) -> list[list[Any]]:
+    rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key={key}").ok()["rows"]
+    return [[value for name, value in row.items() if name != "id"] for row in rows]
+
+
+def test_a_count_of_debezium_is_a_wall_clock_time(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of(paid="timestamp", due="timestamp"))
+    url = kafka.create(table, 1)
+    types = {"paid": "MicroTimestamp", "due": "Date"}
+    fields = [{"field": name, "name": f"io.debezium.time.{kind}"} for name, kind in types.items()]
+    day = 20_544  # 2026-04-01
+    event = {"op": "c", "after": {"id": 1, "paid": (day * 24 - 2) * 3_600_000_000, "due": day}}
+    kafka.send(table, 0, {"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event}, {"id": 1})
+    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+        assert "--timezone" in follower.failure()
+    with following(cluster, table, url, "--timezone=America/New_York") as follower:
+        follower.until(lambda: values(cluster, table))
+    assert values(cluster, table) == [["2026-04-01T02:00:00Z", "2026-04-01T04:00:00Z"]]
+
+
+def test_a_later_zone_moves_no_key(cluster: Cluster, postgres: Postgres) -> None:
+    definition = "create table $ (id int, day date, seen text, primary key (id, day))"
+    pair = Pair(cluster, postgres, schema_of("day", day="timestamp", seen="timestamp"), definition)
+    pair.run("insert into $ values (1, '2026-03-01')")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run("update $ set seen = '2026-03-02 12:00'")
+    seen = "2026-03-02T11:00:00Z"
+    with pair.follow("--timezone=Europe/Paris") as follower:
+        follower.until(lambda: any(row[1] for row in values(cluster, pair.name)))
+    assert values(cluster, pair.name) == [["2026-03-01T00:00:00Z", seen]]
+    assert "with --timezone=Europe/Paris" in pair.refusal("--timezone=Europe/Rome")
+    with pair.follow("--timezone=Europe/Rome", "--copy-again") as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z", seen]]
+    pair.run("delete from $")
+    with pair.follow() as follower:
+        follower.until(lambda: not values(cluster, pair.name))
+
+
+def test_a_topic_with_decimal_commas_needs_the_option(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of("n", n="int64", amount="float64"))
+    url = kafka.create(table, 1)
+    for number, amount in enumerate(["12,50", "1.234"]):
+        kafka.send(table, 0, {"id": 1, "n": number, "amount": amount})
+    with following(cluster, table, url, "--rejects=/dev/null") as follower:
+        assert "--decimal-mark=comma" in follower.failure()
+    with following(cluster, table, url, "--decimal-mark=comma") as follower:
+        follower.until(lambda: values(cluster, table) == [[0, 12.5], [1, 1234]])
