@@ -1,10 +1,8 @@
 """A dear call, a large answer or a rebuilding node costs only itself. bench/neighbours has the same against a clock."""
 
-import re
 import shutil
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from harness import ROOT, eventually, tallyhost
@@ -49,10 +47,6 @@ def long_answer(size, seed):
     return struct.pack(f"<{len(numbers)}Q", *numbers)[:size]
 
 
-def peak_mib(cluster, node):
-    return int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{cluster.pid(node)}/status").read_text())[1]) // 1024
-
-
 @pytest.mark.parametrize("tls", [False, True])
 def test_n1_a_large_answer_needs_no_large_message_and_outlives_any_node(start, tls):
     cluster = start(limits={"message_bytes": "6MiB", "body_bytes": "4MiB"}, **({"tls": "true"} if tls else {}))
@@ -86,7 +80,7 @@ def test_n3_guests_together_stay_within_the_memory(start):
     for where in PLACES:
         assert once(cluster, {"where": where, "hold_mib": 240}).ok() == {"rows": ROWS}
     assert cluster.metric("memory_refusals_total", 1) > 0
-    assert peak_mib(cluster, 1) <= 512
+    assert cluster.peak_mib(1) <= 512
 
 
 def test_n3_a_function_that_can_never_fit_is_told_so(start):

@@ -1,9 +1,7 @@
 """A body within the stated limits is stored or refused in bounded memory, whatever its shape."""
 
 import json
-import re
 import tarfile
-from pathlib import Path
 
 import pytest
 from format_fixtures import FIXTURES, WIDE_ROWS, post_rows, rows_of_one_key, wide_schema
@@ -14,8 +12,7 @@ MOST_MIB = 1024
 
 
 def peak_mib(cluster):
-    statuses = [Path(f"/proc/{cluster.pid(node)}/status").read_text() for node in cluster.ids]
-    return max(int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) for status in statuses) // 1024
+    return max(map(cluster.peak_mib, cluster.ids))
 
 
 def stored_rows(cluster, token=None):

@@ -85,6 +85,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     // Partials that have a key for each row are not worth keeping.
     part_.plain = true;
     part_.served = Served::index;
+    part_.most_keys = most_latest_keys();
     extent_ = extent_of(part_);
     look_back(kRowsForEachWanted * orderings_[0].keep / extent_.rows_per_unit);
   }
@@ -166,6 +167,15 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
         if (--self->running_ == 0) self->on_outcomes();
       });
     }
+  }
+
+  // A look may meet any number of rows, as they need not lie evenly. So it drops the losers while it reads.
+  std::size_t most_latest_keys() const {
+    const std::vector<abi::TallyLayout>& tallies = part_.program->manifest().stages[part_.job.stage].tallies;
+    const auto by_first = [](const abi::Ordering& one) { return one.formula == abi::Formula::first && one.first == 0; };
+    const auto can_rank = [](const abi::TallyLayout& one) { return !one.columns.empty() && !one.columns[0].sparse; };
+    if (!std::ranges::all_of(orderings_, by_first) || !std::ranges::all_of(tallies, can_rank)) return SIZE_MAX;
+    return std::max(std::ranges::max_element(orderings_, {}, &abi::Ordering::keep)->keep, 1U);
   }
 
   void look_back(double units) {

@@ -59,11 +59,14 @@ Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank, bool counts)
   if (header.ranking == abi::Ranking::local) most_keys = rank.keep;
 }
 
-Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted)
-    : shape_(stage.shape), budget_(budget) {
+Adder::Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted,
+             std::size_t most_keys)
+    : thins_each_batch_(stage.shape == abi::Shape::key || most_keys != SIZE_MAX), budget_(budget) {
   tallies_.reserve(stage.tallies.size());
-  for (const abi::TallyLayout& layout : stage.tallies)
-    tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()), counted);
+  for (const abi::TallyLayout& layout : stage.tallies) {
+    Tally& tally = tallies_.emplace_back(layout, rank_at(ranks, tallies_.size()), counted);
+    if (most_keys != SIZE_MAX) tally.most_keys = most_keys;
+  }
 }
 
 Result<> Adder::add(const Emitted& emitted) {
@@ -84,7 +87,7 @@ Result<> Adder::add(const Emitted& emitted) {
       if ((unchecked_indexes_ += measures->indexes.size()) > kMostUncheckedIndexes) TH_TRY(check_caps());
     }
   }
-  if (shape_ == abi::Shape::key) thin_out(FlatTally::Latest::open);
+  if (thins_each_batch_) thin_out(FlatTally::Latest::open);
   return {};
 }
 

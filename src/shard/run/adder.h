@@ -19,7 +19,9 @@ void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, s
 class Adder final : public EmitSink {
  public:
   // All outlive it. A tally beyond `ranks` keeps every key. For `counted`, see RunningPartial.
-  Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted = false);
+  // If each key has the same first value in all its rows, a loser stays one, and only the best `most_keys` are kept.
+  Adder(const abi::Stage& stage, std::span<const abi::Rank> ranks, const abi::Budget& budget, bool counted = false,
+        std::size_t most_keys = SIZE_MAX);
 
   Result<> add(const Emitted& emitted) override;
   bool takes_pairs() const override { return true; }
@@ -34,14 +36,14 @@ class Adder final : public EmitSink {
     abi::TallyHeader header;
     std::size_t measures;
     bool counted;
-    std::size_t most_keys = SIZE_MAX;  // Of a local top: the others are dropped once they are complete.
+    std::size_t most_keys = SIZE_MAX;  // The others are dropped once they can no longer win.
     FlatTally flat;
   };
 
   void thin_out(FlatTally::Latest latest);
   Result<> check_caps();
 
-  const abi::Shape shape_;
+  const bool thins_each_batch_;
   const abi::Budget& budget_;
   std::vector<Tally> tallies_;
   std::size_t unchecked_indexes_ = 0;  // Since check_caps().

@@ -132,7 +132,7 @@ class OrderRun::Slice final : RowSource {
       adder_ = std::move(run_.adders_.back());
       run_.adders_.pop_back();
     }
-    if (!adder_) adder_ = std::make_unique<Adder>(stage, job.ranks, job.budget, setup_.counted);
+    if (!adder_) adder_ = std::make_unique<Adder>(stage, job.ranks, job.budget, setup_.counted, setup_.most_keys);
     TH_TRY(add_stage(*setup_.program, job, *this, allowance, *adder_, sums_.get()));
     return shares_runs(setup_) ? Bytes() : take_adder()->finish();
   }
@@ -326,16 +326,20 @@ void OrderRun::run_slice() {
     const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
     Slice slice(*this);
     Result<Partial> partial = slice.scan();
-    if (!partial) next_shard_ = setup_.shards.size();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();
     spared_rows_ += slice.spared_rows();
     cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
-    if (partial) {
-      partials_.push_back(*std::move(partial));
-      if (std::unique_ptr<Adder> adder = slice.take_adder()) adders_.push_back(std::move(adder));
-    } else if (!error_) {
-      error_ = std::move(partial).error();
+    if (!error_) {
+      // At once, so that an order's memory grows with its keys and not with its partitions.
+      Result<> merged = partial ? partial_.merge(*std::move(partial), setup_.job.budget)
+                                : std::unexpected(std::move(partial).error());
+      if (!merged) error_ = std::move(merged).error();
+    }
+    if (error_) {
+      next_shard_ = setup_.shards.size();
+    } else if (std::unique_ptr<Adder> adder = slice.take_adder()) {
+      adders_.push_back(std::move(adder));
     }
   }
   // Work that outlasts a slice is worth every idle worker.
@@ -351,8 +355,7 @@ Result<Disclosure> OrderRun::conclude() {
   if (error_) return std::unexpected(*error_);
   TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
   const Job& job = setup_.job;
-  Partial all;
-  for (Partial& partial : partials_) TH_TRY(all.merge(std::move(partial), job.budget));
+  Partial all = std::move(partial_);
   for (; !adders_.empty(); adders_.pop_back()) TH_TRY(all.add(adders_.back()->finish(), job.budget));
   return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
 }

@@ -44,6 +44,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
     bool counted = false;                                // Its partial is one for a RunningPartial.
+    std::size_t most_keys = SIZE_MAX;                    // See Adder.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
   };
@@ -91,7 +92,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::vector<CoveredDetail> details_;
 
   std::mutex mutex_;  // Guards the rest.
-  std::vector<Partial> partials_;
+  Partial partial_;
   // Of the workers that are between turns. Merging a tally costs nearly what making it does, so they go on with these.
   std::vector<std::unique_ptr<Adder>> adders_;
   std::optional<Error> error_;

@@ -40,8 +40,12 @@ std::function<Result<Partial>()> make_whole(std::shared_ptr<Shelf> shelf, const 
     const Result<Shared> whole =
         WindowSum(work, {question.family, scope, question.window, job.ranks, Proof::alone, false, job.forecast})
             .whole();
-    if (whole) return TH_TRY(as_partial((*whole)->slice, question.family->form(), job.ranks, job.budget)).first;
-    // The coordinator then orders the partitions again, and that order does not abridge.
+    if (whole) {
+      auto made = as_partial((*whole)->slice, question.family->form(), job.ranks, job.budget);
+      if (made) return std::move(made->first);
+    }
+    // The coordinator then orders the partitions again. That order does not abridge, and runs plainly if it meets a
+    // cap.
     question.family->keep_whole(question.window);
     return fail(Code::not_found, "tallies_gone", "node {} cannot tally those rows now", shelf->env.self);
   };
