@@ -376,6 +376,25 @@ TEST_F(Cases, R9_ASourceThatStoodStillAndThenHadNoRoomDelaysTheNextCopyLittle) {
   EXPECT_TRUE(nodes.world.run_until([&] { return nodes.machine(C, results) != nullptr; }, 15s));
 }
 
+TEST_F(Cases, ACopyIsInstalledAtTheLastEntryThatItHolds) {
+  const GroupId results = result_group(0);
+  nodes.found(results, {A, B, C});
+  ASSERT_TRUE(nodes.write("one", results));
+  for (const NodeId lender : {A, B}) {
+    nodes.machine(lender, results)->saves_later_entries = true;
+    host(lender).stall(Pool::spare);
+  }
+  nodes.machine(C, results)->host().report_damage({Code::corrupt, "checksum", "a flipped bit"});
+  nodes.world.run_for(1s);
+  ASSERT_TRUE(nodes.write("two", results));
+  nodes.world.run_for(1s);
+  ASSERT_FALSE(nodes.machine(C, results));
+  for (const NodeId lender : {A, B}) host(lender).stall(Pool::spare, false);
+  nodes.world.run_for(5s);
+  ASSERT_TRUE(nodes.machine(C, results));
+  EXPECT_EQ(nodes.machine(C, results)->commands(), (std::vector<Bytes>{"one", "two"}));
+}
+
 TEST_F(Cases, R9_AFailedSyncHaltsTheNode) {
   net.isolate(C);
   host(B).disk().fail_next_sync("log/");

@@ -36,9 +36,9 @@ bool logs_many_reigns(const Replica& replica) {
 
 Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()>& job, Base base, bool open_files) {
   base.checkpoint = TH_TRY(job());
-  base.checkpoint.index = base.position.index;
+  const LogIndex holds_through = std::exchange(base.checkpoint.index, base.position.index);
   TH_TRY(disk.sync_folder(folder_of(group)));
-  Offer offer{std::move(base)};
+  Offer offer{std::move(base), holds_through};
   for (const CheckpointFile& file : offer.base.checkpoint.files) {
     if (!open_files) break;
     offer.files.push_back(TH_TRY(disk.open(fmt::format("{}/{}", folder_of(group), file.name), FileSystem::Mode::read)));

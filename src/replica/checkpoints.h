@@ -8,6 +8,7 @@ namespace th::replica {
 // A checkpoint with its files open, so that they outlive the next one.
 struct Offer {
   Base base;
+  LogIndex holds_through;  // Beyond the base if the files also hold later entries.
   std::vector<std::shared_ptr<File>> files;
 };
 

@@ -32,7 +32,12 @@ Result<std::vector<Bytes>> ListMachine::apply(std::span<const Command> commands)
   return outcomes;
 }
 
-Fn<Result<Checkpoint>()> ListMachine::freeze(Purpose /*purpose*/) {
+Fn<Result<Checkpoint>()> ListMachine::freeze(Purpose purpose) {
+  if (saves_later_entries && purpose == Purpose::transfer) {
+    return [this]() -> Result<Checkpoint> {
+      return Checkpoint{.index = applied_, .files = TH_TRY(freeze(Purpose::restart)()).files};
+    };
+  }
   const bool compact = files_.size() >= 3;
   const auto first = commands_.begin() + static_cast<std::ptrdiff_t>(compact ? 0 : in_files_);
   return [this, compact, count = commands_.size(), name = fmt::format("{:x}", env_.loop.random()),

@@ -30,6 +30,7 @@ class ListMachine final : public StateMachine {
 
   std::optional<Error> next_apply_fails;
   bool lacks_room = false;
+  bool saves_later_entries = false;  // As a dump of results does.
 
  private:
   Env& env_;

@@ -11,6 +11,15 @@ constexpr std::size_t kPlacesForNodes = 8;
 constexpr std::size_t kPlacesForBackups = 4;
 constexpr Duration kAbandonedAfter = 15s;
 
+// A peer must not hold the effects of entries that its log lacks: if it alone survived, others would take their places.
+void name_by_what_it_holds(Offer& offer, const raft::Raft& raft) {
+  const LogIndex index = offer.holds_through;
+  if (index <= offer.base.position.index || index > raft.commit()) return;
+  offer.base.position = raft.log().position(index);
+  offer.base.configuration = raft.log().configuration_at(index);
+  offer.base.checkpoint.index = index;
+}
+
 }  // namespace
 
 SnapshotServer::SnapshotServer(Env& env, Bus& bus, Groups& groups, const Store& store, Machines& machines,
@@ -70,6 +79,7 @@ void SnapshotServer::prepare(const Reader& reader, Replica& replica) {
       replica, holding, [this, reader, holding, replica = replica.shared_from_this()](Result<Offer> offer) {
         if (reader.node) tails_.prolong(replica->id, reader.node);
         if (!offer) return answer(reader, std::unexpected(offer.error()));
+        if (reader.node) name_by_what_it_holds(*offer, replica->raft);
         const OpenSnapshot& asked = preparing_.at(reader).asked;
         if (reader.node &&
             (offer->base.position.index < asked.at_least || (!holding.empty() && holding != asked.holding)))

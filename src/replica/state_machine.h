@@ -79,6 +79,7 @@ class StateMachine {
 
   // Quickly fixes the state as of now. The returned job writes it out, on Pool::storage, while apply() goes on.
   // One job runs at a time, never beside restore(). If it fails, a later one covers its state.
+  // If its files also hold later entries, the checkpoint's index says up to which.
   virtual Fn<Result<Checkpoint>()> freeze(Purpose purpose) = 0;
 
   // What a peer must know to make a copy of only what this replica lacks, given its latest checkpoint. Empty if it

@@ -16,12 +16,14 @@ constexpr std::size_t kRecordsInWrite = 128;
 
 class DumpWriter {
  public:
-  DumpWriter(Env& env, const std::string& folder, const std::string& stem) : env_(env), folder_(folder), stem_(stem) {}
+  DumpWriter(Env& env, const Keys& keys, const std::string& folder, const std::string& stem)
+      : env_(env), progress_key_(keys.progress()), folder_(folder), stem_(stem) {}
 
   // Each has files of its own. They are listed in the order in which they end.
   using Series = std::uint64_t;
 
   Result<> add(Series series, std::string_view key, std::string_view value) {
+    if (key == progress_key_) index_ = TH_TRY(decode<Progress>(value)).index;
     Bytes& pending = pending_[series];
     abi::Writer writer(pending);
     writer.put(key);
@@ -52,9 +54,12 @@ class DumpWriter {
   }
 
   const std::vector<CheckpointFile>& files() const { return files_; }
+  LogIndex index() const { return index_; }
 
  private:
   Env& env_;
+  const Bytes progress_key_;
+  LogIndex index_;
   const std::string& folder_;
   const std::string& stem_;
   std::map<Series, Bytes> pending_;
@@ -134,15 +139,15 @@ Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view fro
   return page;
 }
 
-Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
-                                               const std::string& stem, const std::optional<Holding>& peer) {
+Result<Checkpoint> write_dump(Env& env, const Keys& keys, const std::string& folder, const std::string& stem,
+                              const std::optional<Holding>& peer) {
   TH_TRY(env.disk.make_folder(folder));
-  DumpWriter writer(env, folder, stem);
+  DumpWriter writer(env, keys, folder, stem);
   Result<> dumped = peer ? read_changes(env.key_values, keys, *peer, std::bind_front(&DumpWriter::add, &writer, 0))
                          : dump_range(env, keys, writer);
   if (dumped) dumped = writer.finish();
   if (dumped) dumped = env.disk.sync_folder(folder);
-  if (dumped) return writer.files();
+  if (dumped) return Checkpoint{.index = writer.index(), .files = writer.files()};
   for (const auto& file : writer.files()) std::ignore = env.disk.remove(folder + "/" + file.name);
   return std::unexpected(dumped.error());
 }

@@ -9,8 +9,9 @@
 namespace th::results {
 
 // Reads one snapshot of the range, or of what a peer lacks of it. The files' names start with `stem`.
-Result<std::vector<CheckpointFile>> write_dump(Env& env, const Keys& keys, const std::string& folder,
-                                               const std::string& stem, const std::optional<Holding>& peer);
+// The index is that of the last entry that the snapshot has.
+Result<Checkpoint> write_dump(Env& env, const Keys& keys, const std::string& folder, const std::string& stem,
+                              const std::optional<Holding>& peer);
 
 // One file of a dump that is read from the live store, and so needs no room on the node.
 struct DumpPage {

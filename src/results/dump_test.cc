@@ -18,7 +18,7 @@ TEST(Dump, TheKeysOfPastDaysAreInTheSameFilesAsBefore) {
       const KeyRecord record{{Term(1), serial}, Epoch((20'000 + day) * Duration(24h).count() + serial)};
       EXPECT_TRUE(env.key_values.write({{keys.key_record(sha256(encode(serial))), encode(record)}}));
     }
-    return write_dump(env, keys, "dumps", std::to_string(day), std::nullopt).value();
+    return write_dump(env, keys, "dumps", std::to_string(day), std::nullopt).value().files;
   };
   dump_after(0);
   std::vector<std::uint64_t> earlier;
@@ -51,7 +51,7 @@ TEST(Dump, ALaterOneHasLittleMoreInNewFilesThanTheNewResults) {
       for (std::uint64_t serial = first; serial < end; ++serial)
         batch.push_back({keys.result({Term(1), serial}), Bytes(kResultBytes, 'x')});
       EXPECT_TRUE(env.key_values.write(batch));
-      return write_dump(env, keys, "dumps", fmt::format("{}-{}", group, end), std::nullopt).value();
+      return write_dump(env, keys, "dumps", fmt::format("{}-{}", group, end), std::nullopt).value().files;
     };
     std::vector<std::uint64_t> earlier;
     for (const CheckpointFile& file : dump_with(0, kOld)) earlier.push_back(file.sum);

@@ -668,7 +668,7 @@ Fn<Result<Checkpoint>()> ResultStore::freeze_for(std::string_view holding) {
   return freeze(Purpose::transfer, peer && results::can_extend(*peer, progress_, retention_) ? peer : std::nullopt);
 }
 
-// Nothing needs pinning: a store or dump that is ahead of its checkpoint is as good as one that matches it.
+// Nothing needs pinning: the store passes over the entries that it has, and a dump says how far it goes.
 Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose, std::optional<results::Holding> peer) {
   const CheckpointMeta meta{.written = progress_.index, .newest = progress_.newest, .extends = peer};
   Checkpoint checkpoint{.index = applied_, .meta = encode(meta)};
@@ -682,7 +682,9 @@ Result<Checkpoint> ResultStore::save(Frozen frozen) const {
   if (frozen.purpose == Purpose::restart || frozen.peer) TH_TRY(env_.key_values.flush());
   if (frozen.purpose == Purpose::transfer) {
     const std::string stem = fmt::format("{:016x}", frozen.dump_number);
-    frozen.checkpoint.files = TH_TRY(results::write_dump(env_, keys_, folder_, stem, frozen.peer));
+    Checkpoint dump = TH_TRY(results::write_dump(env_, keys_, folder_, stem, frozen.peer));
+    frozen.checkpoint.index = std::max(frozen.checkpoint.index, dump.index);
+    frozen.checkpoint.files = std::move(dump.files);
   } else if (frozen.expired != CallOrder()) {
     TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(frozen.expired)));
   }

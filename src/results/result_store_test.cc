@@ -244,6 +244,13 @@ TEST_F(Results, AnErasureLeavesThePiecesOfOtherCalls) {
   }
 }
 
+TEST_F(Results, ADumpSaysHowFarItGoes) {
+  a.run({publish(key("k"), 1, "first")});
+  auto dump = a.store->freeze(StateMachine::Purpose::transfer);
+  a.run({publish(key("j"), 2, "second")});
+  EXPECT_EQ(dump().value().index, LogIndex(2));
+}
+
 TEST_F(Results, ReplayOverAStoreThatIsAheadAgesNothingTwice) {
   a.run({publish(key("k"), 1, "first"), age(0s)});
   const Checkpoint checkpoint = a.checkpoint();
