@@ -1,5 +1,6 @@
 #include "cli/export/file_writers.h"
 #include "ingest/formats/cell_text.h"
+#include "ingest/formats/row_numbers.h"
 
 namespace th::exports {
 namespace {
@@ -10,6 +11,7 @@ class LineWriter {
  public:
   LineWriter(const Schema& schema, FileFormat format)
       : schema_(schema),
+        numbering_(numbering_columns(schema)),
         json_(format == FileFormat::ndjson),
         text_(format == FileFormat::csv ? CsvText::guarded : CsvText::verbatim) {
     for (const Column& column : schema.columns) {
@@ -30,7 +32,10 @@ class LineWriter {
       const Column& column = schema_.columns[at];
       const Value value = value_at(columns[at], column.type, row);
       if (json_) {
-        append_json(out += labels_[at], column, value);
+        // Many readers of JSON would round a bare digest.
+        const std::string_view quote = numbering_ && at == numbering_->digest ? "\"" : "";
+        append_json(out.append(labels_[at]).append(quote), column, value);
+        out += quote;
       } else {
         append_csv(at == 0 ? out : out += ',', column, value, text_);
       }
@@ -40,6 +45,7 @@ class LineWriter {
 
  private:
   const Schema& schema_;
+  std::optional<NumberingColumns> numbering_;
   bool json_;
   CsvText text_;
   std::string header_;

@@ -1,5 +1,7 @@
 #include "cli/load/file_options.h"
 
+#include <filesystem>
+
 #include <absl/strings/str_replace.h>
 
 #include "cli/commands.h"
@@ -51,6 +53,8 @@ void FileOptions::follow(Query recorded) {
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
   if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
   Query query = read;
+  std::error_code not_local;  // A link may have another name than its file.
+  query.merge(exports::options_for(std::filesystem::canonical(path, not_local).string()));
   query.merge(exports::options_for(path));
   // The converter applies it to floats, and to no text.
   const bool only_floats = input.parquet && nan_is_null();
