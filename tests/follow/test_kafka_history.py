@@ -159,3 +159,19 @@ def test_a_message_that_cannot_stand_for_compacted_ones_stops_it(
     assert stored(cluster, table) == [(1, 7, 1)]
     with following(cluster, table, *arguments, "--skip-lost") as follower:
         follower.until(lambda: stored(cluster, table) != [(1, 7, 1)])
+
+
+def test_a_topic_that_is_read_anew_doubles_no_numbered_row(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, NUMBERED)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    for number in range(3):
+        log.add({"id": number, "account": 7, "step": 1})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 3)
+    log.cut(2)
+    log.add({"id": 3, "account": 7, "step": 1})
+    cluster.cli("follow", table, url, "--end")
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: (3, 7, 1) in stored(cluster, table))
+    assert stored(cluster, table) == [(number, 7, 1) for number in range(4)]

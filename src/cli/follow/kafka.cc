@@ -158,7 +158,8 @@ class Session {
         consumer_(consumer),
         watcher_(*topic.watcher),
         gaps_(topic.gaps),
-        id_(follower.id()),
+        old_feed_(options.old_feed),
+        id_(old_feed_ ? follower.id() : hash_of_source_name(follower.name())),
         numbering_(numbering_columns(follower.table().schema())),
         note_(note_of(follower.state())),
         rejected_(*note_.rejected),
@@ -204,6 +205,12 @@ class Session {
     return {};
   }
 
+  // A message gives the same key whenever it is read, also after --end. Old releases went by the record's random id.
+  std::int64_t digest_for(const KafkaConsumer::Message& message) const {
+    const std::uint64_t content = old_feed_ ? 0 : KafkaConsumer::trace_of(message).hash;
+    return digest_of(static_cast<std::uint64_t>(digest_of(id_ + content, message.partition)), message.offset + 1);
+  }
+
   Result<> take(const KafkaConsumer::Message& message) {
     const std::uint32_t lane = message.partition;
     FeedPosition position{message.offset, 1};
@@ -238,8 +245,7 @@ class Session {
       if (kind == RowChange::Kind::erase && message.value) note_deleted(lane, mark_of(message.key));
       if (numbering_ && row[numbering_->row] == Value())
         row[numbering_->row] = static_cast<std::int64_t>(message.offset + 1);
-      if (numbering_ && row[numbering_->digest] == Value())
-        row[numbering_->digest] = digest_of(static_cast<std::uint64_t>(digest_of(id_, lane)), message.offset + 1);
+      if (numbering_ && row[numbering_->digest] == Value()) row[numbering_->digest] = digest_for(message);
       TH_TRY(sink_.add({kind, lane, position, std::move(kept)}, row));
       ++position.minor;
     }
@@ -364,6 +370,7 @@ class Session {
   KafkaConsumer& consumer_;
   KafkaConsumer& watcher_;
   Gaps& gaps_;
+  const bool old_feed_;
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
@@ -403,7 +410,7 @@ Result<> follow_kafka(const Options& options) {
   TH_TRY(follower.take_over());
   if (options.skip_lost) opened.gaps.forgive_until_now();
   TH_TRY(follower.record_reading());
-  return follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
+  Result<> ended = follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
     TH_TRY(find_start(follower, opened, skips_lost));
     skips_lost = false;
     fmt::print(stderr, "Following {}.\n", follower.name());
@@ -416,6 +423,12 @@ Result<> follow_kafka(const Options& options) {
       outcome.error().code = Code::unavailable;  // find_start() says more.
     return outcome;
   });
+  if (!ended && ended.error().reason == "source_gap" && reading.old_feed) {
+    ended.error().detail +=
+        ". An earlier release began this source, so after --end its rows may get other keys and be stored twice: read "
+        "it anew only into an empty table";
+  }
+  return ended;
 }
 
 }  // namespace th::follow
