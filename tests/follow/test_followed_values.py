@@ -66,3 +66,29 @@ def test_a_topic_with_decimal_commas_needs_the_option(cluster: Cluster, kafka: K
         assert "--decimal-mark=comma" in follower.failure()
     with following(cluster, table, url, "--decimal-mark=comma") as follower:
         follower.until(lambda: values(cluster, table) == [[0, 12.5], [1, 1234]])
+
+
+def test_the_decimal_mark_applies_to_texts_of_postgres(cluster: Cluster, postgres: Postgres) -> None:
+    schema = schema_of(a="decimal(18,3)", b="decimal(18,3)")
+    pair = Pair(cluster, postgres, schema, "create table $ (id int primary key, a text, b numeric)")
+    pair.run("insert into $ values (1, '1,859', 1.859)")
+    with pair.follow("--decimal-mark=comma") as follower:
+        follower.await_following()
+        pair.run("insert into $ values (2, '2.500', 2.500)")
+        follower.until(lambda: values(cluster, pair.name, 2))
+    assert values(cluster, pair.name) + values(cluster, pair.name, 2) == [[1.859, 1.859], [2500, 2.5]]
+
+
+def test_bits_are_no_decimal_digits(cluster: Cluster, postgres: Postgres) -> None:
+    pair = Pair(cluster, postgres, schema_of(a="int32"), "create table $ (id int primary key, a varbit)")
+    pair.run("insert into $ values (1, '101'), (2, '1')")
+    with pair.follow("--rejects=/dev/null") as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) + values(cluster, pair.name, 2) == [[1]]
+
+
+def test_a_large_float_fills_an_integer(cluster: Cluster, postgres: Postgres) -> None:
+    pair = Pair(cluster, postgres, schema_of(a="int64"), "create table $ (id int primary key, a float8)")
+    pair.run("insert into $ values (1, 1e15)")
+    with pair.follow() as follower:
+        follower.until(lambda: values(cluster, pair.name) == [[10**15]])

@@ -67,7 +67,8 @@ Relation read_relation(Reader& reader) {
   for (auto left = reader.number<std::uint16_t>(); left > 0 && reader.ok(); --left) {
     const bool in_identity = (reader.number<std::uint8_t>() & 1) != 0;
     relation.columns.push_back({std::string(reader.name()), in_identity});
-    reader.bytes(8);  // Its type.
+    relation.columns.back().type = reader.number<std::uint32_t>();
+    reader.bytes(4);  // Its modifier.
   }
   return relation;
 }

@@ -39,6 +39,7 @@ struct Relation {
   struct Column {
     std::string name;
     bool in_identity = false;
+    std::uint32_t type = 0;
   };
   std::uint32_t id = 0;
   std::vector<Column> columns;

@@ -32,7 +32,8 @@ std::optional<std::string> unidentified_in(const pg::Relation& relation, const S
 }  // namespace
 
 PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& table, const ReadOptions& options,
-                   PgEncoding& encoding, SafePosition& safe, PgNotebook& notebook, PgWatch& watch, Lsn start)
+                   PgEncoding& encoding, const PgTypes& types, SafePosition& safe, PgNotebook& notebook, PgWatch& watch,
+                   Lsn start)
     : follower_(follower),
       connection_(connection),
       table_(table),
@@ -44,8 +45,8 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
       resumed_(follower.state().positions.at(0).major),
       awaits_witness_(notebook.proof.witness.time_us != 0 && start <= notebook.proof.witness.commit),
       sink_(follower, /*by_version=*/false, spell_position),
-      rows_(follower.table().schema(), options, encoding),
-      present_rows_(follower.table().schema(), options, encoding) {
+      rows_(follower.table().schema(), options, encoding, types),
+      present_rows_(follower.table().schema(), options, encoding, types) {
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
 }
 
@@ -176,6 +177,7 @@ Result<> PgStream::take(pg::Relation relation) {
   if (std::exchange(follows_relation_, relation.id == table_.id) && relation.id != table_.id) partition_ = relation;
   if (relation.id != table_.id) return {};
   rows_.describe(relation.columns);
+  present_rows_.take_types_of(rows_);
   note_identity(relation);
   relation_ = relation;
   is_relation_checked_ = false;
@@ -242,6 +244,7 @@ Result<> PgStream::take(const pg::Change& change) {
 Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosition second) {
   const Result<> old_key = change.before ? rows_.read_key(before_) : Result<>();
   const Result<> row = change.after ? rows_.read(after_) : Result<>();
+  TH_TRY(rows_.check_options());
   // A row whose old key cannot be read was never stored, so its update is like an insert.
   if (const Result<>& read = change.after ? row : old_key; !read)
     TH_TRY(sink_.reject(0, first, read.error(),
@@ -298,6 +301,7 @@ Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition
   pg::parse_copy_line(line_ = line, tuple_);
   TH_TRY(rows_.arrange(tuple_, std::nullopt, row_));
   const Result<> read = rows_.read(row_);
+  TH_TRY(rows_.check_options());
   return read ? sink.add({RowChange::Kind::put, 0, position}, row_.values)
               : sink.reject(0, position, read.error(), pg::spell(tuple_));
 }

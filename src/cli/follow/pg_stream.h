@@ -12,9 +12,10 @@ namespace th::follow {
 class PgCopiedRows {
  public:
   // The arguments outlive it.
-  PgCopiedRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding)
-      : rows_(schema, options, encoding) {}
+  PgCopiedRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types)
+      : rows_(schema, options, encoding, types) {}
 
+  void take_types_of(const PgRows& other) { rows_.take_types_of(other); }
   Result<> put(std::string_view line, ChangeSink& sink, FeedPosition position);
 
  private:
@@ -39,7 +40,8 @@ class PgStream {
  public:
   // `start` is where the connection's log starts. The arguments outlive it.
   PgStream(Follower& follower, PgConnection& connection, const PgTable& table, const ReadOptions& options,
-           PgEncoding& encoding, SafePosition& safe, PgNotebook& notebook, PgWatch& watch, Lsn start);
+           PgEncoding& encoding, const PgTypes& types, SafePosition& safe, PgNotebook& notebook, PgWatch& watch,
+           Lsn start);
 
   Result<> run();
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/contains.h"
+#include "cli/follow/feed_options.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 
@@ -140,15 +141,26 @@ Result<> PgTable::check_publication(PgConnection& connection, const std::string&
       publication, name);
 }
 
-PgRows::PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding)
-    : schema_(schema), encoding_(encoding), cells_(options), width_(schema.columns.size()) {
+PgRows::PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types)
+    : schema_(schema),
+      encoding_(encoding),
+      options_(options),
+      types_(types),
+      spellings_(types.by_column),
+      cells_(options),
+      width_(schema.columns.size()) {
   for (std::size_t at = 0; at < width_; ++at) fields_.emplace_back(at);
 }
 
 void PgRows::describe(std::span<const pg::Relation::Column> columns) {
   fields_ = match_columns(schema_, columns, &pg::Relation::Column::name);
   width_ = columns.size();
+  spellings_.clear();
+  for (const std::optional<std::size_t> at : fields_)
+    spellings_.push_back(types_.spelling_of(at ? columns[*at].type : 0));
 }
+
+Result<> PgRows::check_options() const { return check_marks(cells_.marks(), schema_, options_); }
 
 Result<> PgRows::arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const {
   using enum pg::Field::Kind;
@@ -189,7 +201,10 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
   if (field.kind == pg::Field::Kind::unchanged && !contains(schema_.primary_key, column.id)) {
     row.kept.push_back(position);
   } else if (field.kind == pg::Field::Kind::text) {
-    const Result<Value> value = cells_.read_number(column, field.text);
+    // Old releases read every type alike, and the stored keys must still be found.
+    const bool as_before = options_.old_feed && contains(schema_.primary_key, column.id);
+    const Result<Value> value =
+        read_value(cells_, column, field.text, as_before ? PgSpelling::literal : spellings_.at(position));
     if (!value) return bad_value("column {}: {}", column.name, value.error().detail);
     row.values[position] = *value;
   } else if (!column.nullable) {

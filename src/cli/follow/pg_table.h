@@ -4,7 +4,7 @@
 
 #include "cli/follow/pg_encoding.h"
 #include "cli/follow/pg_messages.h"
-#include "ingest/formats/cells.h"
+#include "cli/follow/pg_types.h"
 #include "ingest/formats/column_names.h"
 
 namespace th::follow {
@@ -66,21 +66,27 @@ class PgRows {
   };
 
   // The arguments outlive it. At first it expects the columns of the schema.
-  PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding);
+  PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types);
 
   // For the tuples from now on.
   void describe(std::span<const pg::Relation::Column> columns);
+  void take_types_of(const PgRows& other) { spellings_ = other.spellings_; }
   // Sets the row's fields. `before` may have what an update has left out.
   Result<> arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const;
   // These give its fields their values: all, or only those of the primary key.
   Result<> read(Row& row);
   Result<> read_key(Row& row);
+  // Fails if the rows so far show that an option is missing, which makes none of them a bad record.
+  Result<> check_options() const;
 
  private:
   Result<> read_cell(std::uint32_t position, const pg::Field& field, Row& row);
 
   const Schema& schema_;
   PgEncoding& encoding_;
+  const ReadOptions& options_;
+  const PgTypes& types_;
+  std::vector<PgSpelling> spellings_;  // By column.
   CellReader cells_;
   std::vector<std::optional<std::size_t>> fields_;  // By column.
   std::size_t width_ = 0;

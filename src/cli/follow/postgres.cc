@@ -90,6 +90,7 @@ class Postgres {
 
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
     forget_filled_blanks();
+    types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
     if (note_.copied == 0) TH_TRY(copy(connection, table, slot, encoding));
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
@@ -104,7 +105,7 @@ class Postgres {
         R"(START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '"{}"'))", slot.name(),
         spell_lsn(start), absl::StrReplaceAll(publication.at(0).at(0), {{"\"", "\"\""}, {"'", "''"}})));
     fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
-    return PgStream(follower_, connection, table, reading_, encoding, safe_, notebook_, watch, start).run();
+    return PgStream(follower_, connection, table, reading_, encoding, types_, safe_, notebook_, watch, start).run();
   }
 
   // A new slot gives a snapshot of the very moment at which its log starts. A copy that was cut short takes a later
@@ -136,7 +137,7 @@ class Postgres {
     });
     if (note_.clears) TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
     std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
-    PgCopiedRows rows(sink.schema(), reading_, encoding);
+    PgCopiedRows rows(sink.schema(), reading_, encoding, types_);
     for (std::uint64_t number = 1; const std::optional<std::string_view> line = TH_TRY(connection.next_line());) {
       TH_TRY(rows.put(*line, sink, {0, ++number}));
       TH_TRY(sink.send_if_due(/*idle=*/false));
@@ -158,6 +159,7 @@ class Postgres {
   PgNote& note_ = notebook_.note;
   PgNote::Proof& proof_ = notebook_.proof;
   SafePosition safe_;
+  PgTypes types_;
 };
 
 }  // namespace

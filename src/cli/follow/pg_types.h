@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cli/follow/pg_connection.h"
+#include "ingest/formats/cells.h"
+
+namespace th::follow {
+
+// What the text of a value means, by its type there. A literal is in PostgreSQL's own notation, whatever the options.
+enum class PgSpelling : std::uint8_t { literal, text, bits, float4, float8 };
+
+struct PgTypes {
+  static Result<PgTypes> read(PgConnection& connection, std::uint32_t table, const Schema& schema);
+  PgSpelling spelling_of(std::uint32_t type) const;
+
+  std::map<std::uint32_t, PgSpelling> by_id;  // All but the literals.
+  std::vector<PgSpelling> by_column;          // Here.
+};
+
+Result<Value> read_value(CellReader& cells, const Column& column, std::string_view text, PgSpelling spelling);
+
+}  // namespace th::follow
