@@ -10,6 +10,6 @@
 
 **Fix:** It comes from the source's name and the message's place, key, value and time. A feed that 0.7.0 began keeps its old digests, so it would still double, and its advice says to use an empty table.
 
-**Test:** `test_a_topic_that_is_read_anew_doubles_no_numbered_row` in `tests/follow/test_kafka_history.py`.
+**Test:** `test_a_topic_that_is_read_anew_doubles_no_numbered_row` in `tests/follow/test_kafka_history.py`. The tester's script produces the surviving messages again with new times, so they are new messages, and it still counts 198. A copy that cuts the log counts 100.
 
 **Cost:** One more checksum of each such message.
