@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kTickInterval = 200ms;
 constexpr Duration kRetryPause = 1s;
+// A failover can oust two writers. After that the rival is another cluster, whose next pause must not cost it the
+// archive.
+constexpr unsigned kMostOusted = 2;
 constexpr Duration kAskTimeout = 5s;
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
@@ -62,6 +65,7 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
     : context_(context), blobs_(blobs), open_store_(std::move(open_store)), timer_(context.env.loop) {
   serve_logs(context);
   context.bus.serve<VisitArchive>([this](NodeId /*from*/, const VisitArchive& visit, Done<> done) {
+    if (visit.place == place_ && std::exchange(ousted_, 0) > kMostOusted) retry_at_ = context_.env.loop.now();
     const Label label{context_.cluster.catalog()->cluster, context_.env.loop.random()};
     const auto work = [label, claims = visit.claims](ObjectStore& store) -> Result<> {
       if (claims) return claim(store, label);
@@ -142,6 +146,7 @@ void Archiver::tick() {
     place_ = place;
     term_ = term;
     report_ = {};
+    ousted_ = 0;
     retry_at_ = covered_at_ = now;
   }
   if (writer_) watch_writer();
@@ -170,6 +175,7 @@ void Archiver::watch_writer() {
   report_.following = writer_->covered_at() && head->growing;
   // Not a predecessor's: after all nodes have restarted, new writes may have earlier epochs than that.
   if (report_.following) report_.epoch = head->spans.back().until.epoch;
+  if (report_.following) ousted_ = 0;
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
@@ -181,7 +187,8 @@ void Archiver::give_up(const Error& cause) {
   if (report_.trouble != cause.detail) log::warn("the archive in {} is held up: {}", place_, cause.detail);
   report_.trouble = cause.detail;
   report_.following = false;
-  retry_at_ = context_.env.loop.now() + kRetryPause;
+  ousted_ += cause.reason == kOtherWriter ? 1 : 0;
+  retry_at_ = ousted_ > kMostOusted ? Instant::max() : context_.env.loop.now() + kRetryPause;
   end_writer(cause);
 }
 

@@ -41,6 +41,7 @@ class Archiver {
   Term term_;
   std::unique_ptr<Writer> writer_;
   Instant retry_at_;
+  unsigned ousted_ = 0;  // Writers in a row that have ended for another.
   ArchiveReport report_;
   Instant covered_at_;  // At the latest. All that was acknowledged before can be restored.
 };

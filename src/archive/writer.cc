@@ -11,10 +11,19 @@ namespace {
 constexpr Duration kRoundInterval = 1s;     // What a lost cluster loses. Each round costs a fence and four syncs.
 constexpr Duration kRetryPause = 200ms;     // Time for the router to find a new leader.
 constexpr Duration kLongestHandover = 10s;  // From one writer's last head to the next writer, as in a failover.
+constexpr Duration kSilenceOfARival = 3s;   // A writer at work stores a head in this time.
+
+std::unexpected<Error> other_writer() {
+  return fail(Code::conflict, kOtherWriter,
+              "another node writes it; if that is of a copy of this cluster, run `tallyhost archive stop --abandon` in "
+              "one of the two, and `tallyhost archive start` in the other");
+}
 
 void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
   for (Done<>& done : std::exchange(from, {})) to.push_back(std::move(done));
 }
+
+bool is_cut(const Result<LogPage>& page) { return !page && page.error().code == Code::expired; }
 
 Result<> check_label(ObjectStore& store, const Label& label) {
   if (TH_TRY(read_own_label(store, label.cluster)).id == label.id) return {};
@@ -64,6 +73,7 @@ void Writer::resume(Label label, Head head, bool has_bases) {
   head_.sums.resize(head_.logged.size());
   unchecked_sums_ = head_.sums;
   found_old_head_ = head_.written && Duration(context_.bus.epochs().time_us() - head_.written_us) > kLongestHandover;
+  may_have_rival_ = head_.written && !found_old_head_;
   if (has_bases && !head_.written) note_loss("its heads, and with them all earlier times");
   head_.release = context_.env.release.name;
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
@@ -85,6 +95,8 @@ void Writer::begin_round() {
       context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); }));
       return;
     }
+    if (may_have_rival_ && std::ranges::any_of(reading.pages, is_cut)) return await_silence();
+    if (std::ranges::all_of(reading.pages, [](const auto& page) { return page.has_value(); })) may_have_rival_ = false;
     // A round that only catches up claims nothing, and the next is waiting.
     const bool has_more = std::ranges::any_of(reading.pages, [](const auto& page) { return page && !page->complete; });
     if (has_more && !coming_ && purges_before_removal_.empty()) return take(epoch, std::move(reading));
@@ -94,11 +106,26 @@ void Writer::begin_round() {
   }));
 }
 
+void Writer::await_silence() {
+  const auto compare = [written = head_.written](ObjectStore& store) -> Result<> {
+    return TH_TRY(read_head(store)).written == written ? Result<>() : other_writer();
+  };
+  trouble_ = "its logs are not this cluster's, so a copy of this cluster may be writing it";
+  context_.env.loop.start_timer(kSilenceOfARival, connection_->guard([this, compare] {
+    connection_->run(compare, [this] {
+      may_have_rival_ = false;
+      begin_round();
+    });
+  }));
+}
+
 void Writer::audit(Epoch epoch, Task then) {
   connection_->run(
-      [audit = audit_, head = head_, modules = stored_artifacts_, label = label_](ObjectStore& store) -> Result<Lack> {
+      [audit = audit_, head = head_, modules = stored_artifacts_, label = label_,
+       writer = id_](ObjectStore& store) -> Result<Lack> {
         Lack lack;
         const Result<Head> found = read_head(store);
+        if (found && !found->writers.empty() && found->writers.rbegin()->second > writer) return other_writer();
         if (is_lost(found) || TH_TRY(found).written < head.written) {
           lack = {"its latest state"};
         } else if (head.growing) {
@@ -161,8 +188,7 @@ void Writer::take(Epoch epoch, Reading reading) {
   head_.written = epoch;
   // A group that goes on without a lost disk may go back in time, and then write other entries at the same places.
   const std::vector<Member> known = std::exchange(head_.lost, context_.cluster.catalog()->lost);
-  const auto cut = std::ranges::find_if(
-      reading.pages, [](const Result<LogPage>& page) { return !page && page.error().code == Code::expired; });
+  const auto cut = std::ranges::find_if(reading.pages, is_cut);
   if (cut != reading.pages.end() ||
       !std::ranges::all_of(head_.lost, [&](Member disk) { return contains(known, disk); })) {
     break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost",

@@ -6,6 +6,9 @@
 
 namespace th::archive {
 
+// The reason with which a writer ends if another is at work.
+inline constexpr const char* kOtherWriter = "other_writer";
+
 // Keeps an archive current, for part of one term of the catalog's leader. Loop thread only.
 //
 // Each round reads all logs up to the present epoch, and stores a segment and then the head. When the logs follow no
@@ -19,6 +22,9 @@ namespace th::archive {
 //
 // A deposed writer may still be at work. It does no harm: it writes only committed entries, under names of its own, and
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
+//
+// A cluster that runs on copied data folders looks like a successor. So a writer ends once it finds the head of a later
+// one, and a writer whose logs do not continue a recent head leaves the archive alone until that head has stood still.
 class Writer {
  public:
   Writer(Context context, deploy::Blobs& blobs, Place place);
@@ -48,6 +54,7 @@ class Writer {
 
   void resume(Label label, Head head, bool has_bases);
   void begin_round();
+  void await_silence();
   void audit(Epoch epoch, Task then);
   void take(Epoch epoch, Reading reading);
   void break_off(std::string_view why, bool is_planned);
@@ -72,7 +79,8 @@ class Writer {
   // By GroupId. A cluster that is put back in time has a new writer, so its first page of each log shows it.
   std::vector<std::uint64_t> unchecked_sums_;
   bool found_old_head_ = false;
-  Epoch stored_point_;                                           // The latest that this writer has put into a segment.
+  bool may_have_rival_ = false;  // The head that it found is recent, and is not known to be of this cluster's logs.
+  Epoch stored_point_;           // The latest that this writer has put into a segment.
   std::optional<std::pair<std::string, Segment>> idle_segment_;  // For the next store_round(), with its name.
   Instant round_began_;
   std::optional<Instant> covered_at_;

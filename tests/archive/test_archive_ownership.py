@@ -1,13 +1,17 @@
 """One cluster writes an archive, where it began, and no command or status claims more than the archive has."""
 
+import contextlib
+import json
 import os
 import shutil
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from archives import rows_of
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import Cluster, eventually, tallyhost
 from test_archive import archived, note, restored
 
 
@@ -96,6 +100,56 @@ def test_a_copy_of_a_cluster_starts_without_the_archive(start_cluster: StartClus
     finally:
         copy.close()
     assert sorted(folder.rglob("*")) == before
+
+
+@contextlib.contextmanager
+def adopted(folder: Path) -> Iterator[Cluster]:
+    """Starts a copy of a cluster's folder as if its data had been moved by hand, so that it knows of no original."""
+    settings = json.loads((folder / "cluster.json").read_text())
+    settings["nodes"][0]["data_dir"] = str(folder / "node-1")
+    (folder / "cluster.json").write_text(json.dumps(settings))
+    tallyhost("folder", "adopt", folder / "node-1", "--original-is-gone")
+    with contextlib.closing(Cluster(folder)) as copy:
+        yield copy.up()
+
+
+def test_a_copy_by_hand_leaves_a_running_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    shutil.copytree(source.dir, tmp_path / "copy")
+    source.start(1)
+    source.insert("notes", [note(1)])
+    source.cli("archive", "start", folder)
+    with adopted(tmp_path / "copy") as copy:
+        copy.insert("notes", [note(2)])
+        eventually(lambda: "another node writes it" in copy.log(1) or "has lost" in copy.log(1), "its first writer")
+        assert "has lost" not in copy.log(1) and "a copy of this cluster" in copy.status()["archive"]["trouble"]
+        assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+def test_a_cluster_says_that_a_copy_has_taken_its_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """A copy that starts first cannot be told from a cluster that has moved."""
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    shutil.copytree(source.dir, tmp_path / "copy")
+    with adopted(tmp_path / "copy") as copy:
+        copy.insert("notes", [note(2)])
+        copy.cli("archive", "start", folder)
+        source.start(1)
+        refused = source.cli("archive", "stop", check=False)
+        assert refused.returncode != 0 and "a copy of this cluster" in refused.stderr
+    source.cli("archive", "start", folder)
+    assert rows_of(restored(start_cluster, folder)) == [note(0)]
+
+
+@pytest.mark.xfail(reason="a copy that starts first looks like a moved cluster", raises=AssertionError, strict=False)
+def test_a_copy_by_hand_leaves_a_stopped_clusters_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    shutil.copytree(source.dir, tmp_path / "copy")
+    with adopted(tmp_path / "copy") as copy:
+        eventually(lambda: any(map(copy.status()["archive"].get, ("following", "trouble"))), "its first writer")
+        assert not copy.status()["archive"]["following"]
 
 
 def test_an_unknown_lag_has_no_figure(start_cluster: StartCluster, tmp_path: Path) -> None:
