@@ -19,7 +19,13 @@ Result<Digest> token_hash(const HttpRequest& request) {
 
 }  // namespace
 
+Result<> check_formed(const Catalog& catalog) {
+  if (catalog.cluster) return {};
+  return fail(Code::unavailable, "not_formed", "this node has not joined a cluster yet");
+}
+
 bool Caller::may(Need need, std::string_view subject) const {
+  if (principal == nullptr) return false;
   const Rights& rights = principal->rights;
   const auto listed = [&](const std::vector<std::string>& names) {
     return contains(names, "*") || contains(names, subject);
@@ -47,7 +53,7 @@ Result<Caller> Access::authorize(const std::shared_ptr<const Catalog>& catalog, 
     if (hash == formation_token_) return Caller{catalog};
     return fail(Code::unauthenticated, "not_formation_token", "this needs the token derived from the nodes' secret");
   }
-  if (!catalog->cluster) return fail(Code::unavailable, "not_formed", "this node has not joined a cluster yet");
+  TH_TRY(check_formed(*catalog));
 
   if (catalog != indexed_) {
     indexed_ = catalog;

@@ -14,6 +14,8 @@ enum class Need : std::uint8_t { nothing, formation_token, any_token, admin, cal
 // A token is named by the start of its hash.
 inline std::string token_id(const Digest& hash) { return to_hex(std::span(hash).first<8>()); }
 
+Result<> check_formed(const Catalog& catalog);
+
 struct Caller {
   std::shared_ptr<const Catalog> catalog;  // Owns what the other two point to.
   std::string_view name;

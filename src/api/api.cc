@@ -100,9 +100,12 @@ std::optional<Duration> wait_for_fresh_catalog(const Endpoint& endpoint) {
 }
 
 // An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
-bool needs_lease(const Endpoint& endpoint) {
-  return endpoint.need != Need::nothing && endpoint.need != Need::formation_token &&
-         !contains(std::array{get_cluster, get_metrics}, endpoint.handler);
+bool shows_state(const Endpoint& endpoint) { return contains(std::array{get_cluster, get_metrics}, endpoint.handler); }
+
+// The token of the nodes' secret opens those too, since no catalog is needed to check it.
+Need need_of(const Endpoint& endpoint, const HttpRequest& request, Access& access) {
+  const bool by_secret = shows_state(endpoint) && access.authorize(nullptr, request, Need::formation_token, {});
+  return by_secret ? Need::formation_token : endpoint.need;
 }
 
 bool is_call(const Endpoint& endpoint) { return endpoint.handler == call_service || endpoint.handler == call_query; }
@@ -185,7 +188,8 @@ void Api::screen(HttpRequest head, Copy copy, Fn<void(Screened)> done) {
   if (!found) return done(std::unexpected(found.error()));
   const Result<> allowed = [&]() -> Result<> {
     TH_TRY(check_open(*found->endpoint, *parts.cluster.catalog()));
-    TH_TRY(parts_->access.authorize(parts.cluster.catalog(), head, found->endpoint->need, found->subject()));
+    TH_TRY(parts_->access.authorize(parts.cluster.catalog(), head, need_of(*found->endpoint, head, parts_->access),
+                                    found->subject()));
     const auto size_bytes = parse_count(head.header("content-length").value_or("0"), "Content-Length");
     return check_size(size_bytes.value_or(UINT32_MAX), *found->endpoint, parts.env.limits);
   }();
@@ -239,18 +243,19 @@ void Api::retry_if_fresh_or_not(Exchange exchange) {
   parts_->shared.cluster.refresh(kRefreshTimeout, await<Result<>>(std::move(exchange), retry));
 }
 
-// Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one.
+// Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one, nor can a look at the
+// state.
 void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy) {
-  if (copy == Copy::unchecked) return retry_if_fresh_or_not(std::move(exchange));
+  if (copy == Copy::unchecked && !shows_state(endpoint)) return retry_if_fresh_or_not(std::move(exchange));
   auto go_on = await<bool>(std::move(exchange), [this](Exchange waited, bool consulted) {
     if (consulted) return dispatch(std::move(waited), Copy::consulted);
     waited.respond(turn_away(waited.request,
                              {Code::unavailable, "no_leader",
                               "this node has no recent word of the catalog's leader, so it cannot tell whether the "
-                              "token has been revoked"}));
+                              "token has been revoked; `tallyhost status --secret-file` shows its state"}));
   });
-  endpoint.handler == lose_node ? parts_->shared.cluster.consult(std::move(go_on))
-                                : parts_->shared.cluster.stand_in(std::move(go_on));
+  endpoint.handler == lose_node || shows_state(endpoint) ? parts_->shared.cluster.consult(std::move(go_on))
+                                                         : parts_->shared.cluster.stand_in(std::move(go_on));
 }
 
 void Api::dispatch(Exchange exchange, Copy copy) {
@@ -264,7 +269,8 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   if (const Result<> open = check_open(endpoint, *parts.cluster.catalog()); !open)
     return exchange.respond(turn_away(request, open.error()));
 
-  auto caller = parts_->access.authorize(parts.cluster.catalog(), request, endpoint.need, found->subject());
+  auto caller = parts_->access.authorize(parts.cluster.catalog(), request, need_of(endpoint, request, parts_->access),
+                                         found->subject());
   if (!caller) {
     if (!catalog_is_fresh && may_be_stale(caller.error()))
       return retry_when_fresh(std::move(exchange), kRefreshTimeout);
@@ -272,7 +278,7 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   }
   if (const std::optional<Duration> wait = wait_for_fresh_catalog(endpoint); wait && !catalog_is_fresh)
     return retry_when_fresh(std::move(exchange), *wait);
-  if (copy < Copy::consulted && !parts.cluster.holds_lease() && needs_lease(endpoint))
+  if (copy < Copy::consulted && !parts.cluster.holds_lease() && caller->principal != nullptr)
     return retry_without_lease(std::move(exchange), endpoint, copy);
   // A loss is announced before it is committed, so its key is looked up in the copy.
   if (copy == Copy::unchecked && endpoint.handler == lose_node) return retry_if_fresh_or_not(std::move(exchange));

@@ -129,6 +129,7 @@ Result<std::vector<NodeId>> other_nodes(const Json& body) {
 }  // namespace
 
 Result<> get_cluster(ApiParts& parts, Exchange& exchange) {
+  TH_TRY(check_formed(*parts.cluster.catalog()));
   parts.cluster.report([&parts, may_count = exchange.caller.may(Need::read, "*"),
                         respond = std::move(exchange.respond)](ClusterReport report) mutable {
     offload(

@@ -96,6 +96,7 @@ Result<> get_ready(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
+  TH_TRY(check_formed(*parts.cluster.catalog()));
   update_gauges(parts);
   const Metrics* const row_counts = exchange.caller.may(Need::read, "*") ? &parts.call_metrics.row_counts() : nullptr;
   const auto render = [&env = parts.env, row_counts,

@@ -6,6 +6,7 @@
 #include "cli/cluster_view.h"
 #include "cli/commands.h"
 #include "cli/printing.h"
+#include "os/net/secret.h"
 
 namespace th {
 namespace {
@@ -64,6 +65,7 @@ void print(const ClusterView& view) {
 
 struct Arguments {
   ClientOptions client;
+  std::string secret_file;
   bool json = false;
 };
 
@@ -87,9 +89,20 @@ Result<ClusterView> widest_view(Client& client) {
   return best;
 }
 
+Result<ClusterView> view_by(ClientOptions options, const std::string& secret_file) {
+  if (!secret_file.empty()) {
+    options.token_file.clear();
+    options.token = formation_token(TH_TRY(read_secret_file(secret_file)));
+  }
+  Client client = TH_TRY(Client::open(options));
+  return widest_view(client);
+}
+
 Result<> status(const Arguments& arguments) {
-  Client client = TH_TRY(Client::open(arguments.client));
-  const ClusterView view = TH_TRY(widest_view(client));
+  Result<ClusterView> seen = view_by(arguments.client, arguments.secret_file);
+  if (!seen && seen.error().reason == "no_leader" && !arguments.client.dir.empty())
+    seen = view_by(arguments.client, arguments.client.dir + "/secret");
+  const ClusterView view = TH_TRY(std::move(seen));
   if (arguments.json) {
     fmt::print("{}\n", view.json);
   } else {
@@ -105,6 +118,7 @@ void add_status_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Show the nodes, what is wrong and what to do about it");
   const auto arguments = std::make_shared<Arguments>();
   add_client_options(command, arguments->client);
+  command.add_option("--secret-file", arguments->secret_file, "The nodes' secret, for when they cannot check tokens");
   command.add_flag("--json", arguments->json, "Print GET /v1/cluster as it is");
   on_run(command, [arguments] { return status(*arguments); });
 }

@@ -17,10 +17,14 @@ def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str
     return cluster, token
 
 
-@pytest.mark.xfail(reason="a node without a lease trusts its own catalog", raises=AssertionError, strict=False)
 def test_a_revoked_token_does_not_read_the_status(start_cluster: StartCluster) -> None:
     cluster, token = alone_with_an_old_catalog(start_cluster)
-    assert cluster.request("GET", "/v1/cluster", token=token, node=3).status != 200
+    for path in ("/v1/cluster", "/metrics"):
+        assert cluster.request("GET", path, token=token, node=3).status == 503
+        assert cluster.request("GET", path, token=cluster.secret_token, node=3).status == 200
+    assert cluster.request("GET", "/v1/tables", token=cluster.secret_token, node=3).status in (401, 503)
+    for flags in (("--dir", cluster.dir), ("--url", cluster.url(3), "--secret-file", cluster.dir / "secret")):
+        assert "1 partitions x 3 replicas" in tallyhost("status", *flags, check=False).stdout
 
 
 @pytest.mark.parametrize(("flags", "status"), [((), 401), (("--keep-tokens",), 200)])
