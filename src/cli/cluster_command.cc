@@ -75,7 +75,10 @@ Result<> await_service(LocalCluster& cluster) {
 Result<> leave_archive_to_original(const LocalCluster& cluster) {
   if (!std::filesystem::exists(cluster.copy_mark())) return {};
   Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
-  if (TH_TRY(view_cluster(client, kRequestPatience)).archive) TH_TRY(end_archive(client));
+  if (TH_TRY(view_cluster(client, kRequestPatience)).archive) {
+    TH_TRY(end_archive(client));
+    fmt::print("This copy leaves the archive to its original. Give it its own with: tallyhost archive start DEST\n");
+  }
   std::filesystem::remove(cluster.copy_mark());
   return {};
 }

@@ -96,6 +96,8 @@ Result<> LocalCluster::load() {
   for (auto& node : file_.nodes) {
     const std::string own = dir_ / fmt::format("node-{}", node.id);
     copied_ = copied_ || node.data_dir != own;
+    std::error_code unknown;
+    has_original_ = has_original_ || (node.data_dir != own && (fs::exists(node.data_dir, unknown) || unknown));
     node.data_dir = own;
   }
   return {};
@@ -235,7 +237,7 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
   // A copy's nodes would dial the original's, at their own former addresses. With another secret, none is let in.
   if (copied_ || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
   if (std::exchange(copied_, false)) {
-    TH_TRY(write_private_file(copy_mark(), ""));
+    if (has_original_) TH_TRY(write_private_file(copy_mark(), ""));
     for (const auto& node : file_.nodes)
       TH_TRY(unless_empty(adopt_data_folder(node.data_dir, /*original_is_gone=*/true)));
   }

@@ -71,7 +71,8 @@ class LocalCluster {
   std::shared_ptr<std::FILE> lock_;
   ClusterFile file_;
   LocalSettings settings_;
-  bool copied_ = false;  // cluster.json was written in another folder.
+  bool copied_ = false;        // cluster.json was written in another folder.
+  bool has_original_ = false;  // That folder is still there, so this one was not just moved.
   bool readdressed_ = false;
 };
 

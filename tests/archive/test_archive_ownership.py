@@ -102,6 +102,15 @@ def test_a_copy_of_a_cluster_starts_without_the_archive(start_cluster: StartClus
     assert sorted(folder.rglob("*")) == before
 
 
+def test_a_moved_cluster_keeps_its_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.down()
+    with contextlib.closing(Cluster(source.dir.rename(tmp_path / "moved"))) as moved:
+        moved.up().insert("notes", [note(1)])
+        moved.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
 @contextlib.contextmanager
 def adopted(folder: Path) -> Iterator[Cluster]:
     """Starts a copy of a cluster's folder as if its data had been moved by hand, so that it knows of no original."""
@@ -148,8 +157,9 @@ def test_a_copy_by_hand_leaves_a_stopped_clusters_archive_alone(start_cluster: S
     source.stop(1)
     shutil.copytree(source.dir, tmp_path / "copy")
     with adopted(tmp_path / "copy") as copy:
-        eventually(lambda: any(map(copy.status()["archive"].get, ("following", "trouble"))), "its first writer")
-        assert not copy.status()["archive"]["following"]
+        copy.insert("notes", [note(2)])
+        copy.cli("archive", "stop", check=False)
+    assert rows_of(restored(start_cluster, folder)) == [note(0)]
 
 
 def test_an_unknown_lag_has_no_figure(start_cluster: StartCluster, tmp_path: Path) -> None:
