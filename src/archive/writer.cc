@@ -12,6 +12,7 @@ constexpr Duration kRoundInterval = 1s;     // What a lost cluster loses. Each r
 constexpr Duration kRetryPause = 200ms;     // Time for the router to find a new leader.
 constexpr Duration kLongestHandover = 10s;  // From one writer's last head to the next writer, as in a failover.
 constexpr Duration kSilenceOfARival = 3s;   // A writer at work stores a head in this time.
+constexpr std::string_view kGap = "the times from";  // How the Loss of a gap begins.
 
 std::unexpected<Error> other_writer() {
   return fail(Code::conflict, kOtherWriter,
@@ -25,8 +26,12 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
 
 bool is_cut(const Result<LogPage>& page) { return !page && page.error().code == Code::expired; }
 
-Result<> check_label(ObjectStore& store, const Label& label) {
-  if (TH_TRY(read_own_label(store, label.cluster)).id == label.id) return {};
+// The writer's own head shows that a damaged label was this one. A missing one is never put back.
+Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
+  const Result<Label> found = read_own_label(store, label.cluster);
+  if (!found && found.error().code == Code::corrupt && read<Head>(store, name_in(kHeads, writer)))
+    return write(store, kLabelName, label);
+  if (TH_TRY(found).id == label.id) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
 }
 
@@ -132,7 +137,7 @@ void Writer::audit(Epoch epoch, Task then) {
           lack = TH_TRY(audit->step(store, head, modules));
         }
         // Last, because a folder that is not mounted lacks everything and has lost nothing.
-        TH_TRY(check_label(store, label));
+        TH_TRY(check_label(store, label, writer));
         return lack;
       },
       [this, epoch, then = std::move(then)](const Lack& lack) mutable {
@@ -172,7 +177,7 @@ void Writer::break_off(std::string_view why, bool is_planned) {
   if (head_.growing || coming_follows_logs_) log::warn("the archive needs a new base, as {}", why);
   if ((head_.growing && !is_planned) || std::exchange(found_old_head_, false)) {
     const std::int64_t last_us = head_.spans.empty() ? head_.written_us : head_.spans.back().until.time_us;
-    note_loss(fmt::format("the times from {} to its next base, as {}", format_timestamp(last_us), why));
+    note_loss(fmt::format("{} {} to its next base, as {}", kGap, format_timestamp(last_us), why));
   }
   head_.growing = coming_follows_logs_ = false;
   std::ranges::fill(head_.logged, std::nullopt);
@@ -247,6 +252,8 @@ void Writer::extend(Point point) {
   base.span.from_segment = base.span.end_segment = head_.segments;
   if (!base.purges.empty()) {
     head_.spans.clear();
+    // A purge cuts the logs itself, and drops the times on both sides of any gap.
+    if (head_.loss && head_.loss->what.starts_with(kGap)) head_.loss.reset();
     head_.writers = {{base.span.first_segment, id_}};
     move_all(base.purges, purges_before_removal_);
   }
@@ -276,7 +283,7 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
        idle = std::exchange(idle_segment_, std::nullopt), writer = id_](ObjectStore& store) -> Result<> {
-        TH_TRY(check_label(store, label));
+        TH_TRY(check_label(store, label, writer));
         if (idle) TH_TRY(write(store, idle->first, idle->second));
         if (name) TH_TRY(write(store, *name, segment));
         TH_TRY(write(store, name_in(kHeads, writer), head));

@@ -180,3 +180,21 @@ def test_a_purge_removes_the_draft_of_an_earlier_base(start_cluster: StartCluste
     (draft := folder / "bases/1.draft").write_text("the bounds of erased values")
     source.cli("table", "purge", "notes")
     assert not draft.exists()
+
+
+def test_a_purge_leaves_no_alert_of_its_own_gap(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    for n in range(1, 5):
+        source.insert("notes", [note(n, key=2)])
+        source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
+        source.cli("table", "purge", "notes")
+        source.cli("archive", "start", folder)
+        assert "The archive has lost" not in str(source.status()["problems"])
+
+
+def test_a_running_writer_mends_its_label(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    sound = (folder / "label").read_bytes()
+    (folder / "label").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    source.cli("archive", "stop")
+    assert (folder / "label").read_bytes() == sound
