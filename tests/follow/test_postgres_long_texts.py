@@ -1,11 +1,13 @@
 """Without the full replica identity, the log lacks the long texts that an update has left alone."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from conftest import StartCluster
 from feeds import stored
-from harness import Cluster
+from harness import PATIENCE_S, Cluster
 from pairs import NOTED, PLAIN, Pair, server
 from servers import Postgres
 
@@ -66,3 +68,32 @@ def test_a_row_that_moves_leaves_its_partition_first(start_cluster: StartCluster
         follower.until(lambda: read(accounts[1])["rows"] == [])
         cluster.resume(away)
         pair.await_equal(follower)
+        # On its way back it cannot leave, so it must not arrive.
+        cluster.pause(away)
+        pair.run(f"update $ set account = {accounts[1]}")
+        end = server.run("select pg_current_wal_lsn()")
+        follower.until(lambda: server.run(f"select bool_or(sent_lsn >= '{end}') from pg_stat_replication") == "t")
+        watched_until = time.monotonic() + 2
+        while time.monotonic() < watched_until:
+            assert read(accounts[1])["rows"] == []
+        cluster.resume(away)
+        pair.await_equal(follower)
+
+
+def test_a_moving_row_is_never_under_both_keys(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=1, partitions=8)
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 0, 1, repeat('old', 1000))")
+
+    def has_row(account: int) -> bool:
+        return bool(cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()["rows"])
+
+    with pair.follow() as follower, ThreadPoolExecutor(1) as thread:
+        assert pair.catches_up(follower)
+        for account in range(1, 40):
+            moved = thread.submit(pair.run, f"update $ set account = {account}")
+            deadline = time.monotonic() + PATIENCE_S
+            while not has_row(account):
+                assert time.monotonic() < deadline, follower.said()
+            assert not has_row(account - 1)
+            moved.result()
+        assert pair.catches_up(follower)
