@@ -14,9 +14,15 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
 from harness import PATIENCE_S, TALLYHOST, Cluster, Ports, eventually
 
 POSTGRES = Path(os.environ.get("TALLYHOST_TEST_POSTGRES", "/usr/lib/postgresql/15/bin"))
+needs_postgres_18 = pytest.mark.skipif(
+    "TALLYHOST_TEST_POSTGRES" not in os.environ
+    or subprocess.check_output([POSTGRES / "postgres", "--version"]).split()[2] < b"18",
+    reason="TALLYHOST_TEST_POSTGRES must name the programs of PostgreSQL 18",
+)
 
 
 class Postgres:

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import Cluster
 from pairs import PARTITIONED, Pair, server
-from servers import Postgres
+from servers import Postgres, needs_postgres_18
 
 __all__ = ["server"]
 
@@ -34,3 +34,12 @@ def test_a_new_partition_without_a_primary_key_can_be_updated(cluster: Cluster, 
     with pair.follow() as follower:
         follower.await_following()
         pair.run("create table $_1 partition of $ default; insert into $ values (1, 1, 1); update $ set step = 2")
+
+
+@needs_postgres_18
+@pytest.mark.xfail(reason="no publication can have the column", raises=subprocess.CalledProcessError, strict=True)
+def test_a_table_that_gets_a_virtual_column_can_be_updated(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("alter table $ add twice int generated always as (2 * id) virtual; update $ set step = 2")

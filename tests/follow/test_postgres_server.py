@@ -11,7 +11,7 @@ import pytest
 from exports import table_rows
 from harness import Cluster
 from pairs import PARTITIONED, PLAIN, Pair, server
-from servers import Postgres, following, rejects_in
+from servers import Postgres, following, needs_postgres_18, rejects_in
 
 __all__ = ["server"]
 
@@ -23,6 +23,21 @@ def test_a_table_with_a_generated_column_can_still_be_updated(cluster: Cluster, 
     with pair.follow() as follower:
         follower.await_following()
         pair.run("update $ set step = 2")
+        assert pair.catches_up(follower)
+
+
+@needs_postgres_18
+def test_a_virtual_column_in_the_identity_is_refused_unpublished(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("alter table $ add twice int generated always as (2 * id) virtual; insert into $ values (1, 1, 1)")
+    with pair.follow() as follower:
+        assert not pair.catches_up(follower)
+        assert "the virtual column twice" in follower.failure()
+    pair.run("update $ set step = 2")
+    pair.run("create unique index $_key on $ (account, id); alter table $ replica identity using index $_key")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("update $ set step = 3")
         assert pair.catches_up(follower)
 
 
@@ -98,4 +113,17 @@ def test_a_migration_meets_no_deadlock_with_a_look(cluster: Cluster, server: Pos
     with pair.follow() as follower:
         follower.await_following()
         pair.run(f"begin; lock {first}; select pg_sleep(2); alter table $ add more int; commit")
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_a_migration_meets_no_deadlock_with_the_read_of_a_row(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; alter table $ alter note set storage external")
+    pair.run("insert into $ select 50, n, 1, repeat('x', 3000) from generate_series(1, 4000) n")
+    await_a_read = """do 'begin for n in 1..10000 loop perform pg_stat_clear_snapshot(), pg_sleep(0.001);
+        exit when exists (select from pg_stat_activity where query ~ ''COPY .* account = .-'' and
+        pid <> pg_backend_pid()); end loop; end'"""
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run(f"""update $ set account = -account; {await_a_read};
+            begin; lock $_next; select pg_sleep(2); alter table $ add more int; commit""")
         assert pair.catches_up(follower), follower.said()

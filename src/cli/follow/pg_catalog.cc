@@ -75,13 +75,12 @@ Result<std::string> read_publication(PgConnection& connection, const PgTable& ta
 
 Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table, const Schema& schema,
                                   const ReadOptions& options, const std::string& publication) {
-  // To hold one lock and wait long for another could make a migration the victim of a deadlock.
   const auto rows = TH_TRY(connection.run(
-      "SET LOCAL lock_timeout = '50ms'; SELECT FROM ONLY {} LIMIT 0; "
+      "{}; SELECT FROM ONLY {} LIMIT 0; "
       "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
       "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, (SELECT relnatts FROM "
       "pg_class WHERE oid = {}), to_regclass('pg_catalog.pg_publication_namespace')",
-      table.name, kWrittenLsn, table.id));
+      kYieldLocks, table.name, kWrittenLsn, table.id));
   const auto& row = rows.at(0);
   PgCatalog catalog{table,
                     parse_lsn(row.at(0)),

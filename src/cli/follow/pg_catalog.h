@@ -8,6 +8,9 @@ namespace th::follow {
 inline constexpr std::string_view kWrittenLsn =
     "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
 
+// To hold one lock and wait long for another could make a migration the victim of a deadlock.
+inline constexpr std::string_view kYieldLocks = "SET LOCAL lock_timeout = '50ms'";
+
 // For the ids of transactions, which wrap around.
 inline bool precedes(std::uint32_t one, std::uint32_t other) { return static_cast<std::int32_t>(one - other) < 0; }
 

@@ -33,6 +33,7 @@ Result<std::optional<Lsn>> PgSlot::start() const {
 
 // From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.
 Result<> PgSlot::publish(const PgTable& table) const {
+  TH_TRY(table.check_publishable(*connection_));
   const bool has_option = parse_id(TH_TRY(connection_->run("SHOW server_version_num")).at(0).at(0)) >= 180'000;
   const auto made = connection_->run("CREATE PUBLICATION {} FOR TABLE ONLY {} WITH (publish_via_partition_root{})",
                                      name_, table.name, has_option ? ", publish_generated_columns = stored" : "");

@@ -126,6 +126,18 @@ Result<PgTable::Keys> PgTable::check(PgConnection& connection, const Schema& sch
                    fmt::to_string(fmt::join(key, ", ")), stage);
 }
 
+Result<> PgTable::check_publishable(PgConnection& connection) const {
+  const auto found = TH_TRY(connection.run(
+      "{} SELECT id::regclass, quote_ident(attname) FROM tree JOIN pg_class ON oid = id JOIN pg_attribute ON attrelid "
+      "= id WHERE relreplident = 'f' AND attgenerated = 'v' AND NOT attisdropped LIMIT 1",
+      with_tree_of(*this)));
+  if (found.empty()) return {};
+  return unfit(
+      "{} has REPLICA IDENTITY FULL and the virtual column {}, so a publication would stop its updates. Make that "
+      "column STORED, or use REPLICA IDENTITY USING INDEX",
+      found[0].at(0), found[0].at(1));
+}
+
 // Servers before 15 have no filters of rows or columns, nor those fields.
 Result<> PgTable::check_publication(PgConnection& connection, const std::string& publication) const {
   const auto whole = TH_TRY(connection.run(

@@ -46,6 +46,8 @@ struct PgTable {
   // Refuses a table whose log could not keep one of this schema equal to it, and names the fix. It changes nothing:
   // to publish a table without an identity would stop its updates.
   Result<Keys> check(PgConnection& connection, const Schema& schema, const ReadOptions& options, Stage stage) const;
+  // Refuses a table whose updates any publication would stop.
+  Result<> check_publishable(PgConnection& connection) const;
   // Refuses one that leaves out any change of the table.
   Result<> check_publication(PgConnection& connection, const std::string& publication) const;
 

@@ -10,15 +10,20 @@ constexpr int kTimesIdle = 10;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kMostLooks = 100'000;
 
+// Repeats a transaction that begins with kYieldLocks until it has got its locks.
+auto outwait_locks(PgConnection& connection, auto transaction) -> decltype(transaction()) {
+  while (true) {
+    auto outcome = transaction();
+    if (outcome || outcome.error().reason != kPgLocked) return outcome;
+    std::ignore = TH_TRY(connection.run("ROLLBACK"));
+    pause_for(kReportInterval / 2);
+  }
+}
+
 }  // namespace
 
 Result<> PgWatch::look() {
-  while (true) {
-    Result<> looked = try_look();
-    if (looked || looked.error().reason != kPgLocked) return looked;
-    std::ignore = TH_TRY(connection_.run("ROLLBACK"));
-    pause_for(kReportInterval / 2);
-  }
+  return outwait_locks(connection_, [this] { return try_look(); });
 }
 
 Result<> PgWatch::try_look() {
@@ -121,8 +126,10 @@ Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, con
     const std::string value = TH_TRY(connection_.literal(key.at(position).text));
     tests.push_back(fmt::format("{} = {}", catalog_.spell_column(position), value));
   }
-  std::ignore = TH_TRY(connection_.run("{}; COPY ({} WHERE {}) TO STDOUT", PgEncoding::kRaw, catalog_.select(),
-                                       fmt::join(tests, " AND ")));
+  std::ignore = TH_TRY(outwait_locks(connection_, [&] {
+    return connection_.run("{}; {}; COPY ({} WHERE {}) TO STDOUT", kYieldLocks, PgEncoding::kRaw, catalog_.select(),
+                           fmt::join(tests, " AND "));
+  }));
   std::optional<std::string> line;
   while (const std::optional<std::string_view> next = TH_TRY(connection_.next_line())) line = *next;
   notebook_.proof.read_ahead_to =
