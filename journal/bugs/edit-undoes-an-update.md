@@ -1,7 +1,15 @@
-# `--if-changed=edited` undoes updates of other rows
+# Correcting a file undid the updates of its other rows
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the clients tester
 
-**Test:** `test_an_edit_undoes_no_update`, which is expected to fail
+**How it showed:** A masked card number came back.
+
+**Cause:** `check_whole` only counted the stored rows.
+
+**Fix:** The partitions also hash their values, and the sum must be the record's.
+
+**Test:** `test_an_edit_undoes_no_update`
+
+**Cost:** A second scan, of all columns. It needs level 2, for the fields of `SweepSource`, `SourceRows` and `Swept`.

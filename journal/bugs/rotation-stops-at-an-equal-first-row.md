@@ -1,6 +1,6 @@
 # The job for rotated logs stops if logs open with the same row
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the files tester, at e132d73b.
 
@@ -8,6 +8,6 @@
 
 **Cause:** `add_unknown` in `source_plan.cc` excuses only a file's direct predecessor, and retired sources stay for ever.
 
-**Fix:** None has been tried.
+**Fix:** Once a log has turned up under another name, the file that has taken its name is compared with no source that was first loaded under that name. Sources of other names still count.
 
-**Test:** None yet.
+**Test:** `test_logs_may_open_with_the_same_row`

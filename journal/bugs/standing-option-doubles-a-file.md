@@ -1,7 +1,15 @@
-# `--if-changed=rotated` doubles a corrected file
+# `--if-changed=rotated` doubled a corrected file
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the known-bugs tester
 
-**Test:** `test_the_rotation_job_doubles_no_corrected_file`, which is expected to fail
+**How it showed:** The manual's job stored 10,000 rows of a file of 5,000.
+
+**Cause:** A changed file was never compared with its predecessor's first row.
+
+**Fix:** Such a file is refused unless the predecessor has turned up under another name, or `--if-alike=other` is given.
+
+**Test:** `test_the_rotation_job_doubles_no_corrected_file`
+
+**Cost:** A job whose logs open with the same row, and which never sees the old ones, needs `--if-alike=other`. An edit of the first row, or beside a copy of the old file, cannot be told from a rotation.

@@ -101,7 +101,8 @@ struct SourceRecord {
   // If set, this is no source. It only says which rows a file of this name had when it was last taken for a copy of
   // the source with this ticket's id, whose first name this is.
   std::optional<std::string> copy_of;
-  std::uint64_t inode = 0;        // Of a file whose rows have keys. It is known by that after a rotation.
+  // A file whose rows have keys is known by it after a rotation. Otherwise it is that of a copy with all rows, if any.
+  std::uint64_t inode = 0;
   std::optional<FeedState> feed;  // If set, it has only a name, a ticket and options beside this.
   FileBytes bytes;
   Since<2, FileOrigin> origin;  // Of a file whose rows have keys.

@@ -46,7 +46,6 @@ def test_a_grown_file_brings_no_erased_row_back(cluster: Cluster, tmp_path: Path
     assert stored(cluster, table) == []
 
 
-@pytest.mark.xfail(reason="any changed file counts as rotated", raises=AssertionError, strict=True)
 def test_the_rotation_job_doubles_no_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, schema())
     for text in (TILL_A, TILL_B):
@@ -54,7 +53,6 @@ def test_the_rotation_job_doubles_no_corrected_file(cluster: Cluster, tmp_path: 
     assert len(items(cluster, table)) == 3
 
 
-@pytest.mark.xfail(reason="sources are sought by the first row as it is read now", raises=AssertionError, strict=True)
 def test_a_moved_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, TIMED), write(tmp_path / "a.csv", "k,item,at\n1,tea,2026-03-24\n")
     load(cluster, table, file)
@@ -62,7 +60,6 @@ def test_a_moved_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path
     assert items(cluster, table) == ["tea"]
 
 
-@pytest.mark.xfail(reason="the stored rows are only counted", raises=AssertionError, strict=True)
 def test_an_edit_undoes_no_update(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     load(cluster, table, file)
@@ -71,10 +68,19 @@ def test_an_edit_undoes_no_update(cluster: Cluster, tmp_path: Path) -> None:
     assert "changed" in items(cluster, table)
 
 
-@pytest.mark.xfail(reason="only the record's columns are compared", raises=AssertionError, strict=True)
 def test_an_edit_of_a_gained_column_is_not_dropped(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,tea\n")
     load(cluster, table, file)
     cluster.create_table(table, schema("note"))
     done = cluster.cli("load", table, write(file, "k,item,note\n1,tea,hot\n"), EDITED, check=False)
     assert done.returncode != 0 or stored(cluster, table)[0].get("note") == "hot"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("days", [("oa", "ob", "oc", "od"), ("o", "ab", "oc")])
+def test_logs_may_open_with_the_same_row(cluster: Cluster, tmp_path: Path, days: tuple[str, ...], order: int) -> None:
+    table = create(cluster, schema())
+    for today in range(len(days)):
+        texts = ["k,item\n" + "".join(f"1,{item}\n" for item in day) for day in days[today::-1]]
+        load(cluster, table, *[write(tmp_path / f"a.csv.{age}", text) for age, text in enumerate(texts)][::order], *JOB)
+    assert items(cluster, table) == sorted("".join(days))

@@ -131,7 +131,7 @@ def test_a_position_passes_no_piece_that_is_missing(cluster: Cluster, tmp_path: 
 def test_rows_that_were_stored_and_erased_beyond_the_position_do_not_return(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     asked = itertools.count()
-    assert load_through(cluster, lambda path: "/sources" not in path or next(asked) < 3, table, file)
+    assert load_through(cluster, lambda path: "/sources" not in path or next(asked) < 4, table, file)
     assert len(stored(cluster, table)) == 3 and sources(cluster, table) == {"a.csv": (0, 3)}
     erase(cluster, table, 1)
     assert load(cluster, table, write(file, TILL_A + "1,bun\n")) == (1, 3)

@@ -6,7 +6,7 @@ Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTabl
                                           std::span<const load::NamedFile> files, load::Choices choices,
                                           const load::TextEnds& ends) {
   load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table.level(), ends);
-  for (const load::NamedFile& file : files) TH_TRY(plan.add(file));
+  TH_TRY(plan.add_all(files));
   std::vector<Applied> applied;
   for (const std::optional<SourceRecord>& source : plan.sources())
     applied.push_back({source ? source->position : 0, plan.passed_ns(files[applied.size()])});

@@ -235,6 +235,11 @@ Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
   return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
 }
 
+Result<bool> CheckedFile::fills_new_columns_of(const SourceRecord& source) const {
+  return source.columns < schema_->columns.size() &&
+         TH_TRY(start(source.rows, kMaxColumns)) != RowRun{source.rows, source.hash};
+}
+
 Result<bool> CheckedFile::needs_options_of(const SourceRecord& source) const {
   if (source.options == reading_.file.recorded() || TH_TRY(begins_with(source))) return false;
   CheckedFile as_before(*schema_, reading_, snapshot_);

@@ -78,7 +78,9 @@ class CheckedFile {
   Result<std::optional<RowRun>> start(std::uint64_t rows, std::size_t columns) const;
   // Whether it begins with all of the source's rows.
   Result<bool> begins_with(const SourceRecord& source) const;
-  // Whether it does so only if it is read with the source's options.
+  // For a file that does: whether those rows have values in columns that the table has gained since.
+  Result<bool> fills_new_columns_of(const SourceRecord& source) const;
+  // Whether it begins with them only if it is read with the source's options.
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
   Result<bool> has_bytes_of(const SourceRecord& source) const;
@@ -101,6 +103,7 @@ class CheckedFile {
   std::unexpected<Error> explain(Error error) const { return load::explain(path(), parquet_, std::move(error)); }
   const std::string& path() const { return snapshot_->path(); }
   const Snapshot& snapshot() const { return *snapshot_; }
+  Query options() const { return reading_.file.recorded(); }
   bool parquet() const { return parquet_; }
   bool is_followed() const { return reading_.follows; }
   bool packed() const { return packed_; }

@@ -19,7 +19,13 @@ Result<> check_whole(Client& client, const RemoteTable& table, const SourceRecor
   }
   if (source.deleting) return {};
   const std::uint64_t stored = TH_TRY(table.count_rows_of(client, source));
-  if (stored >= source.rows) return {};
+  if (stored >= source.rows) {
+    if (!TH_TRY(table.has_changed_rows_of(client, source))) return {};
+    return fail(Code::conflict, "ambiguous_source",
+                "rows of the source {0} have been updated, and the edited file may undo that. If it may, run "
+                "`tallyhost table delete {1} --source={0}` and load it again. Nothing was stored",
+                shell_word(source.name), table.name());
+  }
   return fail(Code::conflict, "ambiguous_source",
               "{} rows of the source {} have {}, and the edited file may bring them back. If it may, run `tallyhost "
               "table delete {} --source={}` and load it again. Nothing was stored",
@@ -40,6 +46,19 @@ Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& p
   return {};
 }
 
+// No index finds a record by its bytes. A follower meets new files too often to list all records for each.
+Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                                   Choices choices) {
+  SourceRecords records = TH_TRY(find_related(client, table, files));
+  const auto is_new = [](const NamedFile& named) { return named.file.numbered() && !named.earlier; };
+  if (choices.follows || choices.if_alike == IfAlike::other || std::ranges::none_of(files, is_new)) return records;
+  SourceRecords others = TH_TRY(table.all_sources(client));
+  std::erase_if(others,
+                [options = files.front().file.options()](const auto& other) { return other.options == options; });
+  records.insert(records.begin(), others.begin(), others.end());
+  return records;
+}
+
 }  // namespace
 
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
@@ -47,8 +66,8 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
                                                               const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {
-    SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table.level(), ends);
-    for (const NamedFile& file : files) TH_TRY(plan.add(file));
+    SourcePlan plan(TH_TRY(find_records(client, table, files, choices)), choices, table.level(), ends);
+    TH_TRY(plan.add_all(files));
     TH_TRY(delete_replaced(client, table, plan));
     const Result<> changed = table.change_sources(client, plan.changes());
     if (changed) return plan.sources();

@@ -8,7 +8,6 @@
 #include "base/codec.h"
 #include "cli/settling.h"
 #include "ingest/formats/schema_json.h"
-#include "ingest/sources/sources.h"
 
 namespace th::load {
 namespace {
@@ -116,14 +115,31 @@ Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const
   return change_sources(client, std::array{SourceChange{before, source}});
 }
 
-Result<std::uint64_t> RemoteTable::sweep(Client& client, const SourceRecord& source, bool deletes) const {
-  std::uint64_t rows = 0;
+Result<std::uint64_t> RemoteTable::count_rows_of(Client& client, const SourceRecord& source) const {
+  return TH_TRY(sweep(client, {source.ticket})).rows;
+}
+
+Result<std::uint64_t> RemoteTable::delete_rows_of(Client& client, const SourceRecord& source) const {
+  return TH_TRY(sweep(client, {.ticket = source.ticket, .deletes = true})).rows;
+}
+
+Result<bool> RemoteTable::has_changed_rows_of(Client& client, const SourceRecord& source) const {
+  SweepSource request{source.ticket};
+  request.hashed_rows.set(level_, source.rows);
+  if (request.hashed_rows.is_left_out() || source.half_numbered) return false;
+  return TH_TRY(sweep(client, request)).hash != source.hash;
+}
+
+Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request) const {
+  RowRun found;
   for (std::optional next = PartitionId(0); next;) {
-    const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(SweepSource{source.ticket, *next, deletes})));
-    rows += swept.rows;
+    request.partition = *next;
+    const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(request)));
+    found.rows += swept.rows;
+    found.merge(*swept.hash);
     next = swept.next;
   }
-  return rows;
+  return found;
 }
 
 }  // namespace th::load

@@ -4,6 +4,8 @@
 
 #include "cli/client.h"
 #include "ingest/sources/feed_protocol.h"
+#include "ingest/sources/row_run.h"
+#include "ingest/sources/sources.h"
 #include "rows/column/schema.h"
 
 namespace th::load {
@@ -38,18 +40,16 @@ class RemoteTable {
   // Fences the source's loads, and marks its record so that no other begins.
   Result<> begin_deletion(Client& client, SourceRecord& source) const;
 
-  // These two scan the table, and give a number of rows.
-  Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const {
-    return sweep(client, source, false);
-  }
-  Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const {
-    return sweep(client, source, true);
-  }
+  // These three scan the table. The first two give a number of rows.
+  Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;
+  Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const;
+  // Whether the stored rows are known to have other values than were loaded. Nodes can tell from level 2 on.
+  Result<bool> has_changed_rows_of(Client& client, const SourceRecord& source) const;
 
  private:
   template <class Answer>
   Result<Answer> ask(Client& client, std::string_view path, Bytes request, Duration patience = kPatience) const;
-  Result<std::uint64_t> sweep(Client& client, const SourceRecord& source, bool deletes) const;
+  Result<RowRun> sweep(Client& client, SweepSource request) const;
 
   std::string name_;
   Schema schema_;

@@ -93,6 +93,12 @@ void SourcePlan::want(const SourceRecord& record) {
   entry = record;
 }
 
+Result<> SourcePlan::add_all(std::span<const NamedFile> files) {
+  files_ = files;
+  for (const NamedFile& named : files) TH_TRY(add(named));
+  return {};
+}
+
 Result<> SourcePlan::add(const NamedFile& named) {
   of_files_.emplace_back();
   const auto known = wanted_.find(named.name);
@@ -102,7 +108,7 @@ Result<> SourcePlan::add(const NamedFile& named) {
   if (named.file.rows() == 0)
     return is_known && choices_.if_changed == IfChanged::edited ? add_changed(named, auto(known->second)) : Result<>();
   if (!named.file.numbered()) return add_keyed(named);
-  return is_known ? add_known(named, auto(known->second)) : add_unknown(named, 0);
+  return is_known ? add_known(named, auto(known->second)) : add_unknown(named, std::nullopt, /*is_next_log=*/false);
 }
 
 Result<> SourcePlan::add_keyed(const NamedFile& named) {
@@ -145,6 +151,17 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
   const std::optional<SourceRecord> source = source_of(known);
   if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
   if (!source) return orphaned(named);
+  if (!choices_.resend && TH_TRY(named.file.fills_new_columns_of(known))) {
+    if (choices_.if_changed == IfChanged::edited) return add_changed(named, known);
+    print_note(
+        fmt::format("{}: its loaded rows have values in a new column. To store those, load it with --resend "
+                    "--on-conflict=replace",
+                    title_of(named.file.path())));
+    if (named.file.rows() == known.rows) {
+      of_files_.back() = source->name;  // Its record goes on saying which columns are stored.
+      return {};
+    }
+  }
   if (known.copy_of && named.file.rows() > known.rows && !TH_TRY(named.file.begins_with(*source))) {
     if (choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, {source->name}))) return {};
     return refuse(named,
@@ -207,13 +224,26 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
     print_note(fmt::format("{}: the last load of the file that had this name did not end; load it with --if-alike=copy",
                            title_of(file.path())));
   }
+  const bool is_next_log = TH_TRY(has_moved_away(known));
   // The old file may yet come under another name, so its record stays.
   if (source && !known.copy_of) retire(*source);
   forget(named.name);
-  return add_unknown(named, known.ticket.id);
+  return add_unknown(named, source, is_next_log);
 }
 
-Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecessor) {
+Result<bool> SourcePlan::has_moved_away(const SourceRecord& known) const {
+  if (known.copy_of) return *known.copy_of == known.name;
+  if (known.inode != 0) return true;
+  for (const NamedFile& other : files_) {
+    if (other.file.rows() > 0 && other.file.first_row(known.columns) == known.first_row &&
+        !(other.earlier && TH_TRY(other.file.begins_with(*other.earlier))) && TH_TRY(other.file.begins_with(known)))
+      return true;
+  }
+  return false;
+}
+
+Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor,
+                                 bool is_next_log) {
   const CheckedFile& file = named.file;
   const SourceRecord* alike = nullptr;
   const SourceRecord* original = nullptr;
@@ -221,7 +251,9 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
       choices_.if_alike != IfAlike::other ? names_alike(file) : std::set<std::string>();
   for (const std::string& name : rivals) {
     const SourceRecord& other = wanted_.at(name);
-    if (!other.numbers_rows() || other.copy_of || other.ticket.id == predecessor) continue;
+    if (!other.numbers_rows() || other.copy_of || (predecessor && other.ticket.id == predecessor->ticket.id)) continue;
+    // No rotation puts a copy where its original was written.
+    if (is_next_log && name == retired_name(named.name, other.ticket.id)) continue;
     alike = &other;
     if (!other.deleting && (original == nullptr || other.rows > original->rows) && TH_TRY(file.begins_with(other)))
       original = &other;
@@ -232,6 +264,12 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
   }
   if (original != nullptr) return may_be_a_copy(named, *original);
   if (alike != nullptr && choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, rivals))) return {};
+  if (predecessor && !is_next_log && choices_.if_alike != IfAlike::other &&
+      predecessor->first_row == file.first_row(predecessor->columns)) {
+    return refuse(named,
+                  "it has the first row of the file that had its name, and that has not turned up under another. If it "
+                  "corrects that file, give --if-changed=edited. If all its rows are new, give --if-alike=other");
+  }
   if (alike != nullptr) {
     return refuse(
         named,
@@ -240,9 +278,32 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, std::uint64_t predecess
         "--if-changed=edited. An earlier copy needs no load, so move it away",
         shell_word(alike->name), alike->rows);
   }
+  if (choices_.if_alike != IfAlike::other) TH_TRY(check_other_readings(named));
   if (choices_.if_alike != IfAlike::other && by_first_row_[file.first_row(kMaxColumns)].empty())
     unrivalled_.insert(named.name);
   add_new(named);
+  return {};
+}
+
+// Other options may give a copy another first row.
+Result<> SourcePlan::check_other_readings(const NamedFile& named) const {
+  std::map<TextSum, const SourceRecord*> others;
+  std::set<std::uint64_t> sizes_bytes;
+  for (const Query options = named.file.options(); const auto& [name, other] : stored_) {
+    if (!other.numbers_rows() || other.copy_of || other.bytes.size_bytes == 0 || other.options == options) continue;
+    others[sum_of(other.bytes)] = &other;
+    sizes_bytes.insert(other.bytes.size_bytes);
+  }
+  if (others.empty()) return {};
+  TextStarts starts = TH_TRY(named.file.text_starts(std::move(sizes_bytes)));
+  starts[sum_of(named.file.bytes())] = LineThere::ends;
+  for (const auto& [start, line] : starts) {
+    if (!others.contains(start)) continue;
+    return refuse(named,
+                  "it begins with the bytes of the source {}, which was loaded under other options ({}). If it is a "
+                  "copy of that, give those and --if-alike=copy. If its rows are others, give --if-alike=other",
+                  shell_word(others[start]->name), spell_options(others[start]->options));
+  }
   return {};
 }
 
@@ -295,6 +356,8 @@ void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
     named.file.describe(seen);
     want(as_copy(std::move(seen), named.name));
   }
+  if (is_copy && named.file.rows() == source.rows && source.inode == 0) source.inode = named.file.snapshot().inode();
+  if (!is_copy && named.file.rows() > source.rows) source.inode = 0;
   if (!is_copy || named.file.rows() > source.rows) named.file.describe(source);
   if (choices_.resend) {
     ++source.ticket.generation;

@@ -39,7 +39,7 @@ class SourcePlan {
   SourcePlan(const SourceRecords& stored, Choices choices, Level level, const TextEnds& ends);
 
   // Each file sees the records as those before it have left them.
-  Result<> add(const NamedFile& named);
+  Result<> add_all(std::span<const NamedFile> files);
 
   // For each file, its record once the changes are made. Nothing if it has none.
   std::vector<std::optional<SourceRecord>> sources() const;
@@ -56,6 +56,7 @@ class SourcePlan {
   static std::unexpected<Error> may_be_a_copy(const NamedFile& named, const SourceRecord& source);
   static bool has_moved_on(const NamedFile& named, const SourceRecord& now);
 
+  Result<> add(const NamedFile& named);
   Result<> add_keyed(const NamedFile& named);
   // These four are in keyed_files.cc.
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
@@ -64,8 +65,11 @@ class SourcePlan {
   void note_first_name(SourceRecord& record, std::uint64_t name_hash) const;
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
-  // `predecessor` is the id of the source that had its name.
-  Result<> add_unknown(const NamedFile& named, std::uint64_t predecessor);
+  // Whether the file that this record was first made for has turned up under another name.
+  Result<bool> has_moved_away(const SourceRecord& known) const;
+  // `predecessor` is the source that had its name. It is the next log if that has moved away.
+  Result<> add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor, bool is_next_log);
+  Result<> check_other_readings(const NamedFile& named) const;
   // False unless the file is a beginning of one of these sources, and all of its rows are stored.
   Result<bool> add_short_copy(const NamedFile& named, const std::set<std::string>& rivals);
   // Of the records with the file's first row.
@@ -81,6 +85,7 @@ class SourcePlan {
   Choices choices_;
   Level level_;
   const TextEnds* ends_;
+  std::span<const NamedFile> files_;  // During add_all().
   std::map<std::string, SourceRecord> stored_;
   std::map<std::string, SourceRecord> wanted_;
   std::map<std::uint64_t, std::set<std::string>> by_first_row_;  // Of `wanted_`.

@@ -11,6 +11,9 @@ struct RowRun {
   std::uint64_t hash = 0;
 
   void append(const RowRun& next);
+  // These two build the hash of `rows` in any order: from one row's, or from what other rows have added to it.
+  void put(std::uint64_t position, std::uint64_t row_hash);
+  void merge(std::uint64_t other_hash);
   bool operator==(const RowRun&) const = default;
 };
 

@@ -1,7 +1,9 @@
 #include "ingest/sources/sources.h"
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "ingest/read/stored_rows.h"
+#include "ingest/sources/row_run.h"
 #include "ingest/write/write.h"
 
 namespace th {
@@ -15,7 +17,12 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   SourceRows found{leader, 0};
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering) return found;
-  const ScanSpec spec{request.table, schema.primary_key};
+  ScanSpec spec{request.table, schema.primary_key};
+  RowRun run{*request.sweep.hashed_rows};
+  RowHasher hasher(schema, kMaxColumns);
+  for (const Column& column : schema.columns) {
+    if (run.rows > 0 && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
+  }
   std::vector<std::size_t> positions;
   for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));
   RowBatchBuilder keys(schema);
@@ -27,10 +34,13 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
     if (std::get<std::int64_t>(row[numbers.digest]) != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;
     if (request.sweep.deletes) keys.append(row);
+    row[numbers.row] = row[numbers.digest] = Value();  // As in its file.
+    if (run.rows > 0) run.put(position, hasher.hash_of({.numbered = true, .as_read = row}));
     found.more = keys.size_bytes() >= kMostKeyBytes;
     return !found.more;
   }));
   found.count = count;
+  found.hash.set(this_release().newest, run.hash);  // It is zero unless the request was of that level.
   found.primary_keys = std::move(keys).finish();
   return found;
 }
@@ -83,6 +93,7 @@ void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> 
   reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
+    swept.hash = found->hash;
     const PartitionId next(request.partition().value + (found->more ? 0 : 1));
     if (next.value < cluster_.catalog()->partitions) swept.next = next;
     if (!request.sweep.deletes || swept.rows == 0) return done(swept);

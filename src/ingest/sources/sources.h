@@ -22,10 +22,12 @@ struct SweepSource {
   SourceTicket ticket;
   PartitionId partition;
   bool deletes = false;
+  Since<2, std::uint64_t> hashed_rows;  // Those of the source, if their values are to be hashed too.
 };
 struct Swept {
   std::uint64_t rows = 0;
   std::optional<PartitionId> next;  // To sweep. It is the same one if that may have more rows.
+  Since<2, std::uint64_t> hash;     // What these rows add to that of the source.
 };
 
 struct SourceRows {
@@ -33,6 +35,7 @@ struct SourceRows {
   std::optional<std::uint64_t> count;
   Bytes primary_keys;  // From a RowBatchBuilder.
   bool more = false;
+  Since<2, std::uint64_t> hash;
 
   bool served() const { return count.has_value(); }
 };
