@@ -30,6 +30,7 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   response.headers.emplace_back("Tallyhost-Table-Version", std::to_string(table->second.version));
   response.headers.emplace_back("Tallyhost-Table-Id", std::to_string(table->second.id.value));
   response.headers.emplace_back("Tallyhost-Level", std::to_string(exchange.caller.catalog->level));
+  response.headers.emplace_back("Tallyhost-Rescues", std::to_string(mark_of_rescues(*exchange.caller.catalog)));
   exchange.respond(std::move(response));
   return {};
 }

@@ -94,10 +94,14 @@ Result<> run_load(const LoadOptions& options) {
     if (named.file.skips_a_line())
       fmt::print(stderr, "{}: its last line has no line end, and is left out\n", load::title_of(named.file.path()));
   }
-  const auto sources = TH_TRY(open_sources(client, table, files, options.choices));
+  load::Choices choices = options.choices;
+  choices.only_adds = !choices.resend && (options.on_conflict == "reject" || options.on_conflict == "skip");
+  const auto sources = TH_TRY(open_sources(client, table, files, choices));
   // With skip, replace and update, the order of the rows decides which values stay.
   const unsigned jobs = options.on_conflict == "reject" ? options.jobs : 1;
-  const auto [totals, outcome] = send_files(table, {options.client, jobs, options.on_conflict}, files, sources);
+  const load::Sending sending{
+      .client = options.client, .jobs = jobs, .on_conflict = options.on_conflict, .only_adds = choices.only_adds};
+  const auto [totals, outcome] = send_files(table, sending, files, sources);
   if (!outcome && !totals.counts.empty()) {
     fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again, if they are read the same way.\n",
                describe(totals));

@@ -20,6 +20,12 @@ struct SourceTicket {
 
   // A followed file whose rows have keys has no id, but a random generation.
   SourceTicket in_partitions() const { return {id != 0 ? id : generation, generation}; }
+  // A position counts only after the same rescues, whose mark is in the generation's bits 32 to 47.
+  bool has_seen(std::uint32_t rescues) const { return rescues == 0 || (generation >> 32U & UINT16_MAX) == rescues; }
+  void see(std::uint32_t rescues) {
+    if (has_seen(rescues)) return;
+    generation = ((generation >> 48U) + 1) << 48U | std::uint64_t{rescues} << 32U | (generation & UINT32_MAX);
+  }
   bool operator==(const SourceTicket&) const = default;
 };
 

@@ -61,7 +61,8 @@ def test_it_goes_on_from_a_load_and_brings_no_row_back(cluster: Cluster, tmp_pat
             await_a_look(cluster, table, follower)
             follower.stop()
     assert stored(cluster, table) == [(2, 2, 2), (3, 2, 2), (4, 2, 2)]
-    assert f"{int(keyed)} inserted" in cluster.cli("load", table, log).stdout
+    assert "0 inserted" in cluster.cli("load", table, log).stdout
+    assert "1 inserted" in cluster.cli("load", table, log, "--resend").stdout
 
 
 def test_a_file_that_could_be_two_things_stops_it(cluster: Cluster, tmp_path: Path) -> None:

@@ -37,7 +37,6 @@ def test_each_acknowledged_sale_is_stored(cluster: Cluster) -> None:
     assert len(items(cluster, table)) == taken
 
 
-@pytest.mark.xfail(reason="load sends all rows that have keys again", raises=AssertionError, strict=True)
 def test_a_grown_file_brings_no_erased_row_back(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create_with(cluster), write(tmp_path / "a.csv", "k,id\n1,1\n")
     load(cluster, table, file)

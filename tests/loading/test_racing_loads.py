@@ -84,7 +84,7 @@ def test_loads_of_one_file_at_once_share_the_work(cluster: Cluster, tmp_path: Pa
 
 def test_a_file_is_refused_if_its_rival_comes_between_its_look_and_its_record(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, schema())
-    rival = before("/sources", 2, lambda: load(cluster, table, write(tmp_path / "a.csv", TILL_A)))
+    rival = before("/sources", 3, lambda: load(cluster, table, write(tmp_path / "a.csv", TILL_A)))
     assert OTHER in load_through(cluster, rival, table, write(tmp_path / "b.csv", TILL_B))
     assert items(cluster, table) == ["coffee", "coffee", "tea"]
 
@@ -98,7 +98,7 @@ def test_a_slow_load_does_not_take_a_file_that_has_grown_for_a_rotated_one(clust
 
 def test_a_file_that_takes_the_name_of_a_checked_one_is_not_read_in_its_place(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
-    rotation = before("/sources", 2, lambda: write(tmp_path / "next", "k,item\n1," + "x" * 99 + "\n").rename(file))
+    rotation = before("/sources", 3, lambda: write(tmp_path / "next", "k,item\n1," + "x" * 99 + "\n").rename(file))
     assert "has changed since it was checked" in load_through(cluster, rotation, table, file)
     assert not stored(cluster, table)
 

@@ -5,7 +5,7 @@ namespace th::follow {
 Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
                                           std::span<const load::NamedFile> files, load::Choices choices,
                                           const load::TextEnds& ends) {
-  load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table.level(), ends);
+  load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table, ends);
   TH_TRY(plan.add_all(files));
   std::vector<Applied> applied;
   for (const std::optional<SourceRecord>& source : plan.sources())

@@ -25,10 +25,13 @@ class Position {
   std::map<std::uint64_t, std::uint64_t> ahead_;
 };
 
+// Whether the file's pieces name their places in this source.
+bool is_placed(const Sending& sending, const SourceRecord& source) {
+  return source.numbers_rows() || sending.resumes_all || (sending.only_adds && source.position > 0);
+}
+
 std::uint64_t passed_rows(const Sending& sending, const CheckedFile& file, const std::optional<SourceRecord>& source) {
-  return sending.on_conflict && source && (source->numbers_rows() || sending.resumes_all)
-             ? std::min(source->position, file.rows())
-             : 0;
+  return sending.on_conflict && source && is_placed(sending, *source) ? std::min(source->position, file.rows()) : 0;
 }
 
 // If the uploader has failed, its error is the one to report.
@@ -44,7 +47,7 @@ Result<> send_file(const RemoteTable& table, const Sending& sending, const Check
                   .share = static_cast<double>(part.through - std::max(part.after, passed)) / rows_of_all};
     part.query.erase("source");
     if (sending.on_conflict) part.query["on_conflict"] = *sending.on_conflict;
-    if (source && (source->numbers_rows() || sending.resumes_all)) {
+    if (source && is_placed(sending, *source)) {
       part.query["place"] = spell_place({hash_of_source_name(source->name), source->ticket, part.after});
       if (sending.on_conflict) {
         upload.then = [&table, &record = *source, position, after = part.after,

@@ -10,6 +10,7 @@ struct Sending {
   unsigned jobs = 8;                       // Requests at a time.
   std::optional<std::string> on_conflict;  // Nothing deletes the rows.
   bool resumes_all = false;                // See Choices::follows.
+  bool only_adds = false;                  // See Choices.
 };
 
 struct Sent {

@@ -40,9 +40,27 @@ bool succeeds(const SourceRecord& record, const SourceRecord& other) {
          other.name == retired_name(record.name, other.ticket.generation);
 }
 
+// The partitions know the rows that they took by it.
+void draw_generation(SourceTicket& ticket) {
+  if (ticket.generation <= UINT32_MAX) ticket.generation = new_ticket().id / 2 + UINT32_MAX + 1;
+}
+
 }  // namespace
 
-// The partitions know the rows that they took by the generation, so that is random, and a renamed file takes it along.
+Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const {
+  const bool reads_alike = before.options == record.options && before.bytes.size_bytes > 0;
+  const bool resumes = choices_.only_adds && reads_alike && before.position > 0 && before.ticket.has_seen(rescues_) &&
+                       TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position;
+  if ((resumes && record.rows > record.position) || rescues_ != 0) draw_generation(record.ticket);
+  if (!resumes && (record != before || (choices_.only_adds && before.position > 0))) {
+    ++record.ticket.generation;
+    record.position = 0;
+  }
+  record.ticket.see(rescues_);
+  return {};
+}
+
+// A renamed file takes its generation along.
 Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
   const std::optional<std::uint64_t> sent = TH_TRY(rows_sent_under_its_name(named.file, before));
   passed_ns_[named.name] = before.origin->modified_ns;
@@ -56,7 +74,7 @@ Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& be
     record.position = *sent;
     record.ticket.generation = 0;
   }
-  if (record.ticket.generation <= UINT32_MAX) record.ticket.generation = new_ticket().id / 2 + UINT32_MAX + 1;
+  draw_generation(record.ticket);
   return {};
 }
 

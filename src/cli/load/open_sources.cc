@@ -46,6 +46,22 @@ Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& p
   return {};
 }
 
+// The record lies in one partition, which need not have gone back with the others.
+Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePlan& plan) {
+  for (const SourceRecord& source : plan.from_before_a_rescue()) {
+    const std::uint64_t stored = source.adopted_rows + TH_TRY(table.count_rows_of(client, source));
+    // Rows beyond the position could make up for missing ones.
+    if (source.position == 0 || stored >= source.rows) continue;
+    return fail(
+        Code::conflict, "ambiguous_source",
+        "disks have been declared lost since the source {} was loaded, and {} of its rows are missing. To store "
+        "them again, with any that were deleted or have expired, run `tallyhost load --resend`. To go on "
+        "without them, give --some-gone. Nothing was stored",
+        shell_word(source.name), source.rows - stored);
+  }
+  return {};
+}
+
 // No index finds a record by its bytes. A follower meets new files too often to list all records for each.
 Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                                    Choices choices) {
@@ -66,8 +82,9 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
                                                               const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {
-    SourcePlan plan(TH_TRY(find_records(client, table, files, choices)), choices, table.level(), ends);
+    SourcePlan plan(TH_TRY(find_records(client, table, files, choices)), choices, table, ends);
     TH_TRY(plan.add_all(files));
+    if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
     TH_TRY(delete_replaced(client, table, plan));
     const Result<> changed = table.change_sources(client, plan.changes());
     if (changed) return plan.sources();
@@ -82,7 +99,7 @@ Result<> close_sources(Client& client, const RemoteTable& table, std::span<const
     source->position = source->rows;
     changes.push_back({source, source});
   }
-  // Another load has taken a name over. These rows have keys, so nothing rests on the position.
+  // Another load has taken a name over. These rows have keys, so none is doubled if the position stays behind.
   const Result<> changed = table.change_sources(client, changes);
   return !changed && changed.error().reason == kSourceChanged ? Result<>() : changed;
 }

@@ -32,7 +32,9 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   table.name_ = name;
   table.schema_ = TH_TRY(parse_schema(response.body));
   table.id_ = header_value(response.headers, "tallyhost-table-id");
-  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-level").value_or("1")), &table.level_))
+  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-level").value_or("1")), &table.level_) ||
+      !absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-rescues").value_or("0")),
+                        &table.rescues_))
     return not_from_a_node();
   table.version_ = header_value(response.headers, "tallyhost-table-version");
   return table;

@@ -25,6 +25,8 @@ class RemoteTable {
   const Schema& schema() const { return schema_; }
   Level level() const { return level_; }
   bool may_have_gained_columns() const { return version_ != "1"; }
+  // See mark_of_rescues().
+  std::uint32_t rescues() const { return rescues_; }
 
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
@@ -56,6 +58,7 @@ class RemoteTable {
   std::optional<std::string> id_;
   Level level_ = kFirstLevel;
   std::optional<std::string> version_;
+  std::uint32_t rescues_ = 0;
 };
 
 }  // namespace th::load

@@ -49,6 +49,8 @@ void Choices::add_flags(CLI::App& command) {
              "For a file that no longer begins with its loaded rows: keep those, or replace them");
   add_choice(command, "--if-alike", if_alike, {{"copy", IfAlike::copy}, {"other", IfAlike::other}},
              "For a new file with the first row of a loaded one: send only what it has more, or all");
+  command.add_flag("--some-gone", some_gone, "After declare-lost: go on although loaded rows are missing")
+      ->group("Rows without a key");
 }
 
 SourceTicket new_ticket() { return {strong_hash(make_secret()) | 1U, 1}; }
@@ -78,8 +80,8 @@ bool SourcePlan::has_moved_on(const NamedFile& named, const SourceRecord& now) {
   return !named.earlier || named.earlier->ticket != now.ticket || named.earlier->rows != now.rows;
 }
 
-SourcePlan::SourcePlan(const SourceRecords& stored, Choices choices, Level level, const TextEnds& ends)
-    : choices_(choices), level_(level), ends_(&ends) {
+SourcePlan::SourcePlan(const SourceRecords& stored, Choices choices, const RemoteTable& table, const TextEnds& ends)
+    : choices_(choices), level_(table.level()), rescues_(table.rescues()), ends_(&ends) {
   for (const SourceRecord& record : stored) {
     stored_[record.name] = record;
     want(record);
@@ -138,9 +140,8 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   }
   if (choices_.follows) {
     TH_TRY(resume_keyed(named, before, record));
-  } else if (record != before) {
-    ++record.ticket.generation;
-    record.position = 0;
+  } else {
+    TH_TRY(reload_keyed(named, before, record));
   }
   want(record);
   of_files_.back() = named.name;
@@ -339,6 +340,7 @@ std::set<std::string> SourcePlan::names_alike(const CheckedFile& file) {
 void SourcePlan::add_new(const NamedFile& named) {
   if (named.file.rows() == 0) return forget(named.name);
   SourceRecord record{named.name, new_ticket()};
+  record.ticket.see(rescues_);
   named.file.describe(record);
   want(record);
   of_files_.back() = named.name;
@@ -363,6 +365,7 @@ void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
     ++source.ticket.generation;
     source.position = source.adopted_rows;
   }
+  source.ticket.see(rescues_);
   want(source);
   of_files_.back() = source.name;
 }
@@ -401,6 +404,19 @@ std::vector<std::optional<SourceRecord>> SourcePlan::sources() const {
 SourceRecords SourcePlan::replaced() const {
   SourceRecords records;
   for (const std::string& name : replaced_) records.push_back(stored_.at(name));
+  return records;
+}
+
+SourceRecords SourcePlan::from_before_a_rescue() const {
+  std::set<std::uint64_t> ids;
+  for (const std::optional<SourceRecord>& source : sources()) {
+    if (source && source->numbers_rows()) ids.insert(source->ticket.id);
+  }
+  SourceRecords records;
+  for (const auto& [name, record] : stored_) {
+    if (!record.copy_of && ids.contains(record.ticket.id) && !record.ticket.has_seen(rescues_))
+      records.push_back(record);
+  }
   return records;
 }
 

@@ -14,9 +14,11 @@ struct Choices {
   IfChanged if_changed = IfChanged::refuse;
   IfAlike if_alike = IfAlike::refuse;
   bool resend = false;
-  bool follows = false;  // Of a file whose rows have keys too, only the new ones are sent.
+  bool some_gone = false;  // Rows that are missing after a rescue may stay so.
+  bool only_adds = false;  // No stored row is replaced, so a loaded row with a key could only undo its erasure.
+  bool follows = false;    // Of a file whose rows have keys too, only the new ones are sent.
 
-  // Those for the first two.
+  // Those that `load` and `follow` share.
   void add_flags(CLI::App& command);
 };
 
@@ -36,7 +38,7 @@ struct Choices {
 class SourcePlan {
  public:
   // Takes what find_related() gave. The ends outlive it.
-  SourcePlan(const SourceRecords& stored, Choices choices, Level level, const TextEnds& ends);
+  SourcePlan(const SourceRecords& stored, Choices choices, const RemoteTable& table, const TextEnds& ends);
 
   // Each file sees the records as those before it have left them.
   Result<> add_all(std::span<const NamedFile> files);
@@ -47,7 +49,9 @@ class SourcePlan {
   std::int64_t passed_ns(const NamedFile& named) const;
   // The sources whose rows must go before the changes are made, as their files were edited.
   SourceRecords replaced() const;
-  // The record of such a source, as its deletion has left it.
+  // The sources whose loaded rows would be passed over, though a rescue may have lost some.
+  SourceRecords from_before_a_rescue() const;
+  // The record of a replaced source, as its deletion has left it.
   void note_stored(const SourceRecord& record) { stored_[record.name] = record; }
   std::vector<SourceChange> changes() const;
 
@@ -58,7 +62,8 @@ class SourcePlan {
 
   Result<> add(const NamedFile& named);
   Result<> add_keyed(const NamedFile& named);
-  // These four are in keyed_files.cc.
+  // These five are in keyed_files.cc.
+  Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
   void retire_keyed(SourceRecord before);
@@ -84,6 +89,7 @@ class SourcePlan {
 
   Choices choices_;
   Level level_;
+  std::uint32_t rescues_;
   const TextEnds* ends_;
   std::span<const NamedFile> files_;  // During add_all().
   std::map<std::string, SourceRecord> stored_;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "base/hash.h"
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
 #include "ingest/write/write.h"
@@ -61,6 +62,15 @@ Proposal use_sources(Level level, TableId table, std::uint32_t partitions, Sourc
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
   if (!outcome) return std::unexpected(outcome.error());
   return TH_TRY(decode<Result<SourceRecords>>(*outcome));
+}
+
+std::uint16_t mark_of_rescues(const Catalog& catalog) {
+  std::vector<Member> lost;
+  for (const std::vector<Member>& named : catalog.declarations) {
+    if (2 * named.size() >= catalog.replicas) lost.insert(lost.end(), named.begin(), named.end());
+  }
+  std::ranges::sort(lost);
+  return lost.empty() ? 0 : static_cast<std::uint16_t>(checksum(encode(lost)) % UINT16_MAX + 1);
 }
 
 Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)

@@ -17,6 +17,9 @@ Proposal use_sources(Level level, TableId table, std::uint32_t partitions, Sourc
                      const WriteId& write = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 
+// Stands for the declared losses that may have taken acknowledged rows. It is zero if there is none.
+std::uint16_t mark_of_rescues(const Catalog& catalog);
+
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
 struct SweepSource {
   SourceTicket ticket;

@@ -1,0 +1,53 @@
+"""A record may lie in a partition that has not gone back with the others, or in one that has."""
+
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster, eventually
+from small_tables import refusal
+from tills import load, schema, sources, write
+
+ROWS = 200
+
+
+def count(cluster: Cluster, table: str) -> int:
+    return int(cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table}"}).ok()["rows"][0]["n"])
+
+
+def lose_rows(cluster: Cluster, file: Path) -> list[str]:
+    """Gives the tables, each of which was loaded while the survivor of a partition was away."""
+    tables = [f"sales{number}" for number in range(16)]
+    for table in tables:
+        cluster.create_table(table, schema())
+    status = cluster.await_healthy()
+    keepers = status["catalog"]["replicas"]
+    group = next(one["replicas"] for one in status["partitions"] if set(one["replicas"]) != set(keepers))
+    survivor, *lost = sorted(group, key=lambda node: node not in keepers)
+    cluster.stop(survivor)
+    write(file, "k,item\n" + "".join(f"{key},tea\n" for key in range(ROWS)))
+    for table in tables:
+        load(cluster, table, file)
+    cluster.kill(*lost)
+    cluster.start(survivor)
+    eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
+    return tables
+
+
+def test_lost_rows_are_not_called_stored(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    one, other, *_ = (table for table in lose_rows(cluster, file) if sources(cluster, table))
+    left = count(cluster, one)
+    assert left < ROWS and f"{ROWS - left} of its rows are missing" in refusal(cluster, one, file)
+    assert load(cluster, one, file, "--resend") == (ROWS - left, left)
+    load(cluster, other, file, "--some-gone")
+    assert [load(cluster, table, file) for table in (one, other)] == [(0, ROWS)] * 2
+    assert [count(cluster, table) for table in (one, other)] == [ROWS, left]
+
+
+@pytest.mark.xfail(reason="a file whose record was lost is a new source", raises=AssertionError, strict=False)
+def test_a_file_whose_record_was_lost_is_not_doubled(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    for table in lose_rows(cluster, file):
+        cluster.cli("load", table, file, check=False)
+        assert count(cluster, table) <= ROWS
