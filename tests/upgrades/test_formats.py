@@ -30,6 +30,10 @@ def covers(now, then):
 def assert_answers(cluster, recorded):
     for question, then in recorded:
         now = ask(cluster, question)
+        # A repeat that names no source is refused now. The empty one stands for the same rows.
+        if question["path"] == "/v1/tables/numbered/rows" and not question.get("key"):
+            assert now == 409
+            now = ask(cluster, {**question, "path": question["path"] + "?source="})
         assert covers(now, then), f"{question['path']} gives {now}, and gave {then}"
     assert cluster.insert("activity", [activity_row(10**6)], token=recorded[0][0]["token"])["inserted"] == 1
     assert_loads_go_on(cluster, recorded[0][0]["token"])
