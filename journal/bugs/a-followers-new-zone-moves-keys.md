@@ -12,4 +12,4 @@
 
 **Test:** `test_a_later_zone_moves_no_key` in `tests/follow/test_followed_values.py`.
 
-**Cost:** Up to three more requests at each start. The options that 0.7.0 used are unknown, so those of the first start after the upgrade are taken for them.
+**Cost:** Up to three more requests at each start. The options that 0.7.0 used are unknown, so those of the first start after the upgrade are taken for them. The exception is a zone, if the token may read and a sample of the stored keys lies at midnight in UTC. The same holds after `--end`, which `test_stored_date_keys_outlast_their_record` covers. It was also run once with the follower of 0.7.0.

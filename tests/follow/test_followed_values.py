@@ -92,3 +92,16 @@ def test_a_large_float_fills_an_integer(cluster: Cluster, postgres: Postgres) ->
     pair.run("insert into $ values (1, 1e15)")
     with pair.follow() as follower:
         follower.until(lambda: values(cluster, pair.name) == [[10**15]])
+
+
+def test_stored_date_keys_outlast_their_record(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of("day", day="timestamp", n="int64"))
+    url = kafka.create(table, 1)
+    kafka.send(table, 0, {"id": 1, "day": "2026-03-01"})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: values(cluster, table))
+    cluster.cli("follow", table, url, "--end")
+    kafka.send(table, 0, {"id": 1, "day": "2026-03-01", "n": 2})
+    with following(cluster, table, url, "--timezone=Europe/Paris") as follower:
+        follower.until(lambda: any(row[1] for row in values(cluster, table)))
+    assert values(cluster, table) == [["2026-03-01T00:00:00Z", 2]]

@@ -10,6 +10,7 @@ constexpr const char* kBegun = "begun";
 constexpr const char* kWithZone = "with-zone";
 constexpr const char* kWithoutZone = "without-zone";
 constexpr const char* kUnrecorded = "unrecorded";
+constexpr const char* kUnrecordedWithoutZone = "unrecorded-without-zone";
 
 // Whether the change can give a text another value. Most new options only settle what has been refused until then.
 bool can_move(const Column& column, std::string_view option, bool is_new, std::string_view value) {
@@ -23,14 +24,15 @@ bool can_move(const Column& column, std::string_view option, bool is_new, std::s
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
                                       const std::optional<load::Query>& before) {
   load::Query recorded = before.value_or(load::Query{{kBegun, given.contains("timezone") ? kWithZone : kWithoutZone}});
-  recorded.try_emplace(kBegun, kUnrecorded);
+  recorded.try_emplace(kBegun, given.contains("timezone") ? kUnrecorded : kUnrecordedWithoutZone);
   for (const char* option : {"timezone", "epoch", "date_order", "century_start", "decimal_mark"}) {
     if (!given.contains(option)) continue;
     const std::string& value = given.at(option);
     const std::string earlier = std::exchange(recorded[option], value);
     if (!before || before->empty() || earlier == value) continue;
     // A zone leaves the dates alone only if the feed is known to have begun without one.
-    const bool is_new = earlier.empty() && (option != std::string_view("timezone") || recorded[kBegun] == kWithoutZone);
+    const bool is_new =
+        earlier.empty() && (option != std::string_view("timezone") || recorded[kBegun].ends_with(kWithoutZone));
     for (const Column& column : schema.columns) {
       if (!is_key_or_version(schema, column) || !can_move(column, option, is_new, value)) continue;
       return fail(Code::conflict, "other_options",
@@ -48,8 +50,8 @@ Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Q
   all.erase(kBegun);
   all.insert(given.begin(), given.end());
   ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
-  options.dates_in_utc = recorded.at(kBegun) == kWithoutZone;
-  options.old_feed = recorded.at(kBegun) == kUnrecorded;
+  options.dates_in_utc = recorded.at(kBegun).ends_with(kWithoutZone);
+  options.old_feed = recorded.at(kBegun).starts_with(kUnrecorded);
   return options;
 }
 

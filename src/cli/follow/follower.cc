@@ -11,7 +11,9 @@
 #include "cli/cluster_view.h"
 #include "cli/descriptors.h"
 #include "cli/follow/feed_options.h"
+#include "cli/follow/stored_values.h"
 #include "cli/printing.h"
+#include "sandbox/time_zones.h"
 
 namespace th::follow {
 namespace {
@@ -91,6 +93,13 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
   const std::optional<SourceRecord> record = TH_TRY(read_record());
   std::optional<load::Query> before;
   if (record && !anew && (state_.changes > 0 || !state_.sent.empty())) before = record->options;
+  // After --end, or a release that kept no options, only the rows show that the zone is new.
+  load::Query others = options_->reading.file.read;
+  const std::optional<absl::TimeZone> zone = TH_TRY(parse_read_options(others, find_system_zone)).timezone;
+  if (zone && !anew && (!before || before->empty()) && TH_TRY(holds_date_keys_in_utc(*this, *zone))) {
+    others.erase("timezone");
+    before = TH_TRY(options_to_record(table_.schema(), others, before));
+  }
   reading_ = TH_TRY(options_to_record(table_.schema(), options_->reading.file.read, before));
   return options_to_read_with(options_->reading.file.read, reading_);
 }

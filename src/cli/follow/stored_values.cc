@@ -3,24 +3,65 @@
 #include "cli/export/copier.h"
 
 namespace th::follow {
+namespace {
 
-Result<bool> may_hold_values(Follower& follower, std::uint32_t position) {
+// Some of the rows that have a value in this column, if there are any.
+Result<std::vector<PackedRows>> sample(Follower& follower, std::uint32_t position) {
   const auto columns = static_cast<std::uint32_t>(follower.table().schema().columns.size());
   for (std::uint32_t partition = TH_TRY(follower.partitions()); partition-- > 0;) {
     PageRequest request{.question = {columns, {{ConditionStep::Kind::test, position, abi::Compare::not_null}}}};
     request.partition = PartitionId(partition);
     while (true) {
       Result<PageReply> reply = exports::read_page(follower.client(), follower.table(), request);
-      if (!reply && reply.error().code == Code::forbidden) return true;
       if (!reply && reply.error().code == Code::expired) reply.error().code = Code::unavailable;
       const auto [pin, page] = TH_TRY(std::move(reply));
-      if (!page.parts.empty()) return true;
+      if (!page.parts.empty()) return page.parts;
       if (!page.next) break;
       request.pin = pin;
       request.question.from = *page.next;
     }
   }
-  return false;
+  return {};
+}
+
+}  // namespace
+
+Result<bool> may_hold_values(Follower& follower, std::uint32_t position) {
+  const auto parts = sample(follower, position);
+  if (!parts && parts.error().code != Code::forbidden) return std::unexpected(parts.error());
+  return !parts || !parts->empty();
+}
+
+Result<bool> holds_date_keys_in_utc(Follower& follower, absl::TimeZone zone) {
+  const Schema& schema = follower.table().schema();
+  const auto is_time_key = [&](const Column& column) {
+    return column.type == ColumnType::timestamp && is_key_or_version(schema, column);
+  };
+  if (std::ranges::none_of(schema.columns, is_time_key)) return false;
+  bool found = false;
+  for (std::uint32_t position = 0; position < schema.columns.size(); ++position) {
+    const Column& column = schema.columns[position];
+    if (column.type != ColumnType::timestamp) continue;
+    auto parts = sample(follower, position);
+    if (!parts && parts.error().code == Code::forbidden) return false;
+    bool in_utc = true;
+    bool in_zone = true;
+    for (const PackedRows& part : TH_TRY(std::move(parts))) {
+      const std::vector<rows::ColumnValues> columns = TH_TRY(part.unpack(schema));
+      for (std::uint32_t row = 0; row < part.rows; ++row) {
+        const absl::Time time =
+            absl::FromUnixMicros(std::get<std::int64_t>(value_at(columns[position], column.type, row)));
+        const auto starts_a_day = [time](absl::TimeZone where) {
+          return absl::FromCivil(absl::ToCivilDay(time, where), where) == time;
+        };
+        in_utc = in_utc && starts_a_day(absl::UTCTimeZone());
+        in_zone = in_zone && starts_a_day(zone);
+      }
+    }
+    if (in_zone && !in_utc) return false;
+    found = found || (in_utc && !in_zone && is_time_key(column));
+  }
+  return found;
 }
 
 }  // namespace th::follow
