@@ -4,7 +4,8 @@ import gzip
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import Cluster, tallyhost
+from relay import relay
 from small_tables import create, create_with, stored, values
 from tills import COPY, EDITED, ROTATED, TILL_A, TILL_B, TIMED, change, erase, items, load, post, schema, write
 
@@ -83,3 +84,22 @@ def test_logs_may_open_with_the_same_row(cluster: Cluster, tmp_path: Path, days:
         texts = ["k,item\n" + "".join(f"1,{item}\n" for item in day) for day in days[today::-1]]
         load(cluster, table, *[write(tmp_path / f"a.csv.{age}", text) for age, text in enumerate(texts)][::order], *JOB)
     assert items(cluster, table) == sorted("".join(days))
+
+
+@pytest.mark.xfail(reason="the old rows are deleted before the new ones are sent", raises=AssertionError, strict=True)
+def test_no_call_counts_a_half_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    load(cluster, table, file)
+    with relay(cluster, lambda _method, path, _body: "/rows" not in path) as url:
+        tallyhost("load", table, write(file, TILL_B), EDITED, "--url", url, "--token", cluster.token, check=False)
+    answer = cluster.request("POST", "/v1/query", {"sql": f"select count(*) n from {table}"})
+    assert answer.status != 200 or answer.json()["rows"] == [{"n": 3}]
+
+
+@pytest.mark.xfail(reason="a file that begins with all loaded rows has grown", raises=AssertionError, strict=True)
+def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,open\n")
+    load(cluster, table, log, *JOB)
+    old = log.rename(f"{log}.1")
+    done = cluster.cli("load", table, write(log, "k,item\n1,open\n1,tea\n"), old, *JOB, check=False)
+    assert done.returncode != 0 or items(cluster, table) == ["open", "open", "tea"]

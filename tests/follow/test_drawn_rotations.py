@@ -1,0 +1,46 @@
+"""A log is written, rotated and packed at random, while its follower is killed and started again."""
+
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from feeds import MOVING, NUMBERED, Row, stored
+from folders import HEADER, ROTATING, append, await_a_look, put, text_of
+from harness import Cluster
+from servers import following
+from small_tables import create
+
+
+def rotate(log: Path, number: int, draw: random.Random) -> None:
+    old = Path(f"{log}.{number}")
+    if draw.random() < 0.5:
+        log.rename(old)
+    else:
+        Path(shutil.copy2(log, log.with_name(".copy"))).rename(old)
+    log.write_text(HEADER)
+    if draw.random() < 0.5:
+        subprocess.run(["gzip", old], check=True)
+
+
+@pytest.mark.parametrize("keyed", [True, False])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_table_has_what_the_logs_have(cluster: Cluster, tmp_path: Path, seed: int, keyed: bool) -> None:
+    draw, log = random.Random(seed), put(tmp_path / "log.csv", HEADER)
+    table = create(cluster, MOVING if keyed else NUMBERED)
+    rows: list[Row] = []
+    for _ in range(6):
+        with following(cluster, table, tmp_path, *ROTATING) as follower:
+            for _ in range(8):
+                rows.append((draw.randrange(5), 1, len(rows)))
+                append(log, text_of(rows[-1:], header=""))
+                if draw.random() < 0.2:
+                    follower.until(lambda: rows[-1] in stored(cluster, table))
+                if draw.random() < 0.3:
+                    rotate(log, len(rows), draw)
+            assert follower.process.poll() is None, follower.said()
+            follower.process.kill()
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == sorted({row[0]: row for row in rows}.values() if keyed else rows)
