@@ -17,6 +17,8 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
                   "Append bad records to this file and go on; by default one stops the command")
       ->type_name("FILE");
   command.add_flag("--end", options->end, "Follow it no more: forget its position, and drop its slot in PostgreSQL");
+  command.add_flag("--erase-other-rows", options->erase_other_rows,
+                   "Let a truncation or a new copy also erase the rows that other clients wrote");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");

@@ -217,6 +217,7 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
     if (change.lane >= note.applied.size()) note.applied.resize(change.lane + 1);
     if (change.position <= note.applied[change.lane]) continue;
     if (!command.leaves_only) note.applied[change.lane] = change.position;
+    if (change.kind == clear) contents.tables.at(command.table).has_plain_rows = {};
     TH_TRY(applier.add(change, rows->row(at, scratch)));
   }
   Outcome outcome = TH_TRY(std::move(applier).finish());

@@ -36,6 +36,9 @@ inline constexpr std::size_t kMostChanges = 100'000;
 // Code::bad_request unless each change has the values that it needs. The arguments outlive the result.
 Result<EncodedRows> open_changes(const Schema& schema, const ChangeBatch& batch);
 
+// A reason of Code::bad_request. The table may have rows that came from no file or feed.
+inline constexpr const char* kOtherWriters = "other_writers";
+
 struct ChangesOutcome {
   WriteOutcome counts;
   std::vector<RowChange> unmatched;  // The patches that found no row, and so stored none.

@@ -43,6 +43,7 @@ struct WriteRows {
   std::optional<SourceSwap> source;   // Only in entries of earlier releases. If it fails, no row is stored.
   std::int64_t today_us = 0;          // Likewise. See rows::Overdue.
   std::optional<SourceSpan> span;     // See TakenRows.
+  Since<2, bool> has_no_source;       // See Contents::UserTable::has_plain_rows.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -82,6 +83,7 @@ struct ApplyChanges {
   std::int64_t keep_us = 0;           // As in DeleteRows.
   std::int64_t resend_us = kForEver;  // As in WriteId. The next follower sends it again, however late that starts.
   Since<2, std::optional<ColumnId>> version_by;  // As in WriteRows.
+  Since<2, bool> asks_for_writers;               // See FeedRequest. Then it changes nothing.
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:

@@ -85,7 +85,9 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
   if (user.old_claims && write.on_conflict == OnConflict::replace)
     TH_TRY(user.old_claims->prolong(table.shape(), *batch));
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
-  return Outcome(TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated)));
+  WriteOutcome outcome = TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated));
+  if (*write.has_no_source && outcome.inserted > 0) user.has_plain_rows = write.has_no_source;
+  return Outcome(std::move(outcome));
 }
 
 Result<EncodedRows> open_keyed(const rows::Table& table, std::string_view bytes) {
@@ -241,6 +243,11 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
     return encode(Outcome(std::unexpected(open.error())));
   if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
+  if (*changes.asks_for_writers) {
+    if (!*table->second.has_plain_rows || table->second.rows.version().live_rows() == 0)
+      return encode(Result<ChangesOutcome>());
+    return encode(Outcome(fail(Code::bad_request, kOtherWriters, "other clients have written rows into the table")));
+  }
   return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
 }
 

@@ -36,6 +36,8 @@ struct Contents {
     // These are null until they are used, as most never are.
     std::unique_ptr<OldClaims> old_claims;
     std::unique_ptr<SourceTable> sources;
+    // Since a follower last emptied it, a write that no source's record tells of has added a row.
+    Since<2, bool> has_plain_rows;
   };
 
   // Returns the encoded outcome. An error is a local fault.

@@ -23,6 +23,7 @@ struct TableRecord {
   std::uint64_t floor = 0;
   std::vector<BlockRecord> old_claims;
   std::vector<BlockRecord> sources;  // See SourceTable.
+  Since<2, bool> has_plain_rows;
 };
 
 struct Manifest {
@@ -45,6 +46,7 @@ struct FrozenContents {
     std::uint64_t floor = 0;
     std::shared_ptr<const rows::Layout> old_claims;  // May be null.
     std::shared_ptr<const rows::Layout> sources;     // May be null.
+    Since<2, bool> has_plain_rows;
   };
 
   // Seals the memory tables.

@@ -1,5 +1,6 @@
 #include "partition/restore.h"
 
+#include "base/contains.h"
 #include "base/hash.h"
 #include "base/stored.h"
 
@@ -19,6 +20,7 @@ struct BlockPiece {
 struct ReplayStart {
   std::vector<RaiseTableFloor> floors;
   std::vector<TableId> dropped;
+  Since<2, std::vector<TableId>> with_plain_rows;
 };
 
 struct MovedRows {
@@ -153,6 +155,7 @@ void start_replay(Contents& contents, const ReplayStart& start) {
   for (const auto& [id, floor] : start.floors) {
     if (const auto table = contents.tables.find(id); table != contents.tables.end()) table->second.floor = floor;
   }
+  for (auto& [id, table] : contents.tables) table.has_plain_rows.set(2, contains(*start.with_plain_rows, id));
 }
 
 // The old cluster's restore and backups are none of this one's.
@@ -209,10 +212,13 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   Step first{.write_clock_us = manifest.write_clock_us,
              .place_offset = manifest.restored.place_of(checkpoint.index),
              .start = ReplayStart{.dropped = manifest.dropped}};
+  std::vector<TableId> with_plain_rows;  // Only a manifest of level 2 has any.
   for (const TableRecord& table : manifest.tables) {
     first.tables.push_back({table.id, table.version, table.schema});
     first.start->floors.push_back({table.id, table.floor});
+    if (*table.has_plain_rows) with_plain_rows.push_back(table.id);
   }
+  first.start->with_plain_rows.set(2, std::move(with_plain_rows));
   Cutter cutter(store, folder, std::move(first), sink);
   for (const TableRecord& table : manifest.tables) {
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));

@@ -168,6 +168,28 @@ def test_a_truncation_spares_the_rows_of_another_source(cluster: Cluster, server
     assert stored(cluster, pair.name) == [(9, 9, 9)]
 
 
+def test_a_truncation_spares_the_rows_of_a_client(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=1, replicas=1)
+    pair = Pair(cluster, server)
+    pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+        follower.await_following()
+    cluster.insert(pair.name, [{"id": 99, "account": 9, "step": 9}])
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/purge").ok()  # The write leaves the log.
+    cluster.kill(1)
+    cluster.start(1)
+    pair.run("truncate $; insert into $ values (1, 1, 2)")
+    assert "other clients wrote" in pair.refusal()
+    assert "other clients wrote" in pair.refusal("--copy-again")
+    assert len(stored(cluster, pair.name)) == 21
+    with pair.follow("--erase-other-rows") as follower:
+        pair.await_equal(follower)
+    pair.run("insert into $ values (9, 9, 2); truncate $")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+
+
 def test_a_table_that_is_swapped_for_another_stops_it(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)
     with pair.follow() as follower:

@@ -133,7 +133,17 @@ Result<> Follower::check_sole_source() {
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",
         printable(other.name));
   }
-  return {};
+  // A state without saves changes nothing in the record.
+  FeedRequest question{{hash_of_source_name(name_), ticket_},
+                       static_cast<std::uint32_t>(table_.schema().columns.size())};
+  question.asks_for_writers.set(table_.level(), !options_->erase_other_rows);
+  if (!*question.asks_for_writers) return {};
+  Result<ChangesOutcome> answer = table_.apply(client_, question);
+  if (answer) return {};
+  if (answer.error().reason == kOtherWriters)
+    answer.error().detail =
+        "to empty the table would also erase rows that other clients wrote. If it may, give --erase-other-rows";
+  return std::unexpected(answer.error());
 }
 
 Result<std::uint32_t> Follower::partitions() {

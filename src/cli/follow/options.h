@@ -14,6 +14,7 @@ struct Options {
   std::string rejects;  // A path. Without one, a bad record is an error.
   load::Reading reading;
   bool end = false;
+  bool erase_other_rows = false;
   // For PostgreSQL.
   std::string from;
   std::string publication;

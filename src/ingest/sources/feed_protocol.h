@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/level.h"
 #include "partition/change_batch.h"
 
 namespace th {
@@ -9,6 +10,8 @@ struct FeedRequest {
   AdvanceFeed advance;        // What the batches before this one have achieved.
   std::uint32_t columns = 0;  // That the table had when the follower read it.
   ChangeBatch batch;
+  // In place of storing the batch, it fails with kOtherWriters if any partition may have rows of no source.
+  Since<2, bool> asks_for_writers;
 };
 
 // A reason of Code::conflict. The follower must read the table and its record again.

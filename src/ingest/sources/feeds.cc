@@ -75,6 +75,15 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
   if (request->columns < schema.columns.size())
     return fail(Code::conflict, kTableAltered, "the table has gained a column");
+  if (*request->asks_for_writers) {
+    if (level == kFirstLevel)
+      return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
+    command.asks_for_writers = request->asks_for_writers;
+    std::vector<Proposal> questions;
+    for (PartitionId each(0); each.value < partitions; ++each.value)
+      questions.push_back({group_of(each), encode(PartitionCommand(command))});
+    return Rounds{use_sources(level, table.id, partitions, request->advance), {std::move(questions)}};
+  }
   const EncodedRows rows = TH_TRY(open_changes(schema, request->batch));
   command.ticket = request->advance.ticket;
   command.era = request->advance.state.era;

@@ -286,6 +286,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                           std::nullopt,
                           /*today_us=*/0,
                           spans.take(at)};
+      std::get<WriteRows>(command).has_no_source.set(level_, !options_.place);
     } else {
       command = DeleteRows{id_,
                            table_->id,

@@ -63,7 +63,10 @@ class Write {
   // Forgets all that the partitions have said of it, as the table is another.
   void start_over();
   // Names the catalog in which the table was found open. See RaiseTableFloor.
-  void go_by(const Catalog& catalog) { catalog_version_ = catalog.version; }
+  void go_by(const Catalog& catalog) {
+    catalog_version_ = catalog.version;
+    level_ = catalog.level;
+  }
   // Names a dropped table that had this name. Releases before 0.3.0 kept a key only under its table's id.
   void note_former_table(TableId table) { former_table_ = table; }
   // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
@@ -126,6 +129,7 @@ class Write {
   TableId former_table_;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
+  Level level_ = kFirstLevel;
   std::uint64_t passed_through_ = 0;  // A position.
   std::uint32_t passed_rows_ = 0;
   // The claim that the body would have got from an earlier release.
