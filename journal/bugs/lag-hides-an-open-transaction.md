@@ -13,3 +13,5 @@
 **Test:** `test_the_lag_counts_messages_behind_an_open_transaction`.
 
 **Cost:** The lag also grows while a transaction is open with nothing behind it.
+
+At first the copy began only with the second save, so a new source looked current for a moment. `test_the_table_ends_as_the_source` found that.

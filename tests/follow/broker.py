@@ -56,6 +56,7 @@ class Log:
     messages: dict[int, tuple[bytes | None, bytes]] = field(default_factory=dict)  # By offset, the key and the batch.
     open_since: int | None = None  # The first offset of an open transaction.
     aborted: list[range] = field(default_factory=list)
+    is_silent: bool = False  # Fetches get neither a message nor an error.
 
     def add(self, value: Any, key: Any = None, flags: int = 0) -> None:
         """What is not bytes or None goes as JSON."""
@@ -92,6 +93,8 @@ class Log:
         return open_since if committed and open_since is not None else end
 
     def fetch(self, start: int, committed: bool) -> bytes:
+        if self.is_silent:
+            return struct.pack(">hqqii", 0, start, start, 0, 0)
         if not self.first <= start <= self.end:
             return struct.pack(">hqqii", OUT_OF_RANGE, -1, -1, 0, 0)
         end, messages = self.readable_end(committed), self.messages

@@ -109,6 +109,16 @@ def test_the_lag_counts_messages_behind_an_open_transaction(cluster: Cluster, br
         follower.until(lambda: report_of(cluster, table).get("lag_us", 4e6) < 4e6)
 
 
+def test_the_end_of_a_shorter_log_makes_no_table_current(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table)
+    add_rows(broker.topics[table][0], range(5))
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 5)
+        broker.topics[table] = [Log(is_silent=True)]
+        follower.until(lambda: report_of(cluster, table).get("lag_us", 0) > 4e6)
+
+
 def change(operation: str, step: int, note: str = "", account: int = 7) -> dict[str, Any]:
     row = {"id": 1, "account": account, "step": step, "note": note}
     return {"op": operation, "before" if operation == "d" else "after": row}

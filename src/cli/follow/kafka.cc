@@ -114,8 +114,6 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
   FeedState state = follower.state();
   const bool is_new = state.note.empty();
   if (is_new) state.note = encode(Note{cluster});
-  // A follower of the first level would never end the copy.
-  if (is_new) state.copying = follower.table().level() > kFirstLevel;
   if (note_of(state).cluster != cluster) {
     return fail(Code::conflict, "source_gap",
                 "{} was followed in another cluster of Kafka, whose offsets mean nothing here. To read this topic from "
@@ -351,9 +349,14 @@ class Session {
       if (seen && seen->ends.size() != sink_.state().positions.size())
         return fail(Code::unavailable, "kafka", "the topic now has {} partitions", seen->ends.size());
       if (sightings_.size() == kMostSightings) sightings_.pop_back();
-      if (seen) sightings_.push_back(*seen);
+      // An end before what had been read by then is that of another log, and proves nothing of this one.
+      const auto includes = [](std::uint64_t end, FeedPosition read) { return end >= read.major; };
+      if (seen && std::ranges::equal(seen->ends, read_before_sighting_, includes)) sightings_.push_back(*seen);
     }
-    if (!sighting_.valid()) sighting_ = std::async(std::launch::async, sight, std::ref(watcher_));
+    if (!sighting_.valid()) {
+      read_before_sighting_ = sink_.state().positions;
+      sighting_ = std::async(std::launch::async, sight, std::ref(watcher_));
+    }
     const auto is_reached = [](std::uint64_t end, FeedPosition position) { return end <= position.major; };
     for (; !sightings_.empty() && std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
          sightings_.pop_front()) {
@@ -386,6 +389,7 @@ class Session {
   Clock::time_point next_look_;
   std::string trouble_;
   std::deque<Sighting> sightings_;
+  std::vector<FeedPosition> read_before_sighting_;
   std::future<Result<Sighting>> sighting_;
 };
 
@@ -408,8 +412,10 @@ Result<> follow_kafka(const Options& options) {
   // A wrong address or password is an error only now, and later an outage.
   std::ignore = TH_TRY(sight(*opened.watcher));
   TH_TRY(follower.take_over());
-  if (options.skip_lost) opened.gaps.forgive_until_now();
   TH_TRY(follower.record_reading());
+  // A follower of the first level would never end the copy.
+  if (follower.table().level() > kFirstLevel) follower.begin_with_a_copy();
+  if (options.skip_lost) opened.gaps.forgive_until_now();
   Result<> ended = follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
     TH_TRY(find_start(follower, opened, skips_lost));
     skips_lost = false;
