@@ -20,7 +20,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. Its log gives the cause."
       - alert: TallyhostNoLeader
-        expr: max by (job) (tallyhost_replicas_leaderless) > 0
+        expr: max by (job) (tallyhost_replicas_leaderless) > 0 or max by (job) (tallyhost_groups_without_a_node) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -10,4 +10,4 @@
 
 **Fix:** None has been tried.
 
-**Test:** None yet.
+**Test:** `test_the_catalog_does_not_outgrow_a_message`, expected to fail.

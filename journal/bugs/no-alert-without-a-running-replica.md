@@ -1,6 +1,6 @@
-# `TallyhostNoLeader` cannot fire for a group with no running replica
+# `TallyhostNoLeader` could not fire for a group with no running replica
 
-**Status:** Open
+**Status:** Fixed.
 
 **Found by:** the procedures tester, at e132d73b.
 
@@ -8,6 +8,8 @@
 
 **Cause:** Each node counts only its own replicas.
 
-**Fix:** None has been tried.
+**Fix:** `tallyhost_groups_without_a_node` counts from the catalog, and the alert reads both. If no replica of the catalog itself runs, only `TallyhostNodeDown` fires.
 
-**Test:** None yet.
+**Test:** `test_a_group_with_no_running_replica_is_counted`.
+
+**Cost:** The alert rules must be installed again.

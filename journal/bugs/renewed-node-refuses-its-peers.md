@@ -1,13 +1,15 @@
-# After a shared certificate has expired, the advice of `status` takes the renewed node out of service
+# After a shared certificate had expired, the advice of `status` took the renewed node out of service
 
-**Status:** Open
+**Status:** Fixed.
 
 **Found by:** the procedures tester, at e132d73b.
 
 **How it showed:** That node refused both peers, and its `status` spoke of a lost majority.
 
-**Cause:** `certificates()` and `unreachable()` in `diagnosis.cc` do not allow for peers whose certificates have expired too.
+**Cause:** The advice was to renew and restart one node before any other, though its peers' certificates had expired too.
 
-**Fix:** None has been tried.
+**Fix:** The advice and the manual say to renew all such nodes, and to restart them together.
 
-**Test:** None yet.
+**Test:** `test_nodes_with_expired_certificates_are_to_be_restarted_together`, which checks the advice alone.
+
+**Cost:** None.

@@ -120,3 +120,30 @@ def test_nodes_that_lack_slices_are_listed(cluster: Cluster, page: Browser) -> N
       };
     }""")
     eventually(lambda: cells(page, "#warmth") == [["3", "7"], ["1", "5"]], "the cold nodes, the coldest first")
+
+
+def test_figures_say_what_they_leave_out(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    cluster.create_table(
+        "numbers", {"columns": [{"name": "n", "type": "int64"}], "partition_by": "n", "primary_key": ["n"]}
+    )
+    cluster.insert("numbers", [{"n": 1}])
+    sign_in(page, cluster.url(1), cluster.token)
+    eventually(lambda: "Size in files" in page.text("#largest-nodes"), "the sizes")
+    assert page.text("#calls h2").lower() == "answered calls a second"
+    eventually(lambda: "No table follows" in page.text("#followed"), "the sources")
+    cluster.kill(2, 3)
+    eventually(lambda: "not known now" in page.text("#followed"), "the doubt about the sources")
+    assert "No table follows" not in page.text("#followed")
+
+
+def test_the_times_of_a_deleted_archive_are_not_vouched_for(
+    start_cluster: StartCluster, page: Browser, tmp_path: Path
+) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1)
+    cluster.cli("archive", "start", tmp_path / "archive")
+    sign_in(page, cluster.url(1), cluster.token)
+    eventually(lambda: "current" in page.text("#archive"), "the archive")
+    assert "unconfirmed" not in page.text("#archive")
+    (tmp_path / "archive").rename(tmp_path / "gone")
+    eventually(lambda: "unconfirmed" in page.text("#archive"), "the doubt about its times")

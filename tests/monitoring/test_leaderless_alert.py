@@ -16,3 +16,11 @@ def test_replicas_that_have_left_their_groups_are_not_leaderless(start_cluster):
 
     cluster.kill(*(node for node in cluster.ids if node not in (down, third)))
     eventually(lambda: cluster.metric("replicas_leaderless", third) > 0, "the alert to fire")
+
+
+def test_a_group_with_no_running_replica_is_counted(start_cluster):
+    cluster = start_cluster(nodes=3, replicas=1, partitions=6, limits={"absent_after": "2s"})
+    keeper = cluster.await_healthy()["catalog"]["leader"]
+    assert cluster.metric("groups_without_a_node", keeper) == 0
+    cluster.kill(keeper % 3 + 1)
+    eventually(lambda: cluster.metric("groups_without_a_node", keeper) > 0, "the alert to fire")

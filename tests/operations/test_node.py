@@ -126,3 +126,15 @@ def test_a6_the_expiry_is_that_of_the_first_certificate_to_end_and_sighup_ends_n
     expiry_s = float(re.search(rb"^tallyhost_certificate_expiry_time_seconds (\S+)", metrics.body, re.MULTILINE)[1])
     assert 2 < (expiry_s - time.time()) / 86400 <= 3
     assert node.stop() == 0
+
+
+def test_nodes_with_expired_certificates_are_to_be_restarted_together(node):
+    tls = node.folder / "tls"
+    (valid := node.folder / "valid.pem").write_bytes((tls / "ca.pem").read_bytes())
+    resign = ["openssl", "x509", "-in", valid, "-key", tls / "ca.key", "-days", "0"]
+    (tls / "ca.pem").write_bytes(valid.read_bytes() + subprocess.check_output(resign))
+    node.start()
+    flags = [f"--url={node.url}", f"--ca={valid}", f"--secret-file={tls}/secret"]
+    tallyhost("cluster", "init", *flags, "--nodes=1", "--partitions=1")
+    said = eventually(lambda: "has expired" in (told := tallyhost("status", *flags, check=False).stdout) and told)
+    assert "restart them together" in " ".join(said.split())

@@ -25,7 +25,7 @@ def test_a_service_of_an_earlier_sdk_can_be_replaced_where_no_new_one_fits(
     tallyhost("build", tmp_path, "--output", tmp_path / "large.wasm")
     (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
     cluster = start_cluster(nodes=1, replicas=1, partitions=1, memory_mib=256)
-    cluster.deploy("old", tmp_path / "old.wasm")
+    cluster.cli("deploy", tmp_path / "old.wasm", "--name=old", "--accept-earlier-sdk")
 
     def edition(number: int) -> Path:
         path = tmp_path / f"{number}.wasm"

@@ -135,8 +135,10 @@ function showRanks({ nodes, partitions }) {
     const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
     const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
     const name = `${noun.toLowerCase()}s`;
-    find(`#busiest-${name}`).replaceChildren(table([noun, "Functions take"], busiest, "No function has just run."));
-    find(`#largest-${name}`).replaceChildren(table([noun, "Size", "Rows"], sizes, "There are no rows."));
+    // A host that answers from slices divides its time between its partitions by their rows.
+    const takes = noun === "Node" ? "Functions take" : "Functions take, estimated";
+    find(`#busiest-${name}`).replaceChildren(table([noun, takes], busiest, "No function has just run."));
+    find(`#largest-${name}`).replaceChildren(table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
   }
 }
 
@@ -145,21 +147,25 @@ function showArchive({ archive }) {
     destination,
     trouble || (following ? "current" : "taking a base"),
     duration(lag_us === null ? null : lag_us / 1e6),
-    from ?? "–",
-    until ?? "–",
+    ...[from, until].map((time) => (time && trouble ? `${time}, unconfirmed` : (time ?? "–"))),
     { true: "yes", false: "no" }[encrypted] ?? "–",
   ]);
   const headings = ["Destination", "State", "Lag", "Restores from", "Until", "Encrypted"];
   find("#archive").replaceChildren(table(headings, rows, "None. `tallyhost archive start` keeps one."));
 }
 
-function showFollowed({ sources = [] }) {
+function showFollowed({ sources = [], partitions }) {
   const rows = sources.map((one) => {
     const state = one.copying ? "copying" : "followed";
     return [one.table, one.name, state, duration(one.lag_us / 1e6), number(one.rejected)];
   });
   const headings = ["Table", "Source", "State", "Lag", "Rejected"];
-  find("#followed").replaceChildren(table(headings, rows, "No table follows a database or a topic."));
+  // Each source's record is in one partition.
+  const isWhole = partitions.every((one) => one.counted && one.leader !== null);
+  find("#followed").replaceChildren(
+    ...(rows.length || isWhole ? [table(headings, rows, "No table follows a database or a topic.")] : []),
+    ...(isWhole ? [] : [faint("Some partitions do not answer, so further sources and their lag are not known now.")]),
+  );
 }
 
 function showCluster(cluster) {
@@ -291,7 +297,7 @@ function showRoutes({ services }, called, bounds) {
       ...[0.5, 0.99].map((share) => duration(quantile(share, buckets, bounds))),
     ];
   });
-  const headings = ["Service", "Route", "Reuses partials", "Calls/s", "Refusals and errors/s", "Median", "99th"];
+  const headings = ["Service", "Route", "Reuses partials", "Answered/s", "Refusals and errors/s", "Median", "99th"];
   find("#routes").replaceChildren(table(headings, rows));
 }
 

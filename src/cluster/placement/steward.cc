@@ -54,6 +54,10 @@ void publish(const Catalog& catalog, Metrics& metrics) {
       .Set(static_cast<double>(catalog.version));
   metrics.gauge("moving_groups", "Groups whose replicas are moving between nodes.")
       .Set(static_cast<double>(catalog.moving.size()));
+  const auto is_away = [&](NodeId id) { return catalog.find(id) == nullptr || !expected_up(catalog.find(id)->state); };
+  const auto is_abandoned = [&](const auto& nodes) { return std::ranges::all_of(nodes, is_away); };
+  metrics.gauge("groups_without_a_node", "Groups whose replicas are all on absent or dead nodes.")
+      .Set(static_cast<double>(std::ranges::count_if(catalog.placement, is_abandoned)));
   for (const NodeState state : {NodeState::active, NodeState::absent, NodeState::draining, NodeState::dead}) {
     const auto count = std::ranges::count(catalog.nodes, state, [](const auto& node) { return node.second.state; });
     metrics

@@ -278,7 +278,8 @@ class Examiner {
       return node.certificate_ends_s && *node.certificate_ends_s <= (Duration(node.wall_us) + span) / 1s;
     };
     about_nodes("critical", "The certificate, or its authority's, has expired",
-                "New connections are refused. Renew it and restart the node, before you restart any other.",
+                "New connections are refused. Renew it on each of these nodes, then restart them together and before "
+                "any other: a renewed node refuses those that are not.",
                 [&](const NodeReport& node, NodeState) { return ends_within(node, 0s); });
     about_nodes("warning",
                 fmt::format("The certificate, or its authority's, expires within {}", roughly(kCertificateNotice)),

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <mutex>
+#include <random>
 #include <set>
 #include <shared_mutex>
 
 #include "os/disk/posix_files.h"
-#include "os/net/secret.h"
 
 namespace th {
 namespace {
@@ -145,7 +145,8 @@ class ScratchFiles final : public FileSystem {
 
 Result<std::unique_ptr<FileSystem>> make_scratch_files(const std::filesystem::path& folder) {
   PosixFiles disk(folder);
-  const std::string name = "tallyhost-scratch-" + make_secret();
+  std::random_device draw;
+  const std::string name = fmt::format("tallyhost-scratch-{:08x}{:08x}", draw(), draw());
   std::shared_ptr<File> file = TH_TRY(disk.open(name, FileSystem::Mode::create));
   TH_TRY(disk.remove(name));
   return std::make_unique<ScratchFiles>(folder, std::move(file));

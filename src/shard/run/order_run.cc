@@ -110,9 +110,9 @@ class OrderRun::Slice final : RowSource {
           .budget = setup_.job.budget, .time_left = setup_.deadline - now_, .withdrawn = setup_.withdrawn.get()};
       auto output = run(setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
-      if (!output) return std::unexpected(located(std::move(output).error()));
       if (!claimed_ahead_) close_shard();
       price_closed();
+      if (!output) return std::unexpected(located(std::move(output).error()));
       if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
     return partial;
@@ -390,6 +390,12 @@ bool OrderRun::start_again() {
 }
 
 void OrderRun::finish() {
+  // Work that came to nothing is load too.
+  if (error_) {
+    setup_.spent_us.resize(details_.size());
+    for (std::size_t at = 0; at < details_.size(); ++at)
+      details_[at].run_us = setup_.spent_us[at] += details_[at].run_us;
+  }
   if (start_again()) return;
   const Instant start = env_.loop.now();
   Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),

@@ -45,6 +45,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
     bool counted = false;                                // Its partial is one for a RunningPartial.
     std::size_t most_keys = SIZE_MAX;                    // See Adder.
+    std::vector<std::uint64_t> spent_us;                 // By shard, in earlier starts.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
   };

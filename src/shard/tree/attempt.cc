@@ -210,7 +210,12 @@ Attempt attempt(const std::shared_ptr<Shelf>& shelf, SliceOrder& order) {
                             .newer = is_newer(*scope.moment, setup)};
   if (!outcome.disclosure) return Served::failed;
   share_out(*scope.moment, slice.rows, outcome.worked, outcome.details);
+  // A receipt knows where the work was.
+  double all_read = 0;
+  for (const auto& one : sums.rows()) all_read += static_cast<double>(one.read + 1);
   for (std::size_t at = 0; at < sums.rows().size(); ++at) {
+    const double share = static_cast<double>(sums.rows()[at].read + 1) / all_read;
+    outcome.details[at].run_us = static_cast<std::uint64_t>(share * static_cast<double>(outcome.worked.count()));
     outcome.details[at].rows = sums.rows()[at].matching;
     outcome.details[at].read_rows = sums.rows()[at].read;
     outcome.details[at].served = Served::slices;

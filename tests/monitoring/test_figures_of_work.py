@@ -1,0 +1,62 @@
+"""Receipts and loads say where the work was."""
+
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster, eventually, tallyhost
+
+SOURCE = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr Column<"sales.at", std::int64_t> at;
+struct Since {
+  struct Args { std::int64_t from; TH_FIELDS(from) };
+  struct Partial { Sum<> total; TH_FIELDS(total) };
+  static Plan handle(const Request&, const Args& args) { return scan(at >= args.from); }
+  static Response reduce(const Args&, const Partial& all) { return json(all.total); }
+};
+struct Total : Since {
+  static void row(Row<at> row, Partial& out) { auto [value] = row; out.total.add(value); }
+};
+struct Spin : Since {
+  static void partition(Rows<at>, Partial&) { for (volatile bool on = true; on;) {} }
+};
+TH_ROUTE("POST /total", Total);
+TH_ROUTE("POST /spin", Spin);
+"""
+EARLY_ROWS, LATE_ROWS = 40_000, 4000
+
+
+@pytest.fixture
+def sales(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=8)
+    columns = [{"name": name, "type": "int64"} for name in ("account", "at")]
+    keys = {"partition_by": "account", "order_by": "at", "primary_key": ["account", "at"]}
+    cluster.create_table("sales", {"columns": columns, **keys})
+    cluster.insert("sales", ({"account": 1 + n // EARLY_ROWS, "at": n} for n in range(EARLY_ROWS + LATE_ROWS)))
+    (tmp_path / "app.cc").write_text(SOURCE)
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+    cluster.deploy("app", tmp_path / "app.wasm")
+    return cluster
+
+
+def test_the_slowest_partition_of_a_receipt_is_not_merely_the_largest(sales: Cluster) -> None:
+    from_slices = 0
+    for start in range(EARLY_ROWS + 1, EARLY_ROWS + 9):
+        answer = sales.retrying("POST", "/services/app/total", {"from": start}, headers={"Tallyhost-Receipt": "full"})
+        partitions = sales.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}/receipt").ok()[
+            "partitions"
+        ]
+        [worked] = [one for one in partitions if one["rows"] > 0]
+        if worked["served"] == "slices":
+            from_slices += 1
+            assert worked["run_us"] == max(one["run_us"] for one in partitions)
+    assert from_slices > 0
+
+
+def test_work_that_misses_its_deadline_counts_as_load(sales: Cluster) -> None:
+    for _ in range(4):
+        hasty = {"Tallyhost-Deadline-Ms": "300"}
+        assert sales.request("POST", "/services/app/spin", {"from": 0}, headers=hasty).status != 200
+    eventually(lambda: sum(one["run_us"] for one in sales.status()["partitions"]) > 200_000, "the load")

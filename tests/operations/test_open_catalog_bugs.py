@@ -1,0 +1,57 @@
+"""Known issues of the catalog. Each test states the right outcome, and is expected to fail."""
+
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import tallyhost
+
+LAST_BALANCE = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr PartitionColumn<"balances.account", std::int64_t> account;
+constexpr Column<"balances.amount", std::int64_t> amount;
+struct Last {
+  using Args = NoArgs;
+  struct Partial { Sum<> total; TH_FIELDS(total) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void key(Group<account, amount> rows, Partial& out) {
+    std::int64_t last = 0;
+    for (auto [value] : rows) last = value;
+    out.total.add(last);
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.total); }
+};
+TH_ROUTE("POST /last", Last);
+"""
+
+
+@pytest.mark.xfail(reason="a service does not say in which order it needs its rows", raises=AssertionError)
+def test_a_table_made_again_in_another_order_changes_no_answer(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1)
+
+    def make_table(order_by: str) -> None:
+        columns = [{"name": name, "type": "int64"} for name in ("account", "at", "amount")]
+        keys = {"partition_by": "account", "order_by": order_by, "primary_key": ["account", "at"]}
+        cluster.create_table("balances", {"columns": columns, **keys})
+        cluster.insert("balances", [{"account": 1, "at": 1, "amount": 500}, {"account": 1, "at": 2, "amount": 7}])
+
+    make_table("at")
+    (tmp_path / "app.cc").write_text(LAST_BALANCE)
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+    cluster.deploy("app", tmp_path / "app.wasm")
+    cluster.retrying("DELETE", "/v1/tables/balances").ok()
+    make_table("amount")
+    answer = cluster.call("app/last", {})
+    assert answer.status != 200 or answer.json() == 7
+
+
+@pytest.mark.xfail(reason="nothing bounds the catalog, which is sent as one message", raises=AssertionError)
+def test_the_catalog_does_not_outgrow_a_message(start_cluster: StartCluster) -> None:
+    most_bytes = 2**20
+    cluster = start_cluster(
+        nodes=1, replicas=1, partitions=1, limits={"message_bytes": most_bytes, "body_bytes": most_bytes // 4}
+    )
+    names = [f"t{number:059}" for number in range(1000)]
+    answers = [cluster.retrying("PUT", f"/v1/principals/p{number}", {"read": names}) for number in range(20)]
+    assert sum(len("".join(names)) for answer in answers if answer.status == 200) < most_bytes
