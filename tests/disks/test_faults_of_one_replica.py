@@ -53,7 +53,6 @@ def test_a_leader_that_cannot_open_its_blocks_gives_way(calls, start_cluster):
         assert len(cluster.retrying("POST", "/v1/query", ALL_NOTES).ok()["rows"]) == 10
 
 
-@pytest.mark.xfail(reason="nothing scrubs the result store", raises=AssertionError, strict=False)
 def test_a_wrong_bit_in_a_stored_result_is_found_unasked(start_cluster):
     cluster = start_cluster(partitions=1, limits={"scrub_interval": "1s"})
     store_notes(cluster, 50)
@@ -64,6 +63,41 @@ def test_a_wrong_bit_in_a_stored_result_is_found_unasked(start_cluster):
     with largest.open("r+b") as file:
         file.write(bytes([content[file.seek(len(content) // 2)] ^ 1]))
     assert holds_within(8, lambda: "is damaged" in cluster.log(1))
+
+
+def flip_a_bit_of(note: str, folder: Path) -> None:
+    for path in folder.glob("*.sst"):
+        content = path.read_bytes()
+        for start in range(0, len(note), 20):
+            if (at := content.find(note[start : start + 20].encode())) >= 0:
+                with path.open("r+b") as file:
+                    file.write(bytes([content[file.seek(at)] ^ 1]))
+                return
+    raise AssertionError("the result is in no file")
+
+
+def test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result(start_cluster):
+    cluster = start_cluster(partitions=1)
+    notes = store_notes(cluster, 240)
+
+    def ask(key: int):
+        query = {"sql": f"select note, count(*) from notes where key = {key} group by note"}
+        answer = cluster.retrying("POST", "/v1/query", query, headers={"Idempotency-Key": f"k{key}"})
+        return answer.ok()["rows"], answer.headers["tallyhost-call-id"]
+
+    first = [ask(key) for key in range(len(notes))]
+    groups: dict[int, list[int]] = {}
+    for key, (_, call) in enumerate(first):
+        groups.setdefault(int(call.split("-")[0], 16), []).append(key)
+    cluster.retrying("POST", "/v1/tables/notes/purge").ok()
+    leaders = dict(zip(sorted(groups), cluster.await_healthy()["result_groups"], strict=True))
+    for node in cluster.ids:
+        # The neighbours of a middle result in its file are of the same group.
+        keys = groups.pop(max(groups, key=lambda group: (leaders[group]["leader"] == node, len(groups[group]))))
+        flip_a_bit_of(notes[keys[len(keys) // 2]], cluster.data_dir(node) / "results")
+    assert [ask(key) for key in range(len(notes))] == first
+    cluster.await_healthy()
+    assert [ask(key) for key in range(len(notes))] == first
 
 
 @pytest.mark.xfail(reason="a lender opens all files of a copy at once", raises=AssertionError, strict=False)
