@@ -1,6 +1,6 @@
 # A copy of a result group needs a descriptor for each file
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the core tester.
 
@@ -8,4 +8,9 @@
 
 **Cause:** A lender opens every file of an offer at once.
 
-**Test:** `test_a_copy_of_many_files_needs_few_descriptors`, expected to fail.
+**Fix:** A dump of more than four files keeps their names for as long as it is lent, and each read opens one.
+
+**Test:** `test_a_copy_of_many_files_needs_few_descriptors`.
+
+**Cost:** A purge waits for such a copy to end, and the copy starts again if its lender restores or leaves. The copy of a partition still
+opens all of its blocks.

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "replica/lent_files.h"
 
 namespace th::replica {
 namespace {
@@ -12,6 +13,8 @@ constexpr unsigned kMostRunning = 2;
 constexpr Duration kReviewInterval = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr std::size_t kMostLoggedReigns = 3;
+// A dump may have thousands. Open files are better where they are few, since no purge need wait for them.
+constexpr std::size_t kMostOpenDumpFiles = 4;
 
 std::uint64_t allowance(std::uint64_t keep_bytes, Member self, GroupId group) {
   const std::uint64_t half = keep_bytes / 2;
@@ -39,9 +42,13 @@ Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()
   const LogIndex holds_through = std::exchange(base.checkpoint.index, base.position.index);
   TH_TRY(disk.sync_folder(folder_of(group)));
   Offer offer{std::move(base), holds_through};
-  for (const CheckpointFile& file : offer.base.checkpoint.files) {
-    if (!open_files) break;
-    offer.files.push_back(TH_TRY(disk.open(fmt::format("{}/{}", folder_of(group), file.name), FileSystem::Mode::read)));
+  if (!open_files) return offer;
+  const std::vector<CheckpointFile>& files = offer.base.checkpoint.files;
+  if (kind_of(group) == GroupKind::results && files.size() > kMostOpenDumpFiles)
+    offer.kept = std::make_shared<const std::vector<CheckpointFile>>(files);
+  for (const CheckpointFile& file : files) {
+    const std::string path = fmt::format("{}/{}", folder_of(group), file.name);
+    offer.files.push_back(offer.kept ? lend_by_name(disk, path) : TH_TRY(disk.open(path, FileSystem::Mode::read)));
   }
   return offer;
 }
@@ -123,6 +130,7 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
   is_dump(wish) ? void(dumping_ = false) : void(--running_);
   groups_.wake();
   Replica& replica = *wish.replica;
+  if (made && made->kept) kept_.emplace(replica.id, made->kept);
   for (auto& taker : wish.takers) taker(made);
   if (made && replica.health != Health::leaving) {
     TH_PROBE("replica.checkpoint");
@@ -151,9 +159,14 @@ void Checkpoints::try_again(Replica& replica, const Error& cause) {
 
 // It goes by the folder and not by the last checkpoint, since one that was written and not stored leaves files too.
 void Checkpoints::delete_old_files(const std::shared_ptr<Replica>& replica) {
+  Checkpoint needed = replica->base.checkpoint;
+  for (const auto& [group, kept] : kept_) {
+    if (const auto files = kept.lock(); files && group == replica->id)
+      needed.files.insert(needed.files.end(), files->begin(), files->end());
+  }
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, group = replica->id, checkpoint = replica->base.checkpoint] {
+      [&disk = env_.disk, group = replica->id, checkpoint = std::move(needed)] {
         return remove_other_files(disk, group, checkpoint);
       },
       [this, replica](const Result<>& removed) {
@@ -161,6 +174,14 @@ void Checkpoints::delete_old_files(const std::shared_ptr<Replica>& replica) {
         groups_.touch(*replica);
         if (!removed) try_again(*replica, removed.error());
       });
+}
+
+void Checkpoints::free_returned_files() {
+  std::erase_if(kept_, [this](const auto& kept) {
+    if (!kept.second.expired()) return false;
+    if (Replica* replica = groups_.find(kept.first)) request(*replica);
+    return true;
+  });
 }
 
 void Checkpoints::review_reigns() {
@@ -173,6 +194,7 @@ void Checkpoints::review_reigns() {
 
 void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
   if (env_.loop.now() >= next_reign_review_) review_reigns();
+  free_returned_files();
   if (!wishes_.empty()) groups_.wake();
   const Limits& limits = env_.limits;
   const std::uint64_t keep_bytes =

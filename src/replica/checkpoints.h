@@ -5,11 +5,12 @@
 
 namespace th::replica {
 
-// A checkpoint with its files open, so that they outlive the next one.
+// A checkpoint whose files outlive the next one: they are open, or keep their names for as long as `kept` lives.
 struct Offer {
   Base base;
   LogIndex holds_through;  // Beyond the base if the files also hold later entries.
   std::vector<std::shared_ptr<File>> files;
+  std::shared_ptr<const std::vector<CheckpointFile>> kept;
 };
 
 // Makes checkpoints, and through them keeps the shared log short. Loop thread only.
@@ -27,6 +28,8 @@ class Checkpoints {
   void request_offer(Replica& replica, Bytes holding, Done<Offer> done);
   // Whether a checkpoint of the replica has yet to start, or its entries are being copied.
   bool is_due(const Replica& replica) const;
+  // Whether an offer keeps files of an earlier checkpoint in the replica's folder.
+  bool is_lending(const Replica& replica) const { return kept_.contains(replica.id); }
   // Whether the log has outgrown its limit by far, so that writes must wait.
   bool behind() const;
 
@@ -46,6 +49,7 @@ class Checkpoints {
   static bool is_dump(const Wish& wish);
   void start(Wish wish);
   void finish(Wish wish, Result<Offer> made);
+  void free_returned_files();
   void try_again(Replica& replica, const Error& cause);
   void delete_old_files(const std::shared_ptr<Replica>& replica);
   void review_reigns();
@@ -58,6 +62,7 @@ class Checkpoints {
   Groups& groups_;
   Store& store_;
   Machines& machines_;
+  std::multimap<GroupId, std::weak_ptr<const std::vector<CheckpointFile>>> kept_;
   std::deque<Wish> wishes_;
   unsigned running_ = 0;
   bool dumping_ = false;  // Not counted in running_, as it may take long.

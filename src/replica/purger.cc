@@ -138,8 +138,10 @@ void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
 void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
   if (purge->shed.empty()) return await_copies(purge);
   Replica& replica = *purge->shed.front().first;
-  const auto saved = [this, &replica] { return !replica.busy && !checkpoints_.is_due(replica); };
-  await(fmt::format("a checkpoint of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
+  const auto saved = [this, &replica] {
+    return !replica.busy && !checkpoints_.is_due(replica) && !checkpoints_.is_lending(replica);
+  };
+  await(fmt::format("a checkpoint or a copy of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
     if (!waited) return purge->done(std::move(waited));
     const bool undisturbed =
         (replica.health == Health::ready || replica.base.given_up) && replica.restores == purge->shed.front().second;

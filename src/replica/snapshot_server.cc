@@ -147,6 +147,7 @@ void SnapshotServer::close(CloseSnapshot request) {
       [file = loan.offer.files[*request.bad_file], described = loan.offer.base.checkpoint.files[*request.bad_file],
        alone, machine = lender.machine]() -> Result<> {
         Result<> sound = verify(*file, described);
+        if (!sound && sound.error().code == Code::unavailable) return {};
         // No peer could repair an only replica, and it serves as well without such a file.
         if (sound || !alone || !machine->only_holds(described.name)) return sound;
         log::error("a block that only a backup needs is damaged: {}", sound.error().detail);

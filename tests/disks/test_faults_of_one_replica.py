@@ -1,4 +1,4 @@
-"""A fault of one replica costs only that replica. A test that is expected to fail shows a known issue."""
+"""A fault of one replica costs only that replica."""
 
 import errno
 import random
@@ -91,16 +91,19 @@ def test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result(start_cl
         groups.setdefault(int(call.split("-")[0], 16), []).append(key)
     cluster.retrying("POST", "/v1/tables/notes/purge").ok()
     leaders = dict(zip(sorted(groups), cluster.await_healthy()["result_groups"], strict=True))
+    struck = []
     for node in cluster.ids:
         # The neighbours of a middle result in its file are of the same group.
         keys = groups.pop(max(groups, key=lambda group: (leaders[group]["leader"] == node, len(groups[group]))))
-        flip_a_bit_of(notes[keys[len(keys) // 2]], cluster.data_dir(node) / "results")
+        struck.append(keys[len(keys) // 2])
+        flip_a_bit_of(notes[struck[-1]], cluster.data_dir(node) / "results")
+    with ThreadPoolExecutor(len(struck)) as pool:
+        assert list(pool.map(ask, struck)) == [first[key] for key in struck]
     assert [ask(key) for key in range(len(notes))] == first
     cluster.await_healthy()
     assert [ask(key) for key in range(len(notes))] == first
 
 
-@pytest.mark.xfail(reason="a lender opens all files of a copy at once", raises=AssertionError, strict=False)
 def test_a_copy_of_many_files_needs_few_descriptors(start_cluster):
     cluster = start_cluster(partitions=1, limits={"result_dump_file_bytes": 1})
     store_notes(cluster, 1)
