@@ -33,6 +33,10 @@ void count(Metrics& metrics, const Result<WriteOutcome>& outcome, Duration took)
   metrics.latency("write_seconds", "Time to a durable write").Observe(std::chrono::duration<double>(took).count());
 }
 
+std::unexpected<Error> partition_is_behind() {
+  return fail(Code::unavailable, "overloaded", "a partition of this write has yet to store earlier ones");
+}
+
 }  // namespace
 
 struct Ingest::Job {
@@ -146,7 +150,7 @@ Result<> Ingest::admit(std::span<const Proposal> proposals) const {
   // would let in writes that can only time out, and whose work keeps that host behind.
   if (proposer.commands_of_open_batches() + promised_shares_ >= kMostOpenShares &&
       std::ranges::any_of(proposals, [&](const auto& one) { return proposer.is_overdue(one.group); })) {
-    return fail(Code::unavailable, "overloaded", "a partition of this write has yet to store earlier ones");
+    return partition_is_behind();
   }
   const std::size_t open = proposer.open_commands() + promised_shares_;
   if (open < kMostOpenShares) return {};
@@ -155,6 +159,16 @@ Result<> Ingest::admit(std::span<const Proposal> proposals) const {
                         : std::ranges::any_of(proposals, [&](const auto& one) { return proposer.is_busy(one.group); });
   if (!busy) return {};
   return fail(Code::unavailable, "overloaded", "this node is still waiting for {} parts of earlier writes", open);
+}
+
+Result<> Ingest::leave_room(const Job& job) const {
+  const std::uint64_t room = env_.limits.write_bodies_bytes;
+  // Half of what hold() grants each kind.
+  const bool crowded = job.large ? large_held_bytes_ > std::max<std::uint64_t>(room / 8 * 3, job.held_bytes)
+                                 : held_bytes_ > room / 2 && held_bytes_ - large_held_bytes_ > room / 8;
+  const auto is_overdue = [this](const Proposal& one) { return cluster_.proposer().is_overdue(one.group); };
+  if (!crowded || std::ranges::none_of(*job.proposals, is_overdue)) return {};
+  return partition_is_behind();
 }
 
 void Ingest::promise(Job& job, std::size_t shares) {
@@ -215,6 +229,7 @@ void Ingest::parse(const JobPtr& job) {
     if (const Result<> held = hold(*job, stored_bytes); !held) return finish(job, std::unexpected(held.error()));
     if (!job->admitted && !job->proposals->empty()) {
       if (const Result<> room = admit(*job->proposals); !room) return finish(job, std::unexpected(room.error()));
+      if (const Result<> left = leave_room(*job); !left) return finish(job, std::unexpected(left.error()));
       job->admitted = true;
     }
     promise(*job, job->proposals->size());

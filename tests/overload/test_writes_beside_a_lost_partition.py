@@ -1,0 +1,48 @@
+"""Writes that wait for a partition without a majority leave room for those to sound partitions."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import StartCluster
+from harness import Response
+
+SCHEMA = {
+    "columns": [{"name": "k", "type": "int64"}, {"name": "id", "type": "int64"}, {"name": "note", "type": "string"}],
+    "partition_by": "k",
+    "primary_key": ["k", "id"],
+}
+
+
+BURST = pytest.mark.xfail(reason="a burst is let in before it is overdue", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("burst", [False, pytest.param(True, marks=BURST)])
+def test_writes_that_wait_for_a_lost_partition_shut_out_no_others(start_cluster: StartCluster, burst: bool) -> None:
+    cluster = start_cluster(nodes=5, partitions=20, limits={"write_bodies_bytes": "4MiB"})
+    cluster.create_table("t", SCHEMA)
+    status = cluster.await_healthy()
+    partitions = [cluster.retrying("GET", f"/v1/tables/t/rows?key={key}").ok()["partition"] for key in range(60)]
+    holders = [set(status["partitions"][partition]["replicas"]) for partition in partitions]
+    catalog = set(status["catalog"]["replicas"])
+    pairs = ((key, nodes - {node}) for key, nodes in enumerate(holders) for node in nodes)
+    lost, away = next((key, pair) for key, pair in pairs if not pair <= catalog)
+    sound = next(key for key, nodes in enumerate(holders) if not away <= nodes)
+    door = min(set(cluster.ids) - away)
+
+    def write(key: int) -> Response:
+        rows = [{"k": key, "id": number, "note": f"{number:01000}"} for number in range(200)]
+        return cluster.request("POST", "/v1/tables/t/rows", rows, node=door)
+
+    cluster.kill(*away)
+    cluster.insert("t", [{"k": sound, "id": -1, "note": ""}], node=door)
+    with ThreadPoolExecutor(24) as pool:
+        try:
+            for number in range(24):
+                pool.submit(write, lost)
+                if not burst:
+                    time.sleep(0.05 if number else 1.5)  # The first one becomes overdue.
+            time.sleep(1)
+            write(sound).ok()
+        finally:
+            cluster.kill(door)
