@@ -1,5 +1,10 @@
 #include "ingest/key_reader.h"
 
+#include <fmt/ranges.h>
+
+#include <map>
+#include <ranges>
+
 #include "ingest/formats/cell_text.h"
 #include "ingest/ingest.h"
 #include "ingest/read/stored_rows.h"
@@ -11,30 +16,70 @@ constexpr std::size_t kMostReplyBytes = 32_MiB;
 constexpr Duration kRefreshPatience = 500ms;
 constexpr Duration kAskPatience = 2s;
 
+// Keeps the rows that come first in the table's order and fit in a reply, out of any number in any order.
+class FirstRows {
+ public:
+  FirstRows(const Schema& schema, std::uint32_t limit) : limit_(limit) {
+    const auto sort_by = [&](ColumnId column) { order_.push_back(schema.find(column) - schema.columns.data()); };
+    if (schema.order_by) sort_by(schema.order_by);
+    for (const ColumnId column : schema.primary_key) sort_by(column);
+    key_.resize(order_.size());
+  }
+
+  void add(std::span<const Value> row, absl::FunctionRef<std::string()> to_json) {
+    for (std::size_t at = 0; at < order_.size(); ++at)
+      std::visit([&](auto value) { key_[at] = own(value); }, row[order_[at]]);
+    if (first_left_out_ && key_ >= *first_left_out_) return;
+    json_bytes_ += rows_.emplace(key_, to_json())->second.size();
+    while (rows_.size() > limit_ || (!rows_.empty() && json_bytes_ - rows_.rbegin()->second.size() > kMostReplyBytes)) {
+      auto last = rows_.extract(std::prev(rows_.end()));
+      json_bytes_ -= last.mapped().size();
+      first_left_out_ = std::move(last.key());
+    }
+  }
+
+  bool has_more() const { return first_left_out_.has_value(); }
+  std::string to_json() const { return fmt::format("[{}]", fmt::join(std::views::values(rows_), ",")); }
+
+ private:
+  using Cell = std::variant<std::monostate, std::int64_t, double, std::string>;
+  using Key = std::vector<Cell>;
+
+  static Cell own(std::string_view text) { return std::string(text); }
+  static Cell own(auto value) { return value; }
+
+  std::uint32_t limit_;
+  std::vector<std::size_t> order_;  // Positions of columns.
+  Key key_;                         // Of the present row.
+  std::multimap<Key, std::string> rows_;
+  std::size_t json_bytes_ = 0;
+  std::optional<Key> first_left_out_;
+};
+
 Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
-  ScanSpec spec{.table = request.table, .grouped = true};
+  ScanSpec spec{.table = request.table};
   std::vector<std::string> labels;
   for (const Column& column : schema.columns) {
     spec.columns.push_back(column.id);
     labels.push_back((labels.empty() ? "\n{" : ",") + cell_to_json(column, std::string_view(column.name)) + ":");
   }
-  KeyRows rows{request.key.partition, leader, version.index(), "["};
-  std::uint32_t taken = 0;
+  FirstRows first(schema, request.limit);
   TH_TRY(visit_stored_rows(version, spec, &request.key.values, [&](std::span<const Value> row) {
-    rows.more = taken == request.limit || rows.json.size() > kMostReplyBytes;
-    if (rows.more) return false;
-    if (taken++ > 0) rows.json += ',';
-    for (std::size_t at = 0; at < row.size(); ++at) {
-      // Many readers of JSON round a bare number to 53 bits, and nearly every digest has more.
-      const std::string_view quote = numbering && at == numbering->digest ? "\"" : "";
-      rows.json.append(labels[at]).append(quote).append(cell_to_json(schema.columns[at], row[at])).append(quote);
-    }
-    rows.json += '}';
+    first.add(row, [&] {
+      std::string json;
+      for (std::size_t at = 0; at < row.size(); ++at) {
+        // Many readers of JSON round a bare number to 53 bits, and nearly every digest has more.
+        const std::string_view quote = numbering && at == numbering->digest ? "\"" : "";
+        json.append(labels[at]).append(quote).append(cell_to_json(schema.columns[at], row[at])).append(quote);
+      }
+      return json + '}';
+    });
     return true;
   }));
-  rows.json += ']';
+  KeyRows rows{request.key.partition, leader, version.index(), first.to_json()};
+  rows.more = first.has_more();
   return rows;
 }
 

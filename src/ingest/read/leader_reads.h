@@ -48,6 +48,8 @@ class LeaderReads {
         group, request, std::min(deadline - asked, patience),
         Done<Reply>([=, this, done = std::move(done)](Result<Reply> reply) mutable {
           if (reply ? reply->served() : !reply.error().retryable()) return done(std::move(reply));
+          // Only the leader can lack memory for the read, and the client is to hear that and pause.
+          if (!reply && reply.error().reason == "no_memory") return done(std::move(reply));
           if (reply) cluster_.router().learn(group, reply->leader);
           cluster_.router().doubt(group);
           if (env_.loop.now() - asked >= patience) patience *= 2;
