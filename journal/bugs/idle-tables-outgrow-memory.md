@@ -1,6 +1,6 @@
 # Many tables in many partitions take memory that nothing counts
 
-**Status:** Fixed in part.
+**Status:** Open for tables with rows, and fixed for idle ones.
 
 **Found by:** the `stress` tester, at b4b186c.
 
