@@ -34,7 +34,7 @@ def sales(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
     columns = [{"name": name, "type": "int64"} for name in ("account", "at")]
     keys = {"partition_by": "account", "order_by": "at", "primary_key": ["account", "at"]}
     cluster.create_table("sales", {"columns": columns, **keys})
-    cluster.insert("sales", ({"account": 1 + n // EARLY_ROWS, "at": n} for n in range(EARLY_ROWS + LATE_ROWS)))
+    cluster.insert("sales", ({"account": 1 + 2 * (n // EARLY_ROWS), "at": n} for n in range(EARLY_ROWS + LATE_ROWS)))
     (tmp_path / "app.cc").write_text(SOURCE)
     tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
     cluster.deploy("app", tmp_path / "app.wasm")
@@ -42,6 +42,7 @@ def sales(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
 
 
 def test_the_slowest_partition_of_a_receipt_is_not_merely_the_largest(sales: Cluster) -> None:
+    eventually(lambda: sum(one["rows"] > 0 for one in sales.status()["partitions"]) == 2, "two partitions with rows")
     from_slices = 0
     for start in range(EARLY_ROWS + 1, EARLY_ROWS + 9):
         answer = sales.retrying("POST", "/services/app/total", {"from": start}, headers={"Tallyhost-Receipt": "full"})
