@@ -4,7 +4,7 @@ The log has no DDL, and a restored server keeps its identifier and its timeline.
 
 - **The witness** is the last commit that changed the table, with its time. It is saved before that commit's rows are stored.
 - **The fingerprint** has versions (`xmin`) of rows of the catalog, so a change that was undone between two looks still shows. Partitions are
-  hashed, since a note has 8 KiB. Event triggers would be exact, but need a superuser and change the source.
+  hashed, since a note is small. Event triggers would be exact, but need a superuser and change the source.
 
 A partition gets a new file from `TRUNCATE`, which is not published, and from `VACUUM FULL`. Only the second leaves old rows. For an empty
 partition, the statistics decide. A `TRUNCATE` of the whole table is matched with its message by the transaction's id. That id was first taken

@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 from harness import Cluster
-from pairs import PARTITIONED, Pair, server
-from servers import Postgres, needs_postgres_18
+from pairs import PARTITIONED, PLAIN, Pair, server
+from servers import Postgres, following, needs_postgres_18
 
 __all__ = ["server"]
 
@@ -55,3 +55,68 @@ def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, ser
     pair.refusal("--copy-again")  # At the tenth row.
     reply = cluster.request("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
     assert reply.status == 503 or reply.ok()["rows"] == [{"n": 20}]
+
+
+FILL = "insert into $ (id, account, step) values (1, 1, 1), (6, 1, 1)"
+UNSEEN = {
+    "label_in_a_range": (
+        "create type $_label as enum ('a'); create type $_span as range (subtype = $_label);"
+        + PLAIN.replace("text", "$_span"),
+        "alter type $_label add value 'b'; update $ set note = '[a,b]'; alter type $_label rename value 'b' to 'c'",
+    ),
+    "type_and_back": (
+        PLAIN.replace("text", "int"),
+        "alter table $ alter note type oid; update $ set note = -1; alter table $ alter note type int",
+    ),
+    "drop_and_swap": (
+        PLAIN.replace("note text, other int", "gone int, note text, other text default 'other'"),
+        """alter table $ drop gone; alter table $ rename note to x; alter table $ rename other to note;
+        update $ set step = 2; alter table $ rename note to other; alter table $ rename x to note""",
+    ),
+}
+NEEDLESS = {
+    "attached_and_filled": (
+        PARTITIONED,
+        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
+    ),
+    "vacuum_and_analyze": (PARTITIONED, "vacuum (full, analyze) $"),
+    "truncated_in_a_savepoint": (PARTITIONED, "begin; savepoint s; truncate $; commit"),
+    "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
+    "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
+}
+
+
+def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str) -> Pair:
+    pair = Pair(cluster, server, definition=f"{definition}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(migration)
+    return pair
+
+
+@pytest.mark.xfail(reason="neither look shows it", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("name", UNSEEN)
+def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *UNSEEN[name])
+    with pair.follow() as follower:
+        assert not pair.catches_up(follower)
+
+
+@pytest.mark.xfail(reason="the catalog shows the same after a loss", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("name", NEEDLESS)
+def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.xfail(reason="it may not read xmin", raises=AssertionError, strict=True)
+def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {FILL}")
+    pair.run("""create role $ login replication; grant select (id, account, step, note) on $ to $;
+        create publication $ for table $ with (publish_via_partition_root)""")
+    url = server.url.replace("admin", pair.name)
+    with following(cluster, pair.name, url, f"--publication={pair.name}") as follower:
+        follower.await_following()
+        pair.run("vacuum full $_old")
+        assert pair.catches_up(follower), follower.said()

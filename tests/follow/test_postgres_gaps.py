@@ -27,6 +27,21 @@ def test_a_restored_server_is_refused_however_long_its_log(cluster: Cluster, ser
         pair.check_broken(follower, "gone back to an earlier state")
 
 
+def test_a_server_from_before_the_copy_is_refused(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; create publication $ for table $")
+    flag = f"--publication={pair.name}"
+    with pair.follow(flag) as follower:
+        assert pair.catches_up(follower)
+    server.take_snapshot()
+    pair.run("insert into $ values (1, 1, 1)")
+    with pair.follow(flag, "--copy-again") as follower:
+        assert pair.catches_up(follower)
+    server.restore_snapshot()
+    pair.run("create table $_other as select generate_series(1, 100000)")
+    with pair.follow(flag) as follower:
+        pair.check_broken(follower, "gone back to an earlier state", flag)
+
+
 @pytest.mark.parametrize("runs", [True, False])
 def test_a_gap_in_the_publication_is_a_break(cluster: Cluster, server: Postgres, runs: bool) -> None:
     pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (); create publication $ for table $")
@@ -111,6 +126,18 @@ def test_an_ended_source_needs_a_new_copy(cluster: Cluster, server: Postgres) ->
     cluster.cli(*shlex.split(pair.refusal().split("run: tallyhost")[1]))
     with pair.follow() as follower:
         assert pair.catches_up(follower)
+
+
+def test_an_ended_source_is_copied_again_under_a_new_name(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1), (2, 2, 2)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    cluster.cli("follow", pair.name, server.url, "--end")
+    pair.run("alter table $ rename to $_new; create view $ as table $_new; delete from $ where id = 1")
+    flag = f"--from={pair.name}_new"
+    with pair.follow(flag) as follower:
+        pair.check_broken(follower, "an ended source", flag)
+    assert "ended:" not in cluster.cli("source", "list", pair.name).stdout
 
 
 def test_a_source_that_waits_for_its_slot_is_copying(cluster: Cluster, server: Postgres) -> None:

@@ -32,6 +32,12 @@ BREAKS = {
         "has lost its unique index",
     ),
     "renamed_label": (LABELLED, "alter type $_label rename value 'a' to 'c'", "a label"),
+    "swapped_after_a_drop": (
+        PLAIN.replace("note text, other int", "gone int, note text, other text") + "; alter table $ drop gone",
+        """begin; alter table $ rename note to x; alter table $ rename other to note; update $ set step = 2;
+        alter table $ rename note to other; alter table $ rename x to note; commit""",
+        "has not always meant",
+    ),
     "dropped_partition": (PARTITIONED, "drop table $_old", "a partition"),
     "detached_partition": (PARTITIONED, "alter table $ detach partition $_old", "a partition"),
     "truncated_partition": (PARTITIONED, "truncate $_old; analyze $", "truncated"),
@@ -114,6 +120,82 @@ def test_upkeep_stops_nothing(cluster: Cluster, server: Postgres, definition: st
             assert pair.catches_up(follower), (statement, follower.said())
 
 
+HARMLESS = {
+    "key_from_its_index": (
+        f"create table $ (id int, account int, step int, note text); create unique index $_u on $ (id); {FULL}",
+        ["alter table $ add primary key using index $_u", "reindex table concurrently $"],
+    ),
+    "attached_out_of_order": (
+        f"{PARTITIONED}; create table $_3 (like $); create table $_4 (like $)",
+        ["alter table $ attach partition $_4 default", f"alter table $ attach partition $_3 {LATER}", ADD],
+    ),
+    "longer_text": (PLAIN.replace("text", "varchar(5)"), ["alter table $ alter note type text"]),
+    "generated_column_first": (
+        PLAIN.replace("(id int,", "(twice int generated always as (2 * id) stored, id int,"),
+        ["update $ set step = 2"],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_a_harmless_change_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
+    definition, statements = HARMLESS[name]
+    pair = Pair(cluster, server, definition=f"{definition}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+        for statement in statements:
+            pair.run(statement)
+            assert pair.catches_up(follower), (statement, follower.said())
+
+
+@pytest.mark.parametrize("text", ["text", "varchar(5)"], ids=["long_values", "short_values"])
+def test_a_spell_without_a_log_stops_it(cluster: Cluster, server: Postgres, text: str) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN.replace('text', text)}; {FILL}")
+    pair.run("create publication $ for all tables")
+    flag = f"--publication={pair.name}"
+    try:
+        with pair.follow(flag) as follower:
+            follower.await_following()
+            for statement in UPKEEP:
+                pair.run(statement)
+                assert pair.catches_up(follower), (statement, follower.said())
+            pair.run(f"begin; alter table $ set unlogged; {ADD}; alter table $ set logged; commit")
+            pair.check_broken(follower, "written anew", flag)
+    finally:
+        pair.run("drop publication $")
+
+
+def test_a_new_label_that_was_renamed_stops_it(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{LABELLED}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("alter type $_label add value 'c'; update $ set note = 'c'")
+        assert pair.catches_up(follower)
+    pair.run("alter type $_label add value 'd'; update $ set note = 'd'; alter type $_label rename value 'd' to 'e'")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "a label")
+
+
+def test_a_type_that_spells_the_same_bytes_otherwise_stops_it(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=PLAIN.replace("text", "cidr"))
+    pair.run("insert into $ values (1, 1, 1, '127.0.0.1/32')")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("alter table $ alter note type inet")
+        pair.check_broken(follower, "has another type")
+
+
+def test_a_column_without_values_at_the_copy_can_be_followed_later(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; {FILL}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "other", "type": "int32", "nullable": True}]}
+    cluster.create_table(pair.name, pair.schema)
+    pair.run("update $ set other = 2")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
 def test_a_table_with_heirs_is_refused(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server, definition=f"{PLAIN}; {FILL}")
     with pair.follow() as follower:
@@ -135,3 +217,13 @@ def test_a_new_column_with_old_values_stops_it(cluster: Cluster, server: Postgre
         cluster.create_table(pair.name, pair.schema)
         pair.run(migration)
         pair.check_broken(follower, "values that were never copied")
+
+
+def test_the_fingerprint_of_the_widest_table_fits_its_note(cluster: Cluster, server: Postgres) -> None:
+    more = [{"name": f"c{n}", "type": "string", "nullable": True} for n in range(256 - len(NOTED["columns"]))]
+    definition = LABELLED.replace("other int", ", ".join(f"c{n} $_label" for n in range(300)))
+    pair = Pair(cluster, server, {**NOTED, "columns": [*NOTED["columns"], *more]}, f"{definition}; {FILL}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+        pair.run("alter type $_label rename value 'a' to 'c'")
+        pair.check_broken(follower, "a label")

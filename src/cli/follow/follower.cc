@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/contains.h"
 #include "cli/cluster_view.h"
 #include "cli/descriptors.h"
 #include "cli/follow/feed_options.h"
@@ -125,9 +126,10 @@ Result<> Follower::forget(bool leaves_mark) {
   return {};
 }
 
-Result<> Follower::check_sole_source() {
+Result<> Follower::check_sole_source(std::span<const std::string> given_up) {
   for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
     if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
+    if (contains(given_up, other.name)) continue;
     return fail(
         Code::bad_request, "other_sources",
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",

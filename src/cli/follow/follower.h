@@ -51,8 +51,8 @@ class Follower {
   Result<ReadOptions> choose_reading(bool anew);
   // Makes that choice last. It follows take_over(), and comes before any row.
   Result<> record_reading();
-  // For what erases all rows of the table.
-  Result<> check_sole_source();
+  // For what erases all rows of the table. The rows of the sources in `given_up` may go.
+  Result<> check_sole_source(std::span<const std::string> given_up = {});
   Result<std::uint32_t> partitions();
 
   // Saves state() in the record, and stores the batch, after which the state is `next`. It waits for as long as the

@@ -13,14 +13,25 @@ Result<std::vector<PgCatalog::Attribute>> read_attributes(PgConnection& connecti
       "SELECT attname, quote_ident(attname), attnum, a.xmin, atthasmissing, (WITH RECURSIVE within(id) AS (SELECT "
       "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range WHERE rngtypid = id)])"
       " FROM within JOIN pg_type ON oid = id) SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM within JOIN "
-      "pg_enum e ON enumtypid = id) FROM pg_attribute a WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped "
-      "ORDER BY attnum",
+      "pg_enum e ON enumtypid = id), (SELECT replace(prosrc, 'varcharout', 'textout') FROM pg_type t JOIN pg_proc p ON "
+      "p.oid = typoutput WHERE t.oid = atttypid), row_number() OVER (ORDER BY attnum) - 1, attgenerated <> '', "
+      "has_column_privilege(attrelid, attnum, 'SELECT') FROM pg_attribute a WHERE attrelid = {} AND attnum > 0 AND NOT "
+      "attisdropped ORDER BY attnum",
       table.id));
   std::vector<PgCatalog::Attribute> attributes;
   attributes.reserve(rows.size());
   for (const auto& row : rows) {
+    if (row.at(8) == "t") continue;
     attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t",
-                          absl::StrSplit(row.at(5), ' ', absl::SkipEmpty())});
+                          absl::StrSplit(row.at(5), ' ', absl::SkipEmpty()), row.at(6), parse_id(row.at(7)),
+                          row.at(9) == "t"});
+    if (row.at(6) != "enum_out") continue;
+    const auto labels = TH_TRY(connection.run(
+        "WITH RECURSIVE base(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = {} AND attnum = {} UNION "
+        "SELECT typbasetype FROM base JOIN pg_type ON oid = id) SELECT enumlabel FROM base JOIN pg_enum ON "
+        "enumtypid = id",
+        table.id, row.at(2)));
+    for (const auto& label : labels) attributes.back().values.insert(label.at(0));
   }
   return attributes;
 }
@@ -78,16 +89,21 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
   const auto rows = TH_TRY(connection.run(
       "{}; SELECT FROM ONLY {} LIMIT 0; "
       "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
-      "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, (SELECT relnatts FROM "
-      "pg_class WHERE oid = {}), to_regclass('pg_catalog.pg_publication_namespace')",
-      kYieldLocks, table.name, kWrittenLsn, table.id));
+      "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, relnatts, "
+      "to_regclass('pg_catalog.pg_publication_namespace'), reltoastrelid, EXISTS (SELECT FROM "
+      "pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = c.oid AND pubname = {}) FROM "
+      "pg_class c WHERE oid = {}",
+      kYieldLocks, table.name, kWrittenLsn, TH_TRY(connection.literal(publication)), table.id));
+  if (rows.empty()) return fail(Code::unavailable, "postgres", "{} is another table now", table.name);
   const auto& row = rows.at(0);
   PgCatalog catalog{table,
                     parse_lsn(row.at(0)),
                     parse_lsn(row.at(1)),
                     std::stoll(row.at(2)),
                     parse_id(row.at(3)),
-                    parse_id(row.at(4))};
+                    parse_id(row.at(4)),
+                    parse_id(row.at(6)),
+                    row.at(7) == "t"};
   catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
   catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
   catalog.attributes = TH_TRY(read_attributes(connection, table));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/follow/pg_table.h"
 
 namespace th::follow {
@@ -14,6 +16,10 @@ inline constexpr std::string_view kYieldLocks = "SET LOCAL lock_timeout = '50ms'
 // For the ids of transactions, which wrap around.
 inline bool precedes(std::uint32_t one, std::uint32_t other) { return static_cast<std::int32_t>(one - other) < 0; }
 
+inline std::unexpected<Error> label_renamed(std::string_view column, const PgTable& table) {
+  return broken_off("a label in the column {} of {} has been renamed", column, table.name);
+}
+
 // What PostgreSQL's catalog said of a table at one moment. DDL changes rows without a word in the log, and two
 // fingerprints tell whether it may have. Its size does not depend on the number of partitions. See
 // docs/formats/sources.md.
@@ -24,8 +30,12 @@ struct PgFingerprint {
     std::uint32_t labels = 0;   // How many its enum has,
     std::uint32_t labels_hash = 0;
     Lsn since = 0;  // Every change that is committed from here on has it.
+    std::uint32_t spelling_hash = 0;
+    std::uint32_t place = 0;          // No more columns stand before it,
+    Lsn placed = 0;                   // in the changes that are committed from here on,
+    std::uint32_t earlier_place = 0;  // and no more than this in those from `since` on.
   };
-  // A column that was added without values, and is not followed so far.
+  // A column that had no values when it was added or the table was copied, and is not followed so far.
   struct Blank {
     std::uint32_t version = 0;
     Lsn filled = 0;  // The commit of its first value, once that has been read.
@@ -41,6 +51,7 @@ struct PgFingerprint {
   std::uint32_t last_leaf = 0;              // The greatest id of a partition that holds rows, or the table's own.
   std::uint64_t leaves_hash = 0;
   std::uint64_t files_hash = 0;
+  std::uint32_t toast = 0;
   // Unless it is zero, one transaction before here gave all partitions new files. Its log must have a TRUNCATE.
   Lsn truncated_by = 0;
   std::uint32_t truncated_in = 0;
@@ -56,6 +67,10 @@ class PgCatalog {
     std::uint32_t version = 0;
     bool fills_old_rows = false;      // It was added with a default.
     std::vector<std::string> labels;  // Their versions, the oldest label first.
+    std::string spelling;             // The function that turns its values into text.
+    std::uint32_t place = 0;          // Among all columns but the dropped ones.
+    bool is_readable = false;
+    std::set<std::string, std::less<>> values;  // All that it can have, if it is an enum or a domain of one.
   };
   struct Leaf {
     std::uint32_t id = 0;
@@ -83,6 +98,8 @@ class PgCatalog {
   // The same, if the log has all that happened to the followed values since `before`. Otherwise it fails with
   // kSourceGap. A column that was dropped stays in the fingerprint, for the caller to judge.
   Result<PgFingerprint> fingerprint_after(const PgFingerprint& before, PgConnection& connection) const;
+  // It reads the whole table, if the role may read any column that is not followed. Call lock_rows() first.
+  Result<std::map<std::uint32_t, PgFingerprint::Blank>> find_blanks(PgConnection& connection) const;
 
   PgTable table;
   Lsn flushed = 0;  // What was durably committed by `time_us` lies before this,
@@ -90,14 +107,17 @@ class PgCatalog {
   std::int64_t time_us = 0;
   std::uint32_t horizon = 0;
   std::uint32_t last_column = 0;
+  std::uint32_t toast = 0;    // The id of the table of its long values, if it has one.
+  bool stays_logged = false;  // A publication that names a table keeps SET UNLOGGED from it.
   std::string publication_versions;
   PgTable::Keys keys;
-  std::vector<Attribute> attributes;               // By number, without the dropped ones.
+  std::vector<Attribute> attributes;               // By number, without the dropped and the generated ones.
   std::vector<std::optional<std::size_t>> places;  // In `attributes`, of each column here.
   std::vector<Leaf> leaves;                        // By id.
 
  private:
-  std::span<const Leaf> leaves_known_to(const PgFingerprint& before) const;
+  std::vector<Leaf> leaves_known_to(const PgFingerprint& before) const;
+  Result<> check_stayed_logged(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
   Result<> compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
   Result<> compare_partitions(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
 };

@@ -1,5 +1,7 @@
 // Judges what has happened to a table of PostgreSQL between two readings of its catalog.
 
+#include <absl/strings/str_split.h>
+
 #include "base/contains.h"
 #include "base/hash.h"
 #include "cli/follow/pg_catalog.h"
@@ -52,13 +54,18 @@ PgFingerprint PgCatalog::fingerprint() const {
                       .last_column = last_column,
                       .last_leaf = leaves.empty() ? 0 : leaves.back().id,
                       .leaves_hash = hash_of(leaves, &Leaf::links),
-                      .files_hash = hash_of(leaves, &Leaf::file)};
+                      .files_hash = hash_of(leaves, &Leaf::file),
+                      .toast = toast};
   for (std::uint32_t position = 0; position < places.size(); ++position) {
     const std::optional<std::size_t> place = places[position];
     if (!place) continue;
     const Attribute& theirs = attributes[*place];
     const auto labels = static_cast<std::uint32_t>(theirs.labels.size());
-    taken.columns[position] = {theirs.number, theirs.version, labels, hash_of_labels(theirs, labels), written};
+    taken.columns[position] = {theirs.number, theirs.version,
+                               labels,        hash_of_labels(theirs, labels),
+                               written,       static_cast<std::uint32_t>(checksum(theirs.spelling)),
+                               theirs.place,  written,
+                               theirs.place};
   }
   return taken;
 }
@@ -72,12 +79,45 @@ Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, 
   TH_TRY(compare_columns(before, after, connection));
   if (!contains(keys, before.key)) return broken_off("{} has lost its unique index", table.name);
   while (after.blanks.size() > kMostBlanks) after.blanks.erase(after.blanks.begin());
-  if (table.partitioned) TH_TRY(compare_partitions(before, after, connection));
+  TH_TRY(table.partitioned ? compare_partitions(before, after, connection)
+                           : check_stayed_logged(before, after, connection));
   return after;
 }
 
-std::span<const PgCatalog::Leaf> PgCatalog::leaves_known_to(const PgFingerprint& before) const {
-  return {leaves.begin(), std::ranges::upper_bound(leaves, before.last_leaf, {}, &Leaf::id)};
+Result<std::map<std::uint32_t, PgFingerprint::Blank>> PgCatalog::find_blanks(PgConnection& connection) const {
+  std::vector<const Attribute*> others;
+  std::vector<std::string> counts;
+  for (std::size_t place = 0; place < attributes.size(); ++place) {
+    if (contains(places, place) || !attributes[place].is_readable) continue;
+    others.push_back(&attributes[place]);
+    counts.push_back(fmt::format("count({})", attributes[place].spelled));
+  }
+  std::map<std::uint32_t, PgFingerprint::Blank> blanks;
+  if (others.empty()) return blanks;
+  const auto counted = TH_TRY(connection.run("SELECT {} FROM {}", fmt::join(counts, ", "), table.name)).at(0);
+  for (std::size_t at = others.size(); at-- > 0 && blanks.size() < kMostBlanks;)
+    if (counted.at(at) == "0") blanks[others[at]->number] = {others[at]->version};
+  return blanks;
+}
+
+// It is only a guess unless their hash is the fingerprint's. An old table may be a new partition.
+std::vector<PgCatalog::Leaf> PgCatalog::leaves_known_to(const PgFingerprint& before) const {
+  std::vector known(leaves.begin(), std::ranges::upper_bound(leaves, before.last_leaf, {}, &Leaf::id));
+  if (hash_of(known, &Leaf::links) == before.leaves_hash) return known;
+  std::erase_if(known, [&before](const Leaf& leaf) {
+    const std::vector<std::string> links = absl::StrSplit(leaf.links, ' ', absl::SkipEmpty());
+    return std::ranges::any_of(links, [&](const auto& link) { return !precedes(parse_id(link), before.horizon); });
+  });
+  return known;
+}
+
+// SET LOGGED looks like any rewrite. That makes a new table for the long values, unlike TRUNCATE and VACUUM FULL.
+Result<> PgCatalog::check_stayed_logged(const PgFingerprint& before, PgFingerprint& after,
+                                        PgConnection& connection) const {
+  if (stays_logged) return {};
+  if (toast == 0 || before.toast == 0) return compare_partitions(before, after, connection);
+  if (toast == before.toast) return {};
+  return broken_off("{} has been written anew, and may have been unlogged", table.name);
 }
 
 // To give a column other values, ALTER TABLE must both update its row of the catalog and write a new file.
@@ -96,9 +136,12 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
       return broken_off("another column of {} has taken the name of a followed one", table.name);
     if (has_new_files && theirs->version != old.version && !TH_TRY(have_kept_their_rows(connection, leaves, before)))
       return broken_off("the column {} of {} has been altered, and its rows written anew", theirs->spelled, table.name);
-    if (hash_of_labels(*theirs, old.labels) != old.labels_hash)
-      return broken_off("a label in the column {} of {} has been renamed", theirs->spelled, table.name);
+    if (hash_of_labels(*theirs, old.labels) != old.labels_hash) return label_renamed(theirs->spelled, table);
+    if (now->second.spelling_hash != old.spelling_hash)
+      return broken_off("the column {} of {} has another type", theirs->spelled, table.name);
     now->second.since = old.since;
+    now->second.earlier_place = old.earlier_place;
+    if (now->second.place == old.place) now->second.placed = old.placed;
   }
   for (const Attribute& theirs : attributes) {
     const auto old = before.blanks.find(theirs.number);
@@ -119,19 +162,20 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
 
 Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprint& after,
                                        PgConnection& connection) const {
-  const Leaves known = leaves_known_to(before);
+  const std::vector<Leaf> known = leaves_known_to(before);
   if (hash_of(known, &Leaf::links) != before.leaves_hash)
     return broken_off("a partition of {} has been dropped, detached or attached", table.name);
-  for (const Leaf& leaf : Leaves(leaves).subspan(known.size())) {
-    if (leaf.was_attached && TH_TRY(connection.has_row("{}", leaf.rows)))
+  const auto is_new = [&known](const Leaf& leaf) { return !std::ranges::binary_search(known, leaf.id, {}, &Leaf::id); };
+  for (const Leaf& leaf : leaves) {
+    if (is_new(leaf) && leaf.was_attached && TH_TRY(connection.has_row("{}", leaf.rows)))
       return broken_off("{} has been attached to {}, and has rows", leaf.name, table.name);
   }
   const bool has_new_files = hash_of(known, &Leaf::file) != before.files_hash;
   std::optional<std::uint32_t> together;  // The version of all that may have lost their rows.
   for (const Leaf& leaf : leaves) {
     // A table's first file has its id.
-    const bool may_have_new_file = (has_new_files || leaf.id > before.last_leaf) && leaf.file != leaf.id &&
-                                   !precedes(leaf.version, before.horizon);
+    const bool may_have_new_file =
+        (has_new_files || is_new(leaf)) && leaf.file != leaf.id && !precedes(leaf.version, before.horizon);
     if (!may_have_new_file || TH_TRY(has_kept_its_rows(connection, leaf, before))) continue;
     if (std::exchange(together, leaf.version).value_or(leaf.version) != leaf.version ||
         !std::ranges::all_of(known, [&leaf](const Leaf& other) { return other.version == leaf.version; }))

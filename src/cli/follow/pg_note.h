@@ -7,7 +7,7 @@
 namespace th::follow {
 
 // The last transaction that was seen to change the table. A server that sends it again has the same history up to
-// there. With a time of zero there was none, and `commit` is where the watch began.
+// there. With a time of zero there was none, and `commit` is where the slot stood when the watch began.
 struct PgWitness {
   Lsn commit = 0;
   std::int64_t time_us = 0;

@@ -31,6 +31,14 @@ Result<std::optional<Lsn>> PgSlot::start() const {
   return rows.empty() ? std::nullopt : std::optional(parse_lsn(rows[0].at(0)));
 }
 
+Result<> PgSlot::keep_start() const {
+  std::ignore = TH_TRY(connection_->run(
+      "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots WHERE slot_name = "
+      "'{}'",
+      name_));
+  return {};
+}
+
 // From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.
 Result<> PgSlot::publish(const PgTable& table) const {
   TH_TRY(table.check_publishable(*connection_));

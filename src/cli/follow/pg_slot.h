@@ -16,6 +16,8 @@ class PgSlot {
   const std::string& name() const { return name_; }
   // Where its log starts. None if there is no such slot, or it has lost its log.
   Result<std::optional<Lsn>> start() const;
+  // Has the next checkpoint save that. Otherwise even a clean restart may set it back.
+  Result<> keep_start() const;
   Result<> publish(const PgTable& table) const;
   Result<> drop() const;
 

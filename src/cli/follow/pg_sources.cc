@@ -86,21 +86,31 @@ Result<> end_source(const Options& options, PgConnection& connection) {
   return follower.forget(/*leaves_mark=*/!follower.state().note.empty());
 }
 
-Result<> check_none_ended(Follower& follower) {
+Result<std::vector<std::string>> find_ended_marks(Follower& follower) {
+  const bool is_new = follower.state().note.empty();
+  std::vector<std::string> marks;
   for (const SourceRecord& record : TH_TRY(follower.table().use(follower.client(), ListSources()))) {
-    if (!record.name.starts_with(ended_mark("postgres:")) && record.name != ended_mark(follower.name())) continue;
-    return fail(
-        Code::conflict, kSourceGap,
-        "the table has the rows of an ended source, which may have been deleted there since. To delete them and "
-        "copy anew, give --copy-again once. To keep them, run: tallyhost source forget {} {}",
-        follower.table().name(), load::shell_word(record.name));
+    if (record.name == ended_mark(follower.name()) || (is_new && record.name.starts_with(ended_mark("postgres:"))))
+      marks.push_back(record.name);
   }
-  return {};
+  return marks;
 }
 
-Result<> remove_ended_mark(Follower& follower) {
-  const SourceChange change{.expected = SourceRecord{ended_mark(follower.name())}};
-  return follower.table().change_sources(follower.client(), {&change, 1});
+Result<> check_none_ended(Follower& follower) {
+  const std::vector<std::string> marks = TH_TRY(find_ended_marks(follower));
+  if (marks.empty()) return {};
+  return fail(Code::conflict, kSourceGap,
+              "the table has the rows of an ended source, which may have been deleted there since. To delete them and "
+              "copy anew, give --copy-again once. To keep them, run: tallyhost source forget {} {}",
+              follower.table().name(), load::shell_word(marks.front()));
+}
+
+Result<> remove_ended_marks(Follower& follower, std::span<const std::string> marks) {
+  for (const std::string& mark : marks) {
+    const SourceChange change{.expected = SourceRecord{mark}};
+    TH_TRY(follower.table().change_sources(follower.client(), {&change, 1}));
+  }
+  return {};
 }
 
 }  // namespace th::follow

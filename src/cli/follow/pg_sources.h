@@ -14,6 +14,8 @@ Result<> end_source(const Options& options, PgConnection& connection);
 // A first copy only adds rows, so it is refused while those of an ended source may be there.
 Result<> check_none_ended(Follower& follower);
 // For a source that will erase them.
-Result<> remove_ended_mark(Follower& follower);
+// Those that may stand for this source. A new one may have been ended under another name.
+Result<std::vector<std::string>> find_ended_marks(Follower& follower);
+Result<> remove_ended_marks(Follower& follower, std::span<const std::string> marks);
 
 }  // namespace th::follow

@@ -47,6 +47,7 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
       sink_(follower, /*by_version=*/false, spell_position),
       rows_(follower.table().schema(), options, encoding, types),
       present_rows_(follower.table().schema(), options, encoding, types) {
+  if (notebook.proof.witness.commit == 0) first_witness_ = {start};
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
 }
 
@@ -115,13 +116,14 @@ Result<> PgStream::take(const pg::Commit& commit) {
 }
 
 Result<> PgStream::pass(Lsn lsn) {
+  adopt_witness(lsn);
   if (awaits_witness_) return lsn > notebook_.proof.witness.commit ? gone_back() : Result<>();
   if (lsn >= copied_) TH_TRY(erase_gone_rows());
   if (!is_within_copy()) sink_.reach(0, {lsn, 0});
   if (lsn < std::max(copied_, resumed_)) return {};
   const std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
   if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by)
-    return broken_off("the partitions of {} have been truncated or written anew", table_.name);
+    return broken_off("{} or its partitions have been truncated or written anew", table_.name);
   const std::optional<PgWatch::Look> look = watch_.reach(lsn);
   if (!look) return {};
   TH_TRY(stop_following(look->dropped));
@@ -209,12 +211,21 @@ Result<> PgStream::check_identity(const pg::Change& change) const {
                     table_.name, unidentified_.begin()->second);
 }
 
+void PgStream::adopt_witness(Lsn reached) {
+  if (!first_witness_ || reached < resumed_) return;
+  notebook_.proof.witness = *first_witness_;
+  first_witness_.reset();
+}
+
 // It also makes the transaction the witness. One that lies between the last and the table's position is of another
 // past.
 Result<FeedPosition> PgStream::next_position() {
   if (!position_) return fail(Code::failed, "postgres", "PostgreSQL has sent a change outside a transaction");
-  if (PgWitness& witness = notebook_.proof.witness;
-      begin_.commit > witness.commit || (begin_.commit == witness.commit && witness.time_us == 0)) {
+  adopt_witness(begin_.commit);
+  if (first_witness_) {
+    first_witness_ = {begin_.commit, begin_.time_us};
+  } else if (PgWitness& witness = notebook_.proof.witness;
+             begin_.commit > witness.commit || (begin_.commit == witness.commit && witness.time_us == 0)) {
     if (begin_.commit < resumed_) return gone_back();
     witness = {begin_.commit, begin_.time_us};
   }
@@ -237,6 +248,7 @@ Result<> PgStream::take(const pg::Change& change) {
   if (change.before) TH_TRY(rows_.arrange(*change.before, std::nullopt, before_));
   if (change.after) TH_TRY(rows_.arrange(*change.after, change.before, after_));
   TH_TRY(check_identity(change));
+  if (change.after) TH_TRY(watch_.check_labels(begin_, after_.fields));
   if (change.after) watch_.note_values(relation_, *change.after, begin_.commit);
   return apply(change, first, second);
 }

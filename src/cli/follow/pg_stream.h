@@ -67,6 +67,7 @@ class PgStream {
   Result<> apply(const pg::Change& change, FeedPosition first, FeedPosition second);
   bool can_patch();
   Result<> put_present_row(FeedPosition position);
+  void adopt_witness(Lsn reached);
   Result<FeedPosition> next_position();
   bool is_within_copy() const { return !sink_.has_passed(0, {1, 0}); }
   Key key_of(const PgRows::Row& row) const;
@@ -82,6 +83,7 @@ class PgStream {
   const Lsn copied_;   // The first copy has all that was committed before.
   const Lsn resumed_;  // The table's position at the start.
   bool awaits_witness_;
+  std::optional<PgWitness> first_witness_;  // If the note has none: the best so far before `resumed_`.
   ChangeSink sink_;
   PgRows rows_;
   PgCopiedRows present_rows_;

@@ -30,14 +30,15 @@ std::string with_tree_of(const PgTable& table) {
 // `key` is an array of names. The log has the old values of each partition's own identity.
 Result<PgTable::Keys> check_key(PgConnection& connection, const PgTable& table, const std::string& key,
                                 const std::string& listed, PgTable::Stage stage) {
-  const auto unique = TH_TRY(connection.run(
-      "SELECT coalesce(c.oid, indexrelid) FROM pg_index LEFT JOIN pg_constraint c ON conrelid = indrelid AND "
-      "conindid = indexrelid AND contype IN ('p', 'u') "
-      "WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
-      "AND indexprs IS NULL AND {} <@ {} ORDER BY c.oid, indexrelid",
-      table.id, kIndexed, key));
+  const auto unique =
+      TH_TRY(connection.run("SELECT coalesce(c.oid, indexrelid), indexrelid FROM pg_index LEFT JOIN pg_constraint c ON "
+                            "conrelid = indrelid AND "
+                            "conindid = indexrelid AND contype IN ('p', 'u') "
+                            "WHERE indrelid = {} AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL "
+                            "AND indexprs IS NULL AND {} <@ {} ORDER BY c.oid, indexrelid",
+                            table.id, kIndexed, key));
   PgTable::Keys keys;
-  for (const auto& row : unique) keys.push_back(parse_id(row.at(0)));
+  for (const auto& row : unique) keys.insert(keys.end(), {parse_id(row.at(0)), parse_id(row.at(1))});
   if (stage == PgTable::Stage::following) return keys;
   if (unique.empty()) {
     return unfit(

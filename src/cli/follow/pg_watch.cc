@@ -10,6 +10,11 @@ constexpr int kTimesIdle = 10;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kMostLooks = 100'000;
 
+std::size_t last_place(const PgFingerprint::Column& column, Lsn commit) {
+  if (commit < column.since) return column.number - 1;
+  return commit >= column.placed ? column.place : column.earlier_place;
+}
+
 // Repeats a transaction that begins with kYieldLocks until it has got its locks.
 auto outwait_locks(PgConnection& connection, auto transaction) -> decltype(transaction()) {
   while (true) {
@@ -96,12 +101,27 @@ Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& rela
     if (!place && (!is_followed || commit < column->second.since)) continue;
     if (!place && !now) {
       dropped.push_back(position);
-    } else if (!place || !is_followed || *place >= column->second.number || *place < now.value_or(0)) {
+    } else if (!place || !is_followed || *place > last_place(column->second, commit) || *place < now.value_or(0)) {
       return broken_off("the name {} has not always meant the same column of {}", schema_.columns[position].name,
                         table_.name);
     }
   }
   return dropped;
+}
+
+Result<> PgWatch::check_labels(const pg::Begin& begin, const pg::Tuple& row) {
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const auto is_possible = [&] {
+      const std::optional<std::size_t> place = catalog_.places.at(position);
+      if (!place || row[position].kind != pg::Field::Kind::text) return true;
+      const auto& values = catalog_.attributes[*place].values;
+      return values.empty() || values.contains(row[position].text);
+    };
+    if (is_possible()) continue;
+    TH_TRY(look_after(begin));
+    if (!is_possible()) return label_renamed(schema_.columns[position].name, table_);
+  }
+  return {};
 }
 
 void PgWatch::note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit) {

@@ -25,6 +25,8 @@ class PgWatch {
   Result<> look();
   // The same, unless the last look has seen this transaction.
   Result<> look_after(const pg::Begin& begin);
+  // A label may have been added and renamed between two looks. The row has the columns of the table here.
+  Result<> check_labels(const pg::Begin& begin, const pg::Tuple& row);
   // The log has been read up to here. Gives the latest look that this has caught up with, once.
   std::optional<Look> reach(Lsn lsn);
 

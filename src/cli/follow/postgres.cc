@@ -22,12 +22,13 @@ class Postgres {
         safe_(std::move(watcher)) {}
 
   Result<> start_over() {
-    TH_TRY(follower_.check_sole_source());
+    const std::vector<std::string> ended = TH_TRY(find_ended_marks(follower_));
+    TH_TRY(follower_.check_sole_source(ended));
     FeedState state = follower_.state();
     state.note = encode(PgNote{.clears = true});
     state.copying = true;
     TH_TRY(follower_.save(std::move(state)));
-    return remove_ended_mark(follower_);
+    return remove_ended_marks(follower_, ended);
   }
 
   Result<> session() {
@@ -70,7 +71,8 @@ class Postgres {
   Result<> check_unbroken(const PgSlot& slot, Lsn end) const {
     const std::optional<Lsn> start = TH_TRY(slot.start());
     if (!start) return broken_off("PostgreSQL has lost the slot {}", slot.name());
-    if (position() > end) return gone_back();
+    const Lsn watched_from = std::max(note_.log_start, proof_.witness.time_us == 0 ? proof_.witness.commit : 0);
+    if (position() > end || *start < watched_from) return gone_back();
     if (position() != 0 && *start > position())
       return broken_off("the table stands at {}, and PostgreSQL's log starts at {}", spell_lsn(position()),
                         spell_lsn(*start));
@@ -96,7 +98,7 @@ class Postgres {
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
                   follower_.table().schema(), reading_, notebook_);
     TH_TRY(watch.look());
-    if (proof_.witness.commit == 0) proof_.witness = {position()};
+    if (proof_.witness.commit == 0) TH_TRY(slot.keep_start());
     const Lsn start = std::max(TH_TRY(slot.start()).value_or(0), std::min(position(), proof_.witness.commit));
     const auto publication =
         TH_TRY(connection.run("{}; SELECT {}", PgEncoding::kRaw, TH_TRY(connection.literal(note_.publication))));
@@ -122,8 +124,9 @@ class Postgres {
     TH_TRY(catalog.lock_rows(connection));
     std::optional<PgFingerprint>& fingerprint = proof_.fingerprint;
     fingerprint = fingerprint ? TH_TRY(catalog.fingerprint_after(*fingerprint, connection)) : catalog.fingerprint();
-    fingerprint->blanks.clear();  // The copy passes over their values.
+    fingerprint->blanks = TH_TRY(catalog.find_blanks(connection));
     note_.log_start = earlier.value_or(moment);
+    proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
     ++state.era;
     state.positions = {FeedPosition()};

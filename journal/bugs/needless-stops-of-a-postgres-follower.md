@@ -1,0 +1,19 @@
+# A follower of PostgreSQL stops where it cannot tell that nothing is missing
+
+**Status:** Open.
+
+**Found by:** the reviewer of the PostgreSQL fixes.
+
+**How it showed:** It asks for `--copy-again` after an empty partition is attached and gets a row before the next look; after `VACUUM (FULL,
+ANALYZE)` with an empty partition; after `TRUNCATE` of a partitioned table under a savepoint; and after a rewrite for another column, if the
+table is partitioned or a followed column got a default too. A role that may read only some columns is denied after `VACUUM FULL` of a
+partition, until it gets `SELECT` on the table.
+
+**Cause:** In the catalog each looks like a change that the log lacks: rows from before the attachment, a truncation of partitions, or new
+values. The log does not name a subtransaction. Telling a vacuum from a truncation reads `xmin` and `tableoid`.
+
+**Fix:** None yet, and none was built. The order of transaction ids is not that of their commits, and statistics can be late or reset, so to
+go by those would trade a stop for a wrong table.
+
+**Test:** `test_a_change_that_only_looks_harmful_stops_nothing` and `test_a_role_with_some_columns_outlasts_a_vacuum` in
+`tests/follow/test_open_postgres_bugs.py`, expected to fail.
