@@ -5,7 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pytest
 from conftest import StartCluster
+from exports import table_rows
 from feeds import stored
 from harness import PATIENCE_S, Cluster
 from pairs import NOTED, PLAIN, Pair, server
@@ -34,6 +36,28 @@ def test_a_rejected_update_keeps_a_row_whose_key_is_long(cluster: Cluster, serve
         pair.run("update $ set step = null; insert into $ values (2, 1, 1, 'last')")
         follower.until(lambda: (2, 1, 1) in stored(cluster, pair.name))
         assert stored(cluster, pair.name) == [(1, 1, 1), (2, 1, 1)]
+
+
+LOST_BETWEEN = pytest.mark.xfail(reason="the first move drops the stored text", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("via", [pytest.param(1, id="once"), pytest.param(2, id="twice", marks=LOST_BETWEEN)])
+def test_a_moved_row_outlasts_a_later_rejected_update(
+    cluster: Cluster, server: Postgres, tmp_path: Path, via: int
+) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(f"""insert into $ values (2, 1, 1, repeat('two', 1000));
+        update $ set account = {via} where account <> {via};
+        update $ set account = 3, step = 2; update $ set step = null, note = repeat('new', 1000);
+        insert into $ values (3, 1, 1, 'last')""")
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
+        moved = [(1, 3, 2, "old" * 1000), (2, 3, 2, "two" * 1000)]
+        assert sorted(table_rows(cluster, pair.name)) == [*moved, (3, 1, 1, "last")]
+        pair.run("update $ set step = 3")
+        assert pair.catches_up(follower)
 
 
 def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, server: Postgres) -> None:

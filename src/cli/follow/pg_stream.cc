@@ -272,9 +272,16 @@ Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosit
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
+  const bool needs_source = puts && !after_.kept.empty() && (erases || !old_key || !can_patch());
+  const std::optional<std::string> present =
+      needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
+  if (erases && present && !present_rows_.is_good(*present)) {
+    TH_TRY(present_rows_.put(*present, sink_, second));
+    return move_stored_row(first, second);
+  }
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
-  if (puts && !after_.kept.empty() && (erases || !old_key || !can_patch())) {
-    TH_TRY(put_present_row(second));
+  if (needs_source) {
+    TH_TRY(put_present_row(present, second));
   } else if (puts) {
     TH_TRY(sink_.add({after_.kept.empty() ? put : patch, 0, second, after_.kept}, after_.values));
   }
@@ -289,10 +296,27 @@ bool PgStream::can_patch() {
 }
 
 // Only the source has the long values that the log lacks. It may have changed the row since, so the whole row is taken.
-Result<> PgStream::put_present_row(FeedPosition position) {
-  const std::optional<std::string> line = TH_TRY(watch_.read_row(begin_, after_.fields));
+Result<> PgStream::put_present_row(const std::optional<std::string>& line, FeedPosition position) {
   if (!line) return sink_.add({erase, 0, position}, after_.values);
   return present_rows_.put(*line, sink_, position);
+}
+
+// A row whose present values are set aside takes its stored long values along. A batch that is sent again must not be
+// cut short.
+Result<> PgStream::move_stored_row(FeedPosition first, FeedPosition second) {
+  std::vector<rows::ColumnValues> stored;
+  if (!sink_.is_resuming()) {
+    TH_TRY(sink_.flush());
+    stored = TH_TRY(read_stored_row(follower_, before_.values));
+  }
+  TH_TRY(sink_.add({leave, 0, first}, before_.values));
+  if (!stored.empty()) {
+    for (const std::uint32_t position : after_.kept)
+      after_.values[position] = value_at(stored.at(position), sink_.schema().columns[position].type, 0);
+    TH_TRY(sink_.add({put, 0, second}, after_.values));
+  }
+  sink_.reach(0, second);
+  return {};
 }
 
 // It also moves the position beyond the copy, as the log alone has every row from here on.
@@ -309,9 +333,13 @@ Result<> PgStream::take(const pg::Truncate& truncate) {
   return sink_.truncate(0, position);
 }
 
-Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition position) {
+Result<> PgCopiedRows::arrange(std::string_view line) {
   pg::parse_copy_line(line_ = line, tuple_);
-  TH_TRY(rows_.arrange(tuple_, std::nullopt, row_));
+  return rows_.arrange(tuple_, std::nullopt, row_);
+}
+
+Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition position) {
+  TH_TRY(arrange(line));
   const Result<> read = rows_.read(row_);
   TH_TRY(rows_.check_options());
   return read ? sink.add({RowChange::Kind::put, 0, position}, row_.values)

@@ -17,8 +17,12 @@ class PgCopiedRows {
 
   void take_types_of(const PgRows& other) { rows_.take_types_of(other); }
   Result<> put(std::string_view line, ChangeSink& sink, FeedPosition position);
+  // Otherwise put() rejects it.
+  bool is_good(std::string_view line) { return arrange(line) && rows_.read(row_); }
 
  private:
+  Result<> arrange(std::string_view line);
+
   PgRows rows_;
   std::string line_;
   pg::Tuple tuple_;
@@ -66,7 +70,8 @@ class PgStream {
   void note_identity(const pg::Relation& relation);
   Result<> apply(const pg::Change& change, FeedPosition first, FeedPosition second);
   bool can_patch();
-  Result<> put_present_row(FeedPosition position);
+  Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
+  Result<> move_stored_row(FeedPosition first, FeedPosition second);
   void adopt_witness(Lsn reached);
   Result<FeedPosition> next_position();
   bool is_within_copy() const { return !sink_.has_passed(0, {1, 0}); }

@@ -1,25 +1,31 @@
 #include "cli/follow/stored_values.h"
 
 #include "cli/export/copier.h"
+#include "ingest/write/partition_key.h"
 
 namespace th::follow {
 namespace {
 
+// Some of the partition's rows that pass, if any does.
+Result<std::vector<PackedRows>> find_rows(Follower& follower, PartitionId partition, Condition condition) {
+  const auto columns = static_cast<std::uint32_t>(follower.table().schema().columns.size());
+  PageRequest request{.partition = partition, .question = {columns, std::move(condition)}};
+  while (true) {
+    Result<PageReply> reply = exports::read_page(follower.client(), follower.table(), request);
+    if (!reply && reply.error().code == Code::expired) reply.error().code = Code::unavailable;
+    auto [pin, page] = TH_TRY(std::move(reply));
+    if (!page.parts.empty() || !page.next) return std::move(page.parts);
+    request.pin = pin;
+    request.question.from = *page.next;
+  }
+}
+
 // Some of the rows that have a value in this column, if there are any.
 Result<std::vector<PackedRows>> sample(Follower& follower, std::uint32_t position) {
-  const auto columns = static_cast<std::uint32_t>(follower.table().schema().columns.size());
+  const Condition has_value{{ConditionStep::Kind::test, position, abi::Compare::not_null}};
   for (std::uint32_t partition = TH_TRY(follower.partitions()); partition-- > 0;) {
-    PageRequest request{.question = {columns, {{ConditionStep::Kind::test, position, abi::Compare::not_null}}}};
-    request.partition = PartitionId(partition);
-    while (true) {
-      Result<PageReply> reply = exports::read_page(follower.client(), follower.table(), request);
-      if (!reply && reply.error().code == Code::expired) reply.error().code = Code::unavailable;
-      const auto [pin, page] = TH_TRY(std::move(reply));
-      if (!page.parts.empty()) return page.parts;
-      if (!page.next) break;
-      request.pin = pin;
-      request.question.from = *page.next;
-    }
+    std::vector<PackedRows> parts = TH_TRY(find_rows(follower, PartitionId(partition), has_value));
+    if (!parts.empty()) return parts;
   }
   return {};
 }
@@ -62,6 +68,26 @@ Result<bool> holds_date_keys_in_utc(Follower& follower, absl::TimeZone zone) {
     found = found || (in_utc && !in_zone && is_time_key(column));
   }
   return found;
+}
+
+Result<std::vector<rows::ColumnValues>> read_stored_row(Follower& follower, std::span<const Value> key) {
+  const Schema& schema = follower.table().schema();
+  Condition condition;
+  for (const ColumnId id : schema.primary_key) {
+    const auto position = static_cast<std::uint32_t>(position_of(schema, id));
+    const auto* const text = std::get_if<std::string_view>(&key[position]);
+    condition.push_back({ConditionStep::Kind::test, position, abi::Compare::eq,
+                         text != nullptr ? abi::Values(std::vector{std::string(*text)})
+                                         : std::vector{std::get<std::int64_t>(key[position])}});
+    if (condition.size() > 1) condition.push_back({ConditionStep::Kind::all});
+  }
+  const PartitionId partition =
+      partition_of_key(key[position_of(schema, schema.partition_by)], TH_TRY(follower.partitions()));
+  auto found = find_rows(follower, partition, std::move(condition));
+  if (!found && found.error().code == Code::forbidden) return {};
+  const std::vector<PackedRows> parts = TH_TRY(std::move(found));
+  if (parts.empty()) return {};
+  return parts.front().unpack(schema);
 }
 
 }  // namespace th::follow
