@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/log.h"
 #include "catalog/restore.h"
+#include "partial/tallies.h"
 #include "query/query.h"
 
 namespace th {
@@ -175,6 +176,7 @@ void Execution::follow(Result<Next> next) {
   plan_ = std::get<BoundPlan>(*std::move(next));
   scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
+  replies_ = Scatter::Replies::usual;
   scatter();
 }
 
@@ -182,9 +184,9 @@ void Execution::scatter(Scatter::Grouping grouping) {
   gather_.reset();
   scatter_.reset();
   grouping_ = grouping;
-  scatter_ =
-      std::make_unique<Scatter>(env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline, grouping,
-                                [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
+  scatter_ = std::make_unique<Scatter>(
+      env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline, grouping, replies_,
+      [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
 }
 
 void Execution::gather() {
@@ -198,14 +200,19 @@ void Execution::gather() {
                                });
 }
 
-// The size of the replies depends on the forecast, on retries and on who leads what. None of those may put a call over
-// a cap for good, so the plan starts again without each in turn.
+// The size of the replies depends on the forecast, on the hosts' estimates, on retries and on who leads what. None of
+// those may put a call over a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
-  const bool too_large = error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
-  if (!too_large || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));
+  if (!is_too_large(error) || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));
   if (!plan_.forecast.empty()) {
     TH_PROBE("forecast_withdrawn");
     set_forecast(plan_, {});
+    return scatter(grouping_);
+  }
+  const bool replies_are_too_large =
+      scatter_->failed_on_host() ? scatter_->failed_through_relay() : !gather_ || !gather_->took_replies();
+  if (replies_are_too_large && replies_ == Scatter::Replies::usual) {
+    replies_ = Scatter::Replies::brief;
     return scatter(grouping_);
   }
   using enum Scatter::Grouping;

@@ -119,6 +119,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   std::uint32_t plans_ = 0;
   BoundPlan plan_;
   Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;
+  Scatter::Replies replies_ = Scatter::Replies::usual;
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
   std::optional<Handled> reduced_;  // By the task of the last merge.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/ensure.h"
+#include "partial/tallies.h"
 
 namespace th {
 
@@ -51,6 +52,8 @@ void Gather::on_step(Result<Combiner::Step> step) {
   if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(*finished));
 
   asked_.clear();
+  took_replies_ = true;
+  answer_bytes_ = 0;
   if (std::holds_alternative<Combiner::Shuffle>(*step)) {
     ask_shuffle(std::get<Combiner::Shuffle>(*std::move(step)));
   } else {
@@ -63,6 +66,7 @@ void Gather::on_step(Result<Combiner::Step> step) {
 
 void Gather::ask_round(Combiner::Round round) {
   TH_PROBE("top_k_round");
+  most_answer_bytes_ = round.most_bytes;
   for (auto& question : round.questions) {
     ask(parts_[question.reply], {.bytes = std::move(question.bytes), .kept = work_->reports[question.reply]->kept});
   }
@@ -70,7 +74,6 @@ void Gather::ask_round(Combiner::Round round) {
 
 void Gather::ask_shuffle(Combiner::Shuffle shuffle) {
   TH_PROBE("top_k_shuffle");
-  answer_bytes_ = 0;
   most_answer_bytes_ = shuffle.most_bytes;
   std::vector<KeptSource> sources;
   for (const std::uint32_t number : parts_) {
@@ -102,6 +105,10 @@ void Gather::evict(std::uint32_t part) {
 }
 
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
+  if (!answer && is_too_large(answer.error())) {
+    cancel_asks();
+    return step([error = std::move(answer).error()](Work& work) { return work.combiner.fall_back(error); });
+  }
   if (!answer) {
     const Code code = answer.error().code;
     // Ordering the partitions again would only add to the load of a host that has no room for its answer.
@@ -118,7 +125,7 @@ void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
   network_bytes_ += answer->size();
   answer_bytes_ += answer->size();
   work_->answers[tag] = *std::move(answer);
-  // The slices of a tally that is far over the cap would pile up before the combiner saw them.
+  // The answers of many hosts or slices would pile up before the combiner saw them.
   if (answer_bytes_ > most_answer_bytes_) {
     cancel_asks();
   } else if (--unanswered_ != 0) {

@@ -23,6 +23,8 @@ class Gather final : Waves::Asker {
   std::uint64_t network_bytes() const { return network_bytes_; }
   // Once it has failed. See Combiner.
   bool can_never_fit() const { return can_never_fit_; }
+  // Whether the first replies were within the caps.
+  bool took_replies() const { return took_replies_; }
 
  private:
   // Shared with the worker that runs the combiner's step.
@@ -62,8 +64,9 @@ class Gather final : Waves::Asker {
   std::size_t unanswered_ = 0;
   std::optional<SourceWatch> watch_;  // During a shuffle.
   std::uint64_t network_bytes_ = 0;
-  std::uint64_t answer_bytes_ = 0;  // Of the rounds, or of the shuffle.
-  std::uint64_t most_answer_bytes_ = budget_.call_bytes;
+  std::uint64_t answer_bytes_ = 0;  // Of this step.
+  std::uint64_t most_answer_bytes_ = 0;
+  bool took_replies_ = false;
   bool can_never_fit_ = false;
 };
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRetryStep = 4ms;  // Each retry of a call waits this much longer than the last: its budget.
 constexpr std::size_t kNamedPartitions = 16;
+// A host that is told of so many others finds no room for a key in its share of the caps.
+constexpr std::uint32_t kCountlessSources = 1U << 24;
 
 std::string name_partitions(const std::vector<PartitionId>& partitions) {
   std::string names = partitions.size() == 1 ? "partition" : "partitions";
@@ -24,7 +26,7 @@ std::string name_partitions(const std::vector<PartitionId>& partitions) {
 }  // namespace
 
 Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan,
-                 Instant deadline, Grouping grouping, Done<> done)
+                 Instant deadline, Grouping grouping, Replies replies, Done<> done)
     : env_(env),
       router_(router),
       waves_(waves),
@@ -34,6 +36,7 @@ Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope,
       grouping_(grouping),
       done_(std::move(done)),
       gate_(plan.targets.partitions, scope.catalog->partitions),
+      sources_(replies == Replies::brief ? kCountlessSources : 0),
       retry_timer_(env.loop) {
   if (plan.targets.partitions.empty()) {
     retry_timer_.start({}, [this] { done_({}); });
@@ -232,6 +235,7 @@ Result<> Scatter::take(Part& part, Report report) {
   if (report.ends_call()) {
     Error& error = report.partial.error();
     failed_on_host_ = true;
+    failed_through_relay_ = !part.legs.empty();
     if (error.code == Code::not_found) return fail(Code::failed, "table_missing", "{}", error.detail);
     return std::unexpected(std::move(error));
   }

@@ -37,10 +37,13 @@ class Scatter final : Waves::Asker {
     in_small_shares,  // A few of one leader, for when the preferred leaders have changed for a node that is away.
   };
 
+  // Hosts size a first reply by estimates. A brief one has next to no rows, which all come in later steps.
+  enum class Replies : std::uint8_t { usual, brief };
+
   // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
   // the owner called, and as the last thing that it does. The scope and the plan outlive it.
   Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan, Instant deadline,
-          Grouping grouping, Done<> done);
+          Grouping grouping, Replies replies, Done<> done);
   ~Scatter() override;
 
   const std::deque<Part>& parts() const { return parts_; }
@@ -62,6 +65,8 @@ class Scatter final : Waves::Asker {
   std::uint64_t least_bytes_as_planned() const;
   // Whether the plan failed with the error of a host or relay.
   bool failed_on_host() const { return failed_on_host_; }
+  // Whether that error came through a relay, whose own merge may be the cause.
+  bool failed_through_relay() const { return failed_through_relay_; }
 
   // Why the gate is not full, for the caller whose deadline has come.
   Error explain_wait() const;
@@ -95,7 +100,7 @@ class Scatter final : Waves::Asker {
   Done<> done_;
   Gate gate_;
   std::deque<Part> parts_;
-  std::uint32_t sources_ = 0;
+  std::uint32_t sources_;
   std::array<std::vector<std::uint32_t>, 2> waiting_;  // By Paths::Prefer: positions in the targets, to ask again.
   std::vector<bool> refused_;                          // By position: whether it ever had to wait. Sized on first use.
   Timer retry_timer_;
@@ -105,6 +110,7 @@ class Scatter final : Waves::Asker {
   std::uint64_t received_bytes_ = 0;
   MemoryAccount::Lease lease_;  // For those.
   bool failed_on_host_ = false;
+  bool failed_through_relay_ = false;
   bool lacked_a_relay_ = false;
   std::set<NodeId> stood_in_for_;  // Preferred leaders.
 };

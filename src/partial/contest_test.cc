@@ -305,5 +305,21 @@ TEST(Windows, AKeyOfOneWindowHasNothingInTheOthers) {
   EXPECT_EQ(rows[1], " 0 0 + - 0 0 + - 7 8 9 10");
 }
 
+TEST(Contest, AGroupThatNoOneSliceCanHoldFitsOnAnyNumberOfHosts) {
+  const abi::Ordering ordering{.keep = 40, .group = {abi::KeyPart::text}};
+  abi::Budget budget = tight_budget(20'000);
+  budget.keys = 3000;
+  for (const std::size_t count : {3, 6, 20}) {
+    std::vector<Totals> hosts(count);
+    for (std::int64_t key = 0; key < 6400; ++key)
+      hosts[key % count][key_of(key < 400 ? 1 + key / 20 : 0, key)] = {key % 7 / 3, 1, 1, 1};
+    for (const std::size_t cell : {0, 3}) {
+      const Result<Bytes> partial = settle_totals(hosts, {ordering}, cell, budget).partial;
+      ASSERT_TRUE(partial) << count << " hosts: " << partial.error().detail;
+      EXPECT_TRUE(*partial == output_of(winners_by_sorting(hosts, ordering)));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace th::testing

@@ -8,14 +8,21 @@
 
 namespace th {
 
-// The sources whose best keys of one local top may be incomplete (see Abridgement), each with the most that a missing
-// key can score. A gap matters only if that reaches the bar, and one round closes all that do.
+// Each source has other partitions, so a key of a local top that comes again is not a value of the partition column.
+Result<> check_keys_are_new(MergedTally& known, const abi::TallyView& told);
+
+// The sources whose best keys of one local top may be incomplete (see Abridgement) or were too large for a first reply,
+// each with the most that a missing key can score. A gap matters only if that reaches the bar, and one answer closes
+// it.
 class Gaps {
  public:
   // `known` holds what the sources told, and outlives this object.
-  Gaps(MergedTally& known, std::size_t sources) : known_(known), ceilings_(sources) {}
+  Gaps(MergedTally& known, std::size_t sources) : known_(known), ceilings_(sources), has_told_(sources) {}
 
-  void note(std::size_t source, Int128 ceiling) { ceilings_[source] = ceiling; }
+  void note(std::size_t source, Int128 ceiling, bool has_told) {
+    ceilings_[source] = ceiling;
+    has_told_[source] = has_told;
+  }
   Result<> learn(std::size_t source, const disclosure::Ask& asked, const abi::TallyView& told,
                  const disclosure::Rest& rest);
 
@@ -29,6 +36,7 @@ class Gaps {
  private:
   MergedTally& known_;
   std::vector<std::optional<Int128>> ceilings_;
+  std::vector<bool> has_told_;
 };
 
 }  // namespace th

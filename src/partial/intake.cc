@@ -13,13 +13,9 @@ using disclosure::bad_answer;
 
 namespace {
 
-// Each reply is of other partitions, so a key that comes again is not a value of the partition column.
 Result<> add_reply(MergedTally& known, const abi::TallyView& tally) {
-  if (tally.header.ranking != abi::Ranking::local) return known.add(tally);
-  TH_TRY(known.expect(tally));
-  if (known.keys().find(tally).rows.empty()) return known.add(tally);
-  return fail(Code::failed, "function_trapped",
-              "a LocalTop met one key in two partitions: use Top unless the key is the partition column");
+  if (tally.header.ranking == abi::Ranking::local) TH_TRY(check_keys_are_new(known, tally));
+  return known.add(tally);
 }
 
 }  // namespace
@@ -74,7 +70,7 @@ Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vec
     TH_TRY(known.expect(tallies[i]));
     if (tallies[i].header.ranking == abi::Ranking::local) {
       TH_TRY(add_reply(known, tallies[i]));
-      gaps_.try_emplace(i, known, sources_).first->second.note(source, rest->next.value());
+      gaps_.try_emplace(i, known, sources_).first->second.note(source, rest->next.value(), tallies[i].size() != 0);
     } else {
       TH_TRY(spanning_.try_emplace(i, known, sources_).first->second.learn(source, tallies[i], *rest));
     }

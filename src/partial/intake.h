@@ -21,6 +21,8 @@ class Intake {
   // Call once. It charges for the replies.
   Result<> take_replies(std::span<const std::string_view> replies, std::string_view forecast);
   Result<> take_answers(const Combiner::Round& round, std::span<const Bytes> answers);
+  // Leaves it to the caller to check merged() against the budget.
+  Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
 
   // Against Budget::call_bytes.
   Result<> charge(std::uint64_t bytes);
@@ -38,7 +40,6 @@ class Intake {
  private:
   Result<> take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies);
   Result<> take_withheld(std::size_t source, const disclosure::Withheld& more, std::span<const abi::TallyView> tallies);
-  Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
 
   abi::Budget budget_;
   std::uint64_t spent_bytes_ = 0;

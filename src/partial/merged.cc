@@ -48,9 +48,7 @@ Result<> MergedTally::add(const abi::TallyView& tally) {
   absl::FixedArray<std::uint32_t> rows(tally.size());
   keys_.insert(tally, rows);
   TH_TRY(absorb(tally, rows));
-  const std::uint32_t leaders = keep_;
-  const bool crowded = ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{leaders} + 4096;
-  if (crowded) retain(best(all_rows(), leaders));
+  if (ranking_ == abi::Ranking::local && keys_.size() > 2 * std::uint64_t{keep_} + 4096) keep_leaders();
   return {};
 }
 
@@ -141,6 +139,10 @@ void MergedTally::retain(std::span<const std::uint32_t> rows) {
     }
     column = std::move(kept);
   }
+}
+
+void MergedTally::keep_leaders() {
+  if (ranking_ != abi::Ranking::none && keys_.size() > keep_) retain(leaders());
 }
 
 Result<> MergedTally::keep_winners(const abi::Ordering& ordering) {

@@ -45,6 +45,7 @@ class MergedTally {
   void write(TallyWriter& out, std::span<const std::uint32_t> rows) const;
   // Forgets all other keys, and numbers these anew.
   void retain(std::span<const std::uint32_t> rows);
+  void keep_leaders();
   // Retains the keys that an ordering keeps. It is untrusted.
   Result<> keep_winners(const abi::Ordering& ordering);
   // A partial of this tally alone, whose rows are its numbers.

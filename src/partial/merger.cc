@@ -8,6 +8,7 @@
 #include "base/ensure.h"
 #include "partial/forecast.h"
 #include "partial/intake.h"
+#include "partial/windows.h"
 
 namespace th {
 namespace {
@@ -284,12 +285,16 @@ Result<Bytes> Merger::join(std::string_view question, const Combiner::Round& ask
     return state_->answer(*asks);
   }
   if (answers.size() != asked.questions.size()) return disclosure::bad_answer();
+  const auto* const probe = std::get_if<disclosure::Probe>(&decoded);
+  // Totals by labels get the room that they have on a coordinator, so that a relay refuses no more than that would.
+  const bool of_labels = probe != nullptr && (std::holds_alternative<disclosure::Relabel>(probe->wanted) ||
+                                              std::holds_alternative<disclosure::Lend>(probe->wanted));
+  const abi::Budget budget = of_labels ? budget_on_host(state_->intake.budget()) : state_->intake.budget();
   MergedTallies merged;
   const auto merge = [&]() -> Result<Bytes> {
-    for (const Bytes& answer : answers) TH_TRY(merged.add(TH_TRY(read_tallies(answer)), state_->intake.budget()));
+    for (const Bytes& answer : answers) TH_TRY(merged.add(TH_TRY(read_tallies(answer)), budget));
     return merged.write_whole();
   };
-  const auto* const probe = std::get_if<disclosure::Probe>(&decoded);
   if (probe == nullptr) return merge();
   if (std::ranges::any_of(answers, &Bytes::empty)) return Bytes();
   Result<Bytes> found = merge();

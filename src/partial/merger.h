@@ -25,7 +25,7 @@ class Merger {
 
   // Turns a coordinator's question (of a Round or a Shuffle) into questions for the hosts, which may be none.
   Result<Combiner::Round> split(std::string_view question);
-  // The answer to that question, from the hosts' answers in the order of `asked`. After an error it is of no more use.
+  // The answer to that question, from the hosts' answers in the order of `asked`. After an error it serves only slices.
   Result<Bytes> join(std::string_view question, const Combiner::Round& asked, std::span<const Bytes> answers);
 
  private:

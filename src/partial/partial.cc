@@ -21,10 +21,11 @@ void cut(const abi::TallyView& tally, TallyRows& best, std::size_t count, disclo
   rest.keys = tally.size() - best.size();
 }
 
-TallyRows tell_best(const abi::TallyView& tally, std::size_t count, disclosure::Rest& rest) {
-  if (tally.size() <= count) return all_rows(tally);
+// The leading keys may be far larger than the average one, by which `count` was chosen.
+TallyRows tell_best(const abi::TallyView& tally, std::size_t count, std::uint64_t most_bytes, disclosure::Rest& rest) {
+  if (tally.size() <= count && encoded_bytes(tally) <= most_bytes) return all_rows(tally);
   TallyRows rows = best_rows(tally, count + 1);
-  cut(tally, rows, count, rest);
+  cut(tally, rows, std::min(count, rows_within(tally, rows, most_bytes)), rest);
   return rows;
 }
 
@@ -73,10 +74,12 @@ TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, D
   return rows;
 }
 
+Int128 rank_of_row(const abi::TallyView& tally, std::uint32_t row) {
+  return rank_of(tally.columns[0].header.merge, tally.columns[0].values.wide(row).value());
+}
+
 bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 ceiling) {
-  const abi::ColumnView& first = tally.columns[0];
-  return best.size() == tally.header.keep &&
-         rank_of(first.header.merge, first.values.wide(best.back()).value()) > ceiling;
+  return best.size() == tally.header.keep && rank_of_row(tally, best.back()) > ceiling;
 }
 
 Result<> check_reply_size(std::uint64_t size_bytes, const abi::Budget& budget) {
@@ -94,12 +97,18 @@ struct FirstReply {
     TallyRows rows;
     if (tally.header.ranking == abi::Ranking::local) {
       rows = best_rows(tally, tally.header.keep);
-      if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) return rows;
+      if (rows_within(tally, rows, share_bytes) < rows.size()) {
+        rest.add(rows.size(), rank_of_row(tally, rows.front()));
+        rows.clear();
+      } else if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) {
+        return rows;
+      }
     } else {
       rest.bytes_per_key = bytes_per_key(tally);
       const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
       const auto expected = Expected::in(forecast, position, tally.header);
-      rows = expected ? tell_expected(tally, *expected, depth, unlisted, rest) : tell_best(tally, depth.most, rest);
+      rows = expected ? tell_expected(tally, *expected, depth, unlisted, rest)
+                      : tell_best(tally, depth.most, share_bytes, rest);
     }
     if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
     rests.push_back(std::move(rest));
@@ -110,6 +119,7 @@ struct FirstReply {
   const abi::Budget& budget;
   std::string_view forecast;
   const Abridgement& abridgement;
+  std::uint64_t share_bytes;  // For each tally.
 };
 
 }  // namespace
@@ -165,7 +175,7 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
     return Disclosure{encode(disclosure::Reply{only_->bytes()})};
   }
 
-  const FirstReply first{sources, budget, forecast, abridgement};
+  const FirstReply first{sources, budget, forecast, abridgement, withholding.bytes_for_a_top()};
   disclosure::Reply reply;
   auto held = std::make_shared<HeldTallies>();
   Bytes told;

@@ -135,17 +135,19 @@ class Combiner {
       Bytes bytes;
     };
     std::vector<Question> questions;
+    std::uint64_t most_bytes = 0;  // Once some answers come to more, resume() takes the others as empty.
   };
   // For rankings that no bound proves, and large tallies. For each slice, some host puts its question to every
   // KeptTallies and runs merge_slice() on the answers. Pass the outputs to resume() in order.
   struct Shuffle {
     std::vector<Bytes> slices;
-    std::uint64_t most_bytes = 0;  // Once some outputs come to more, resume() does not need the others.
+    std::uint64_t most_bytes = 0;  // Once some outputs come to more, resume() takes the others as empty.
   };
   using Step = std::variant<Finished, Round, Shuffle>;
 
-  // Counts every byte that it is given against budget.call_bytes. What came before a shuffle depends on who leads what,
-  // so a shuffle counts from zero, and whether it fits goes by the partial that it leaves.
+  // The first replies must fit budget.call_bytes, and so must the partial for the reducer. All else depends on who
+  // leads what, and so never fails a call: a proof that outgrows the cap gives way to a shuffle, and the answers of
+  // shuffles, local tops and labels are merged a few at a time.
   explicit Combiner(const abi::Budget& budget);
   Combiner(Combiner&&) noexcept;
   Combiner& operator=(Combiner&&) noexcept;
@@ -153,6 +155,8 @@ class Combiner {
 
   Result<Step> start(std::span<const std::string_view> replies, std::string_view forecast = {});
   Result<Step> resume(std::span<const Bytes> answers);
+  // In place of resume(), if a question or a slice has failed. Gives the error back unless another step may fit.
+  Result<Step> fall_back(Error error);
   // After it has failed for a cap: whether it is known that no other set of replies for the same rows would fit.
   bool can_never_fit() const;
 

@@ -5,11 +5,18 @@
 #include "base/codec.h"
 #include "base/ensure.h"
 #include "partial/roll_call.h"
+#include "partial/windows.h"
 
 namespace th {
 
-Result<bool> Relabelling::plan() {
-  if (phase_ == Phase::done) return false;
+Result<> Relabelling::plan() {
+  if (phase_ == Phase::done || !unanswered_.empty()) return {};
+  TH_TRY(next_phase());
+  for (std::uint32_t source = 0; phase_ != Phase::done && source < sources_; ++source) unanswered_.insert(source);
+  return {};
+}
+
+Result<> Relabelling::next_phase() {
   if (phase_ == Phase::start) {
     // Whether or not any host lacks a piece now, so that a restart cannot make a call fail.
     const std::uint64_t most_bytes = budget_.call_bytes - budget_.call_bytes / 4;
@@ -23,7 +30,7 @@ Result<bool> Relabelling::plan() {
     std::ranges::sort(digests);
     digests.erase(std::ranges::unique(digests).begin(), digests.end());
     phase_ = Phase::asking;
-    return true;
+    return {};
   }
   TH_ENSURE(std::exchange(answered_hosts_, 0) == withheld_.hosts, "each host has answered for its labels once");
   if (phase_ == Phase::borrowing) {
@@ -34,7 +41,7 @@ Result<bool> Relabelling::plan() {
   } else {
     phase_ = phase_ == Phase::asking && !lacking_.empty() ? Phase::borrowing : Phase::done;
   }
-  return phase_ != Phase::done;
+  return {};
 }
 
 Bytes Relabelling::question(std::uint32_t source) const {
@@ -53,6 +60,7 @@ Bytes Relabelling::question(std::uint32_t source) const {
 }
 
 Result<> Relabelling::take(std::uint32_t source, std::string_view answer) {
+  unanswered_.erase(source);
   if (answer.empty()) {
     too_large_ = true;
     return fail(Code::budget, "partial_bytes", "a tally by labels takes more than the cap of {} bytes",
@@ -73,7 +81,12 @@ Result<> Relabelling::take(std::uint32_t source, std::string_view answer) {
     borrowed_.try_emplace(lacking_[source].emplace_back(TH_TRY(decode<Digest>(list.bytes_key(row)))));
   }
   if (!totals_) totals_.emplace(tallies[0]);
-  return totals_->add(tallies[0]);
+  TH_TRY(totals_->add(tallies[0]));
+  Footprint footprint;
+  totals_->count_into(footprint);
+  Result<> fits = footprint.check(budget_on_host(budget_));
+  too_large_ = !fits;
+  return fits;
 }
 
 }  // namespace th

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "partial/merged.h"
 #include "partial/protocol.h"
@@ -14,11 +15,12 @@ namespace th {
 class Relabelling {
  public:
   // `withheld` is of all sources together.
-  Relabelling(disclosure::Withheld withheld, const abi::Budget& budget)
-      : withheld_(std::move(withheld)), budget_(budget) {}
+  Relabelling(disclosure::Withheld withheld, std::size_t sources, const abi::Budget& budget)
+      : withheld_(std::move(withheld)), sources_(sources), budget_(budget) {}
 
-  // Call first, and after the answers to each round. True if it has a question for every source.
-  Result<bool> plan();
+  // Call first, and after each round. A round may ask any of the unanswered sources. If none is left, it is done.
+  Result<> plan();
+  const std::set<std::uint32_t>& unanswered() const { return unanswered_; }
   Bytes question(std::uint32_t source) const;
   Result<> take(std::uint32_t source, std::string_view answer);
   // Whether it has failed for the size of the table or of the totals, which are the same whoever leads what.
@@ -29,8 +31,12 @@ class Relabelling {
  private:
   enum class Phase : std::uint8_t { start, asking, borrowing, asking_again, done };
 
+  Result<> next_phase();
+
   disclosure::Withheld withheld_;
+  std::size_t sources_;
   abi::Budget budget_;
+  std::set<std::uint32_t> unanswered_;  // In this phase.
   Phase phase_ = Phase::start;
   Int128 answered_hosts_ = 0;
   bool too_large_ = false;

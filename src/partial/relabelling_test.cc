@@ -74,6 +74,21 @@ TEST_P(Relabelling, AChangeIsSeenAtOnceAndMovesOnlyItsOwnPiece) {
   EXPECT_EQ(call(tight_budget(200'000)), "partial_bytes");
 }
 
+TEST_P(Relabelling, TotalsCountOnceWhateverTheHostsAndTheirCaches) {
+  Sums sums;
+  for (std::int64_t key = 0; key < 500; ++key) sums.emplace_back(key, 1);
+  for (const std::size_t count : {2, 3, 6, 20}) {
+    hosts = std::vector<Host>(count);
+    std::string expected;
+    for (const auto& [key, one] : sums) {
+      hosts[key % count].table.emplace_back(key, fmt::format("shop-{:015}", key));
+      expected += fmt::format("shop-{:015}={} ", key, count);
+    }
+    for (Host& host : hosts) host.sums = sums;
+    for (const char* caches : {"cold", "warm"}) EXPECT_TRUE(call(tight_budget(30'000)) == expected) << count << caches;
+  }
+}
+
 TEST_P(Relabelling, AKeyMayRepeatButNotWithAnotherLabel) {
   hosts[3].table = {{1, "fuel"}};
   EXPECT_EQ(call(), "none=3 food=320 fuel=0 ");

@@ -40,11 +40,15 @@ Result<Settled> settle_disclosed(std::span<const Disclosure> hosts, const abi::B
   Combiner::Step step = TH_TRY(combiner.start(replies, forecast));
   while (!std::holds_alternative<Combiner::Finished>(step)) {
     const auto* round = std::get_if<Combiner::Round>(&step);
-    const std::vector<Bytes> answers =
-        TH_TRY(round != nullptr ? answer(*round, hosts, settled)
-                                : answer(std::get<Combiner::Shuffle>(step), hosts, budget, settled));
-    for (const Bytes& each : answers) settled.coordinator_bytes += each.size();
-    step = TH_TRY(combiner.resume(answers));
+    const Result<std::vector<Bytes>> answers = round != nullptr
+                                                   ? answer(*round, hosts, settled)
+                                                   : answer(std::get<Combiner::Shuffle>(step), hosts, budget, settled);
+    if (!answers) {
+      step = TH_TRY(combiner.fall_back(answers.error()));
+      continue;
+    }
+    for (const Bytes& each : *answers) settled.coordinator_bytes += each.size();
+    step = TH_TRY(combiner.resume(*answers));
   }
   auto& finished = std::get<Combiner::Finished>(step);
   settled.partial = std::move(finished.partial);

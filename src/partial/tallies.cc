@@ -195,6 +195,25 @@ std::uint64_t encoded_bytes(const abi::TallyView& tally) {
   return total;
 }
 
+std::size_t rows_within(const abi::TallyView& tally, std::span<const std::uint32_t> rows, std::uint64_t most_bytes) {
+  if (encoded_bytes(tally) <= most_bytes) return rows.size();
+  std::uint64_t total = 0;
+  for (std::size_t count = 0; count < rows.size(); ++count) {
+    total += tally.keys.width();
+    if (tally.header.key_kind == abi::KeyKind::bytes) total += tally.bytes_key(rows[count]).size();
+    for (const abi::ColumnView& column : tally.columns) {
+      if (column.header.sparse) {
+        const auto [begin, end] = column.ends.extent(rows[count]);
+        total += column.ends.width() + (end - begin) * (column.indexes.width() + column.values.width());
+      } else {
+        total += column.values.width();
+      }
+    }
+    if (total > most_bytes) return count;
+  }
+  return rows.size();
+}
+
 std::uint64_t bytes_per_key(const abi::TallyView& tally) {
   return encoded_bytes(tally) / std::max<std::size_t>(tally.size(), 1) + 1;
 }

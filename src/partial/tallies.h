@@ -36,6 +36,11 @@ inline Int128 rank_of(abi::Merge merge, Int128 cell) { return abi::rank_of(merge
 inline bool in_range(Int128 value) { return value >= -kLargestValue && value <= kLargestValue; }
 inline auto out_of_range() { return fail(Code::budget, "overflow", "a sum is beyond 2^109"); }
 
+// Whether it is the refusal of a partial for its keys or bytes.
+inline bool is_too_large(const Error& error) {
+  return error.code == Code::budget && (error.reason == "keys" || error.reason == "partial_bytes");
+}
+
 struct AppendTo {
   Bytes* out;
   void operator()(std::string_view bytes) const { out->append(bytes); }
@@ -80,6 +85,8 @@ struct Footprint {
 
 // The encoded size of its keys and values.
 std::uint64_t encoded_bytes(const abi::TallyView& tally);
+// How many of the first of these rows take at most `most_bytes`.
+std::size_t rows_within(const abi::TallyView& tally, std::span<const std::uint32_t> rows, std::uint64_t most_bytes);
 // The encoded size of an average key with its values.
 std::uint64_t bytes_per_key(const abi::TallyView& tally);
 

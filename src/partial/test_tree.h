@@ -3,6 +3,7 @@
 // A plan's hosts, relays and coordinator in one process, for tests and benchmarks.
 
 #include <chrono>
+#include <ranges>
 
 #include "partial/labels.h"
 #include "partial/merger.h"
@@ -78,9 +79,12 @@ class Tree {
     Combiner::Step step = TH_TRY(timed(costs.coordinator, [&] { return combiner.start(replies, forecast_); }));
     while (!std::holds_alternative<Combiner::Finished>(step)) {
       const auto* round = std::get_if<Combiner::Round>(&step);
-      const std::vector<Bytes> answers =
-          TH_TRY(round != nullptr ? run_round(*round, top) : run_shuffle(std::get<Combiner::Shuffle>(step), top));
-      step = TH_TRY(timed(costs.coordinator, [&] { return combiner.resume(answers); }));
+      Result<std::vector<Bytes>> answers =
+          round != nullptr ? run_round(*round, top) : run_shuffle(std::get<Combiner::Shuffle>(step), top);
+      if (answers)
+        cut_short(*answers, round != nullptr ? round->most_bytes : std::get<Combiner::Shuffle>(step).most_bytes);
+      step = TH_TRY(timed(costs.coordinator,
+                          [&] { return answers ? combiner.resume(*answers) : combiner.fall_back(answers.error()); }));
     }
     return std::get<Combiner::Finished>(std::move(step));
   }
@@ -110,6 +114,15 @@ class Tree {
     std::vector<std::size_t> behind;
     std::optional<Merger> merger;
   };
+
+  // As a coordinator that stops waiting. The last answers come first.
+  static void cut_short(std::vector<Bytes>& answers, std::uint64_t most_bytes) {
+    std::uint64_t size_bytes = 0;
+    for (Bytes& answer : std::views::reverse(answers)) {
+      if (size_bytes > most_bytes) answer.clear();
+      size_bytes += answer.size();
+    }
+  }
 
   template <class Work>
   static std::invoke_result_t<Work> timed(Spent& spent, Work work) {

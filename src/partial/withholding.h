@@ -21,6 +21,10 @@ class Withholding {
   bool tells_all() const { return whole_tallies_ == partial_->views().size() && whole_bytes_ <= share_bytes_; }
   // What the tallies without an ordering or labels take, which must reach the coordinator one way or the other.
   std::uint64_t whole_bytes() const { return whole_bytes_; }
+  // What the best keys of one tally with an abi::Rank may take.
+  std::uint64_t bytes_for_a_top() const {
+    return std::min(share_bytes_, budget_.call_bytes / 2) / partial_->views().size();
+  }
 
   // Writes what is told of one such tally. If any rows are held back, it says so in `reply` and `held`.
   Result<> tell(std::uint32_t position, TallyWriter& out, disclosure::Reply& reply, HeldTallies& held) const;
