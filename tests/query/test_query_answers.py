@@ -72,3 +72,14 @@ def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:
         "having sum(amount) > 1000 order by id desc",
     ):
         assert twins.compare(f"{grouped} {rest}") == "rows"
+
+
+def test_a_ranking_fits_though_its_nominees_are_far_longer_than_other_keys(start_cluster: StartCluster) -> None:
+    """Each of three hosts nominates 60 KB, as it goes by the average name."""
+    cluster = start_cluster(limits={"default_budget.call_bytes": "100KiB"})
+    columns = [{"name": "id", "type": "int64"}, {"name": "name", "type": "string"}, {"name": "due", "type": "int64"}]
+    cluster.create_table("t", {"columns": columns, "partition_by": "id", "order_by": "id", "primary_key": ["id"]})
+    dues = [(f"{n:01000}", n - 100) for n in range(60)] * 20 + [(str(n), 1) for n in range(12_000)]
+    cluster.insert("t", ({"id": n, "name": name, "due": due} for n, (name, due) in enumerate(dues)))
+    lowest = ask(cluster, "select name from t group by name order by sum(due), name limit 5").ok()["rows"]
+    assert lowest == [{"name": f"{n:01000}"} for n in range(5)]
