@@ -44,7 +44,18 @@ Targets targets_of(std::vector<Key> keys, std::uint32_t partition_count) {
   return targets;
 }
 
-Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t partition_count, const Limits& limits) {
+struct PlanRoom {
+  std::uint64_t bytes;
+  std::uint64_t keys;
+};
+
+// A query's lists may fill its body, where a value of eight bytes can take as few as two.
+PlanRoom room_for_plan(const CallScope& scope, const Limits& limits) {
+  const std::uint64_t listed = scope.is_query ? limits.call_body_bytes / 2 : 0;
+  return {limits.plan_bytes + listed * sizeof(std::int64_t), std::max(limits.plan_keys, listed)};
+}
+
+Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t partition_count, std::uint64_t most_keys) {
   if (!keys) {
     Targets all;
     all.partitions.resize(partition_count);
@@ -53,9 +64,8 @@ Result<Targets> find_targets(std::optional<abi::Values> keys, std::uint32_t part
   }
   return std::visit(
       [&]<class Key>(std::vector<Key>& list) -> Result<Targets> {
-        if (list.size() > limits.plan_keys) {
-          return fail(Code::budget, "keys", "the plan lists {} keys, and the limit is {}", list.size(),
-                      limits.plan_keys);
+        if (list.size() > most_keys) {
+          return fail(Code::budget, "keys", "the plan lists {} keys, and the limit is {}", list.size(), most_keys);
         }
         if constexpr (std::is_same_v<Key, double>) {
           return fail(Code::failed, "bad_plan", "partition keys are integers or strings");
@@ -219,11 +229,12 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
   job.orderings = std::move(plan.orderings);
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job)};
-  if (bound.job.size() > limits.plan_bytes) {
+  const PlanRoom room = room_for_plan(scope, limits);
+  if (bound.job.size() > room.bytes) {
     return fail(Code::budget, "plan_bytes", "the plan's arguments and filters take {} bytes, and the limit is {}",
-                bound.job.size(), limits.plan_bytes);
+                bound.job.size(), room.bytes);
   }
-  bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, limits));
+  bound.targets = TH_TRY(find_targets(std::move(plan.keys), scope.catalog->partitions, room.keys));
   if (!plan.references.empty()) visit_all(bound.targets, scope.catalog->partitions);
   bound.state = std::move(plan.state);
   return bound;

@@ -18,6 +18,7 @@ struct CallScope {
   FlowId flow;
   abi::Budget budget;
   bool wants_receipt = false;
+  bool is_query = false;
 };
 
 // A guest's plan, checked and ready to send.

@@ -76,6 +76,7 @@ void Execution::begin(std::string route, std::uint32_t number, const abi::Budget
   scope_.route = number;
   scope_.flow = flow_of(call.principal, call.service, number);
   scope_.budget = grant_budget(asked, env_.limits);
+  scope_.is_query = call.service == query::kService;
   scope_.wants_receipt = call.wants_receipt;
   run_handler();
 }
@@ -91,9 +92,8 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(setup_.call.request.service == query::kService
-                              ? prepare_query()
-                              : scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
+      handled.next = bind(scope_.is_query ? prepare_query()
+                                          : scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
     }
     return handled;
   };

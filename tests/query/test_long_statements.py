@@ -1,0 +1,33 @@
+"""A statement is answered up to the sizes that the manual gives."""
+
+import uuid
+
+import pytest
+from harness import Cluster
+from sql_questions import ask
+
+
+@pytest.fixture(scope="module")
+def orders(cluster: Cluster) -> Cluster:
+    columns = [{"name": "id", "type": "int64"}, {"name": "shop", "type": "int64"}, {"name": "ref", "type": "string"}]
+    cluster.create_table("orders", {"columns": columns, "partition_by": "id", "order_by": "id", "primary_key": ["id"]})
+    cluster.insert("orders", ({"id": n, "shop": n, "ref": str(uuid.UUID(int=n))} for n in (1, 24_000, 139_000, 10**6)))
+    return cluster
+
+
+def count_where(cluster: Cluster, condition: str) -> int:
+    return ask(cluster, f"select count(*) as n from orders where {condition}").ok()["rows"][0]["n"]
+
+
+def test_a_list_may_fill_the_body(orders: Cluster) -> None:
+    references = ",".join(f"'{uuid.UUID(int=n)}'" for n in range(25_000))
+    assert count_where(orders, f"ref in ({references})") == 2
+    numbers = ",".join(map(str, range(140_000)))
+    assert count_where(orders, f"id in ({numbers})") == 3
+    assert count_where(orders, f"shop in ({numbers})") == 3
+    assert count_where(orders, f"shop + 0 not in ({numbers})") == 1
+
+
+@pytest.mark.xfail(reason="a query may have 1,024 terms", raises=AssertionError, strict=True)
+def test_comparisons_may_fill_the_statement(orders: Cluster) -> None:
+    assert count_where(orders, " or ".join(f"id={n}" for n in range(400))) == 1
