@@ -36,6 +36,9 @@ class Inquiry final : Waves::Asker, public std::enable_shared_from_this<Inquiry>
   void ask(Combiner::Round round) {
     TH_PROBE("relay.question");
     round_ = std::move(round);
+    // Each host's question is here and in its message.
+    if (Result<> room = lease_.adopt(2 * round_.questions.size() * question_.size()); !room)
+      return done_(std::unexpected(std::move(room).error()));
     unanswered_ = round_.questions.size();
     answers_.resize(unanswered_);
     if (unanswered_ == 0) return join();
@@ -82,6 +85,7 @@ class Inquiry final : Waves::Asker, public std::enable_shared_from_this<Inquiry>
   Done<Bytes> done_;
   Loop::TimerId timer_ = 0;
   Combiner::Round round_;
+  MemoryAccount::Lease lease_;
   std::vector<AskId> asks_;
   std::vector<Bytes> answers_;
   std::size_t unanswered_ = 0;

@@ -15,6 +15,7 @@ Result<std::shared_ptr<const Labels>> HeldLabels::labels_for(const disclosure::R
   }
   pinned_[labelling_.own->digest] = labelling_.own;
   for (const std::string_view bytes : question.pieces) {
+    TH_TRY(lease_.grow_to(given_bytes_ += bytes.size()));
     const LabelPiece::Shared piece = TH_TRY(LabelPiece::of(TH_TRY(Tallies::read(Bytes(bytes)))));
     pinned_[piece->digest] = piece;
   }
@@ -25,9 +26,7 @@ Result<std::shared_ptr<const Labels>> HeldLabels::labels_for(const disclosure::R
     piece ? pieces.push_back(piece) : lacking.push_back(digest);
   }
   if (!lacking.empty()) return nullptr;
-  auto labels = TH_TRY(Labels::of(std::move(pieces), kind));
-  cache.add(labels);
-  return labels;
+  return cache.build(std::move(pieces), kind);
 }
 
 Result<> HeldLabels::write_relabelled(TallyWriter& out, const std::shared_ptr<const Labels>& labels) const {

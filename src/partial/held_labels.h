@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/memory_account.h"
 #include "partial/labels.h"
 #include "partial/protocol.h"
 #include "partial/running_tally.h"
@@ -28,6 +29,8 @@ class HeldLabels {
   std::mutex mutex_;
   // The pieces that it has not asked for stay, whatever becomes of the cache before it is given the others.
   std::map<Digest, LabelPiece::Shared> pinned_;
+  std::uint64_t given_bytes_ = 0;
+  MemoryAccount::Lease lease_;  // For those.
 };
 
 }  // namespace th

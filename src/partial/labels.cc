@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/memory_account.h"
+
 namespace th {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::string_view kNoLabel("\0", 1);
 constexpr std::size_t kMostCopies = 32;
 constexpr std::uint32_t kUnused = UINT32_MAX;
 constexpr std::uint64_t kBytesPerLine = 5;  // Beside its label and key: where it ends, and a count.
+constexpr std::uint64_t kIndexBytesPerKey = 56;
 
 struct Line {
   std::string_view label;
@@ -116,7 +119,6 @@ bool Labels::is(std::span<const Digest> digests, abi::KeyKind kind) const {
 }
 
 std::uint64_t Labels::size_bytes() const {
-  constexpr std::uint64_t kIndexBytesPerKey = 56;
   std::uint64_t total = keys_.key_bytes() + labels_.key_bytes() + kIndexBytesPerKey * (keys_.size() + labels_.size());
   for (const LabelPiece::Shared& piece : pieces_) total += piece->tallies->bytes().size();
   return total;
@@ -165,6 +167,23 @@ LabelPiece::Shared LabelCache::find_piece(const Digest& digest) {
     if (found != labels->pieces().end() && (*found)->digest == digest) return *found;
   }
   return nullptr;
+}
+
+Result<std::shared_ptr<const Labels>> LabelCache::build(std::vector<LabelPiece::Shared> pieces, abi::KeyKind kind) {
+  std::vector<Digest> digests;
+  std::uint64_t index_bytes = 0;
+  for (const LabelPiece::Shared& piece : pieces) {
+    digests.push_back(piece->digest);
+    for (const abi::TallyView& lines : piece->tallies->views())
+      index_bytes += lines.key_bytes.size() + lines.size() * (sizeof(Line) + kIndexBytesPerKey);
+  }
+  const std::lock_guard lock(building_);
+  if (auto labels = find(digests, kind)) return labels;
+  MemoryAccount::Lease lease;
+  TH_TRY(lease.grow_to(index_bytes));
+  auto labels = TH_TRY(Labels::of(std::move(pieces), kind));
+  add(labels);
+  return labels;
 }
 
 void LabelCache::add(std::shared_ptr<const Labels> labels) {

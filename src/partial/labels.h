@@ -59,9 +59,13 @@ class LabelCache {
   // Both may give null.
   std::shared_ptr<const Labels> find(std::span<const Digest> digests, abi::KeyKind kind);
   LabelPiece::Shared find_piece(const Digest& digest);
-  void add(std::shared_ptr<const Labels> labels);
+  // The copy of these pieces, which ascend by digest. Callers that want it at once wait for the one who builds it.
+  Result<std::shared_ptr<const Labels>> build(std::vector<LabelPiece::Shared> pieces, abi::KeyKind kind);
 
  private:
+  void add(std::shared_ptr<const Labels> labels);
+
+  std::mutex building_;  // Taken before `mutex_`.
   std::mutex mutex_;
   std::list<std::shared_ptr<const Labels>> recent_;  // The latest first.
 };

@@ -16,6 +16,12 @@ Result<> Relabelling::plan() {
   return {};
 }
 
+// The pieces come in answers, and are copied into a round's questions and again into their messages.
+Result<> Relabelling::make_room_for(std::uint64_t borrowed_bytes) {
+  const std::uint64_t round_bytes = std::min(borrowed_bytes * lacking_.size(), budget_.call_bytes + borrowed_bytes);
+  return lease_.grow_to(2 * (borrowed_bytes + round_bytes));
+}
+
 Result<> Relabelling::next_phase() {
   if (phase_ == Phase::start) {
     // Whether or not any host lacks a piece now, so that a restart cannot make a call fail.
@@ -38,9 +44,15 @@ Result<> Relabelling::next_phase() {
     TH_ENSURE(std::ranges::all_of(borrowed_, is_there), "each piece of a table is on the host that named it");
     totals_.reset();
     phase_ = Phase::asking_again;
-  } else {
-    phase_ = phase_ == Phase::asking && !lacking_.empty() ? Phase::borrowing : Phase::done;
+    std::uint64_t borrowed_bytes = 0;
+    for (const auto& [digest, piece] : borrowed_) borrowed_bytes += piece->size();
+    return make_room_for(borrowed_bytes);
   }
+  if (phase_ == Phase::asking && !lacking_.empty()) {
+    phase_ = Phase::borrowing;
+    return make_room_for(withheld_.piece_bytes / withheld_.pieces.size() * borrowed_.size());
+  }
+  phase_ = Phase::done;
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/memory_account.h"
 #include "partial/merged.h"
 #include "partial/protocol.h"
 
@@ -32,6 +33,7 @@ class Relabelling {
   enum class Phase : std::uint8_t { start, asking, borrowing, asking_again, done };
 
   Result<> next_phase();
+  Result<> make_room_for(std::uint64_t borrowed_bytes);
 
   disclosure::Withheld withheld_;
   std::size_t sources_;
@@ -43,6 +45,7 @@ class Relabelling {
   std::optional<MergedTally> totals_;
   std::map<std::uint32_t, std::vector<Digest>> lacking_;  // By source.
   std::map<Digest, std::optional<Bytes>> borrowed_;
+  MemoryAccount::Lease lease_;
 };
 
 }  // namespace th

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <future>
 #include <map>
 
 #include "partial/test_tree.h"
@@ -87,6 +88,22 @@ TEST_P(Relabelling, TotalsCountOnceWhateverTheHostsAndTheirCaches) {
     for (Host& host : hosts) host.sums = sums;
     for (const char* caches : {"cold", "warm"}) EXPECT_TRUE(call(tight_budget(30'000)) == expected) << count << caches;
   }
+}
+
+TEST_P(Relabelling, BorrowedPiecesAreLeased) {
+  for (std::int64_t key = 100; key < 10'000; ++key) hosts[0].table.emplace_back(key, "other");
+  call();
+  EXPECT_GT(costs.leased_bytes, hosts.size() * piece_of(hosts[0].table)->size_bytes());
+  call();
+  EXPECT_EQ(costs.leased_bytes, 0);
+}
+
+TEST(LabelCache, CallsThatComeTogetherShareOneCopy) {
+  LabelCache cache;
+  const auto build = [&] { return cache.build({piece_of({{1, "food"}})}, abi::KeyKind::integer).value(); };
+  auto other = std::async(std::launch::async, build);
+  const std::shared_ptr<const Labels> own = build();
+  EXPECT_EQ(own, other.get());
 }
 
 TEST_P(Relabelling, AKeyMayRepeatButNotWithAnotherLabel) {

@@ -22,6 +22,7 @@ class Tree {
     std::uint64_t relay_bytes = 0;  // Between a relay and what is behind it.
     std::uint64_t coordinator_bytes = 0;
     std::uint64_t shuffle_bytes = 0;
+    std::uint64_t leased_bytes = 0;  // The most, at the start of a round.
     Spent hosts{}, relays{}, coordinator{};
 
     void operator+=(const Costs& other) {
@@ -151,6 +152,7 @@ class Tree {
 
   Result<std::vector<Bytes>> run_round(const Combiner::Round& round, std::span<const std::size_t> top) {
     reached_host_ = false;
+    costs.leased_bytes = std::max(costs.leased_bytes, MemoryAccount::of_process().leased_bytes());
     auto answers = put(round, top, costs.coordinator_bytes);
     ++costs.rounds;
     costs.deep_rounds += reached_host_ ? 1 : 0;

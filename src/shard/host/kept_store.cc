@@ -31,8 +31,11 @@ KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.lo
 
 Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline) {
   auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
+    MemoryAccount::Lease lease;  // A question may bring a whole table of labels.
+    if (Result<> room = lease.adopt(question.size()); !room) return done(std::unexpected(std::move(room).error()));
     offload(
-        env_, Pool::request, [tallies, question = std::move(question)] { return tallies->answer(question); },
+        env_, Pool::request,
+        [tallies, question = std::move(question), lease = std::move(lease)] { return tallies->answer(question); },
         std::move(done));
   };
   return keep({tallies->size_bytes(), std::move(answer)}, owner, deadline);
