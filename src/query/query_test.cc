@@ -58,6 +58,15 @@ TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
   EXPECT_EQ(answer_to("select count(*) as n from t where a * 2 > 0 and abs(g) < 9"), R"({"rows":[{"n":2}]})");
 }
 
+TEST(Query, AHostOfTheFirstLevelIsSentNoNegativeZero) {
+  ASSERT_EQ(test_catalog().level, 1);
+  const auto function_with = [](const std::string& zero) {
+    return prepared("select min(coalesce(c, " + zero + ")) from t").plan.args;
+  };
+  for (const char* zero : {"-0e0", "'-0.0'::float8", "-1 * 0e0", "round(-0.2e0)"})
+    EXPECT_EQ(function_with(zero), function_with("0e0")) << zero;
+}
+
 TEST(Query, RowsWithoutEndMeetACap) {
   const Prepared query = prepared("select sum(g + 1) from t");
   const auto reason_under = [&](auto change) {

@@ -66,6 +66,9 @@ Result<TermId> Terms::add(Term term) {
   const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
   term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
   if (!term.args.empty() && std::ranges::all_of(term.args, is_constant)) term = TH_TRY(fold(std::move(term)));
+  // A host of an earlier level would take kNegativeZero for the least of all floats.
+  if (term.op == Op::constant && level_ < kLevelOfSignedZeros)
+    term.low = Wide::of(comparable(term.low.value(), term.type));
   if (const auto found = std::ranges::find(terms_, term); found != terms_.end())
     return static_cast<TermId>(found - terms_.begin());
   if (terms_.size() == kMostTerms) return bad_sql("it is too long: it may have {} different terms", kMostTerms);
