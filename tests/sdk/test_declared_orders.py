@@ -1,7 +1,6 @@
-"""What `rank` declares holds on a cluster, wherever `keep` is called."""
+"""What `rank` or a constructor declares holds on a cluster, wherever `keep` is called."""
 
-from pathlib import Path
-
+import pytest
 from harness import Cluster, tallyhost
 
 SOURCE = """#include <tallyhost/service.h>
@@ -23,16 +22,40 @@ struct Shops {
   static Response reduce(const Args&, const Partial& all) { return json(all.top.keys()); }
 };
 TH_ROUTE("POST /shops", Shops);
+struct Lowest : Top<std::int64_t> { Lowest() { lowest_first().keep(3); } };
+struct Small : Top<std::int64_t> { Small() { having(measure() < 100).keep(3); } };
+template <class Kept>
+struct Constructed {
+  using Args = NoArgs;
+  struct Partial { Kept top; TH_FIELDS(top) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void partition(Rows<shop> rows, Partial& out) {
+    for (auto [each] : rows) out.top[each] += each;
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.top.keys()); }
+};
+TH_ROUTE("POST /lowest", Constructed<Lowest>);
+TH_ROUTE("POST /small", Constructed<Small>);
 """
 
 
-def test_partition_keeps_the_best_of_the_declared_order(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.fixture(scope="module", autouse=True)
+def service(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> None:
+    tmp_path = tmp_path_factory.mktemp("shops")
     columns = [{"name": name, "type": "int64"} for name in ("id", "shop")]
     cluster.create_table("pay", {"columns": columns, "partition_by": "id", "primary_key": ["id"]})
     cluster.insert("pay", ({"id": number, "shop": number % 2000} for number in range(20_000)))
     (tmp_path / "service.cc").write_text(SOURCE)
     tallyhost("build", tmp_path, "--output", tmp_path / "service.wasm")
     cluster.deploy("s", tmp_path / "service.wasm")
+
+
+@pytest.mark.parametrize(("route", "keys"), [("lowest", [0, 1, 2]), ("small", [9, 8, 7])])
+def test_a_constructor_may_declare_the_order(cluster: Cluster, route: str, keys: list[int]) -> None:
+    assert cluster.call(f"s/{route}", {}).ok() == keys
+
+
+def test_partition_keeps_the_best_of_the_declared_order(cluster: Cluster) -> None:
     assert cluster.call("s/shops", {"lowest": False}).ok() == [1999, 1998, 1997]
     assert cluster.call("s/shops", {"lowest": True}).ok() == [0, 1, 2]
     assert cluster.call("s/shops", {"lowest": False, "below": 100}).ok() == [9, 8, 7]

@@ -153,7 +153,7 @@ class Ranked : public Tally<Key, Value> {
 
   void write(Writer& out, abi::TallyHeader header) {
     header.keep = declared_.ordering.keep;
-    header.ranking = header.keep != abi::kKeepAll && knows_order_ ? kRanking : abi::Ranking::none;
+    header.ranking = header.keep != abi::kKeepAll && has_plain_order() ? kRanking : abi::Ranking::none;
     All::write(out, header);
   }
 
@@ -210,6 +210,9 @@ class Ranked : public Tally<Key, Value> {
       this->values_.emplace_back(std::move(values[row]));
     }
   }
+
+  // Whether keys may be dropped by their first measure before the reducer. rank() or a constructor may say otherwise.
+  bool has_plain_order() const { return knows_order_ && declared_.is_plain(); }
 
   Declaration declared_;
   // partition() is not told an order that rank() declares. Then only the reducer may apply what partition() keeps.
@@ -274,7 +277,7 @@ class LocalTop : public detail::Ranked<detail::TypeOf<Column>, Value, abi::Ranki
   // For the SDK, once partition() has returned. `input` reads a partition column of this type.
   void end_partition(std::uint32_t input) {
     if (has_unchecked_keys_) check_keys(input);
-    if (this->knows_order_ && this->index_.size() > this->declared_.depth())
+    if (this->has_plain_order() && this->index_.size() > this->declared_.depth())
       this->trim(this->winners(this->declared_, &this->values_));
     // Asking about every key costs more than adding it up, so slices of the partition column are taken on trust, and
     // only the winners are checked.
