@@ -39,3 +39,10 @@ def test_both_zeros_are_equal(cluster: Cluster, zeros: str) -> None:
         assert ask(cluster, f"{sql} {keys}").ok()["rows"] == [{"n": 3, "d": 1, "m": 0}]
     lowest = f"select min(case when id = 0 then -1 else f end) as m from {zeros}"
     assert ask(cluster, lowest).ok()["rows"] == [{"m": -1}]
+
+
+@pytest.mark.parametrize("function", ["least", "greatest"])
+def test_the_first_of_equal_zeros_is_the_extreme(cluster: Cluster, zeros: str, function: str) -> None:
+    for arguments, negative in [("0, f", 0), ("f, 0", 1), ("null, -f, f", 2)]:
+        sql = f"select count(*) as n from {zeros} where 1 / {function}({arguments}) < 0"
+        assert ask(cluster, sql).ok()["rows"] == [{"n": negative}]

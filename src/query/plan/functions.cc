@@ -64,7 +64,9 @@ Result<TermId> extract(Terms& terms, const std::string& unit, TermId time) {
 }
 
 // Nulls are left out.
-Result<TermId> extreme(Terms& terms, std::string_view sign, TermId a, TermId b) {
+Result<TermId> extreme(Terms& terms, std::string sign, TermId a, TermId b) {
+  // The first of equals wins, which shows only in the zeros of floats.
+  if (terms.type(a).kind == Kind::real || terms.type(b).kind == Kind::real) sign += '=';
   const TermId beats = TH_TRY(terms.compare(sign, a, b));
   return terms.choose(TH_TRY(terms.join(Op::any, beats, TH_TRY(terms.is_null(b)))), a, b);
 }
