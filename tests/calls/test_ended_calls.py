@@ -81,3 +81,4 @@ def test_a_function_that_runs_for_a_failed_call_is_stopped(start_cluster: StartC
         lambda: sum(cluster.metric("shard_invocations_total", node) for node in cluster.ids) >= 3, "all orders to end"
     )
     assert max(cluster.metric("shard_seconds_total", node) for node in cluster.ids) < 5
+    assert cluster.call("payments/slow", {"spin": SECOND // 10, "most": 1000}).ok() == 100
