@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from harness import Cluster
+import pytest
+from harness import Cluster, eventually
 from pairs import Pair
 from pairs import server as postgres
 from servers import Kafka, Postgres, following
@@ -66,6 +67,27 @@ def test_a_topic_with_decimal_commas_needs_the_option(cluster: Cluster, kafka: K
         assert "--decimal-mark=comma" in follower.failure()
     with following(cluster, table, url, "--decimal-mark=comma") as follower:
         follower.until(lambda: values(cluster, table) == [[0, 12.5], [1, 1234]])
+
+
+@pytest.mark.xfail(reason="only a decimal comma raises the doubt", raises=AssertionError, strict=True)
+def test_a_number_before_the_first_decimal_comma_is_not_misread(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of("n", n="int64", amount="float64"))
+    url = kafka.create(table, 1)
+    kafka.send(table, 0, {"id": 1, "n": 0, "amount": "1.234"})
+    with following(cluster, table, url) as follower:
+        eventually(lambda: values(cluster, table) or follower.process.poll() is not None)
+        kafka.send(table, 0, {"id": 1, "n": 1, "amount": "12,50"})
+        follower.failure()
+    assert [0, 1.234] not in values(cluster, table)
+
+
+@pytest.mark.xfail(reason="the option is taken and ignored", raises=AssertionError, strict=True)
+def test_the_text_for_null_applies_to_postgres(cluster: Cluster, postgres: Postgres) -> None:
+    pair = Pair(cluster, postgres, schema_of(a="string"), "create table $ (id int primary key, a text)")
+    pair.run("insert into $ values (1, 'n/a')")
+    with pair.follow("--null=n/a") as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) == [[None]]
 
 
 def test_the_decimal_mark_applies_to_texts_of_postgres(cluster: Cluster, postgres: Postgres) -> None:
