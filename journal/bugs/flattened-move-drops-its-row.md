@@ -12,6 +12,6 @@
 
 **Test:** `test_a_flattened_row_that_moves_without_its_long_value_stops_it`.
 
-**Cost:** A repeated flattened update of a deleted row stops it too.
+**Cost:** A repeated flattened update of a deleted row stopped it too, [at first](a-repeated-flattened-log-stops-the-follower.md).
 
-The loss still goes unnoticed in a table with a retention, where the row may have expired, and if the follower is killed between that batch and the next save.
+The loss still goes unnoticed if the follower is killed between that batch and the next save.

@@ -2,6 +2,9 @@
 
 import base64
 import json
+import math
+import time
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +12,7 @@ import pytest
 from exports import table_rows
 from feeds import MOVING, as_object, stored
 from harness import Cluster
-from servers import Kafka, following, rejects_in
+from servers import Kafka, following, rejects_in, report_of
 from small_tables import create
 from test_follow_kafka import FULL, UNCHANGED, server
 
@@ -170,3 +173,33 @@ def test_an_update_that_mends_a_key_stores_its_row(cluster: Cluster, server: Kaf
         before = after
     follow_to_the_end(cluster, server, table, url, FULL, "--rejects=/dev/null")
     assert stored(cluster, table) == [(1, 8, 1), LAST]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_repeated_delete_explains_a_missing_row(cluster: Cluster, server: Kafka, is_late: bool) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = server.create(table, 1)
+    for value in [noted(1, 1, "long"), noted(1, 2, UNCHANGED), None, noted(1, 2, UNCHANGED)]:
+        server.send(table, 0, value, KEY)
+    if is_late:
+        with following(cluster, table, url) as follower:
+            assert "lacks a row" in follower.failure()
+    server.send(table, 0, None, KEY)
+    server.send(table, 0, as_object(LAST))
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) == [LAST])
+        then = time.time() + 1
+        follower.until(lambda: time.time() - report_of(cluster, table).get("lag_us", math.inf) / 1e6 > then)
+
+
+def test_a_retention_excuses_only_a_missing_row_that_is_old(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
+    schema = with_columns(note="string")
+    schema["columns"].append({"name": "at", "type": "timestamp"})
+    table = create(cluster, {**schema, "order_by": "at", "retention_s": 86_400})
+    url = server.create(table, 1)
+    for number, at in enumerate(["2001-01-01T00:00:00Z", datetime.now(UTC).isoformat()]):
+        server.send(table, 0, {**noted(number, 1, UNCHANGED), "at": at}, {**KEY, "id": number})
+    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+        follower.await_following()
+        follower.until(lambda: rejects_in(tmp_path / "rejects"))
+    assert [reject["position"] for reject in rejects_in(tmp_path / "rejects")] == ["offset 1 of partition 0"]

@@ -127,3 +127,46 @@ def test_stored_date_keys_outlast_their_record(cluster: Cluster, kafka: Kafka) -
     with following(cluster, table, url, "--timezone=Europe/Paris") as follower:
         follower.until(lambda: any(row[1] for row in values(cluster, table)))
     assert values(cluster, table) == [["2026-03-01T00:00:00Z", 2]]
+
+
+def test_a_tombstone_reads_its_time_as_the_envelope_did(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of("at", at="timestamp"))
+    url = kafka.create(table, 1)
+    fields = [{"field": "at", "name": "org.apache.kafka.connect.data.Timestamp"}]
+    keys = [{"schema": {"fields": fields}, "payload": {"id": 1, "at": hour * 3_600_000}} for hour in (10, 11)]
+    for key in keys:
+        event = {"op": "c", "after": key["payload"]}
+        kafka.send(table, 0, {"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event}, key)
+    with following(cluster, table, url, "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: len(values(cluster, table)) == 2)
+        kafka.send(table, 0, None, keys[0])
+        follower.until(lambda: len(values(cluster, table)) == 1)
+    assert values(cluster, table) == [["1970-01-01T10:00:00Z"]]
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_topic_keeps_its_options_while_idle_or_ended(cluster: Cluster, kafka: Kafka, ends: bool) -> None:
+    table = create(cluster, schema_of(amount="float64"))
+    url = kafka.create(table, 1)
+    with following(cluster, table, url, "--decimal-mark=comma") as follower:
+        follower.await_following()
+    if ends:
+        cluster.cli("follow", table, url, "--end")
+    kafka.send(table, 0, {"id": 1, "amount": "1.234"})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: values(cluster, table))
+    assert values(cluster, table) == [[1234]]
+    assert "ended:" not in cluster.cli("source", "list", table).stdout
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_new_copy_keeps_the_zone(cluster: Cluster, postgres: Postgres, ends: bool) -> None:
+    pair = Pair(cluster, postgres, schema_of(day="timestamp"), "create table $ (id int primary key, day date)")
+    pair.run("insert into $ values (1, '2026-03-01')")
+    with pair.follow("--timezone=Europe/Berlin") as follower:
+        follower.await_following()
+    if ends:
+        cluster.cli("follow", pair.name, postgres.url, "--end")
+    with pair.follow("--copy-again") as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z"]]

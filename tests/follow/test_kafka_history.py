@@ -185,3 +185,25 @@ def test_a_topic_that_is_read_anew_doubles_no_numbered_row(cluster: Cluster, bro
     with following(cluster, table, url) as follower:
         follower.until(lambda: (3, 7, 1) in stored(cluster, table))
     assert stored(cluster, table) == [(number, 7, 1) for number in range(4)]
+
+
+def test_a_flattened_row_is_born_again_after_a_compacted_delete(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    values = [{**KEY, "step": step, "__deleted": step == 0} for step in (5, 0, 1)]
+    with following(cluster, table, *compact_during_a_stop(cluster, broker, table, values, KEY)) as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 7, 1)])
+
+
+def test_a_row_is_born_again_after_a_compaction_behind_a_running_follower(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    for value in [change("r", 5), change("d", 0), change("c", 1)]:
+        log.add(value, KEY)
+    log.open_since = 1
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 7, 5)])
+        with broker.lock:
+            log.compact()
+            log.open_since = None
+        follower.until(lambda: stored(cluster, table) == [(1, 7, 1)])

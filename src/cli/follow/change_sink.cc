@@ -1,5 +1,8 @@
 #include "cli/follow/change_sink.h"
 
+#include <absl/time/clock.h>
+
+#include "ingest/write/partition_key.h"
 #include "tallyhost/abi/chunk.h"
 
 namespace th::follow {
@@ -44,6 +47,10 @@ Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
   other_bytes_ += change.kept.size() * abi::kMaxStringBytes;
   state_.changes += change.kind == RowChange::Kind::leave ? 0 : 1;
   if (change.kind == RowChange::Kind::leave || state_.positions.size() == 1) sent_[change.lane] = change.position;
+  if (change.kind == RowChange::Kind::patch && by_version_ && schema_.retention_s > 0) {
+    if (const auto* const time_us = std::get_if<std::int64_t>(&row[position_of(schema_, schema_.order_by)]))
+      patch_times_[{change.lane, change.position}] = *time_us;
+  }
   changes_.push_back(std::move(change));
   clears ? rows_.append(std::vector<Value>(schema_.columns.size())) : rows_.append(row);
   // Every partition is empty before any gets a later row.
@@ -105,6 +112,8 @@ Result<> ChangeSink::start_sending() {
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
   other_bytes_ = 0;
+  unmatched_.clear();
+  sent_patch_times_ = std::exchange(patch_times_, {});
   if (note_) follower_.set_note(state_.note = note_());
   if (changes_.empty()) {
     TH_TRY(failure_ = follower_.save(state_));
@@ -121,14 +130,22 @@ Result<> ChangeSink::start_sending() {
   return {};
 }
 
+bool ChangeSink::may_have_expired(const RowChange& patch) const {
+  const auto time_us = sent_patch_times_.find({patch.lane, patch.position});
+  if (time_us == sent_patch_times_.end()) return schema_.retention_s > 0;
+  return absl::Now() - absl::FromUnixMicros(time_us->second) >= absl::Seconds(schema_.retention_s);
+}
+
 Result<> ChangeSink::await_sending() {
   if (!sending_.valid()) return failure_;
   const Result<ChangesOutcome> outcome = sending_.get();
   if (!outcome) return failure_ = std::unexpected(outcome.error());
   saved_ = saving_;
-  // The row may have expired, or the copy of a database may be from after its delete.
-  if (schema_.retention_s > 0 || (follower_.state().copying && !by_version_)) return {};
+  // The copy of a database may be from after the row's delete.
+  if (follower_.state().copying && !by_version_) return {};
   for (const RowChange& patch : outcome->unmatched) {
+    if (may_have_expired(patch)) continue;
+    unmatched_.push_back(patch);
     const BadRecord record{
         spell_(patch.lane, patch.position),
         {Code::conflict, "row_missing",

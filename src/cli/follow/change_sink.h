@@ -39,6 +39,9 @@ class ChangeSink {
   // It is an error unless there is a file of rejects.
   Result<> reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text);
 
+  // The patches of the batch that was sent last which found no row, once that is stored.
+  std::span<const RowChange> unmatched() const { return unmatched_; }
+
   // To call between two records. With `idle`, the source has no more just now.
   Result<> send_if_due(bool idle);
   // Stores all that was added.
@@ -47,7 +50,10 @@ class ChangeSink {
   Result<> finish(const Result<>& outcome);
 
  private:
+  using RowTimes = std::map<std::pair<std::uint32_t, FeedPosition>, std::int64_t>;
+
   bool is_full() const;
+  bool may_have_expired(const RowChange& patch) const;
   Result<> start_sending();
   Result<> await_sending();
 
@@ -63,6 +69,9 @@ class ChangeSink {
   std::map<std::uint32_t, FeedPosition> sent_;  // What `changes_` add to FeedState::sent.
   std::size_t other_bytes_ = 0;                 // Of rejects, and of the values that patches keep.
   std::vector<BadRecord> rejects_;
+  RowTimes patch_times_;  // By which their rows expire, if the table has a retention.
+  RowTimes sent_patch_times_;
+  std::vector<RowChange> unmatched_;
   Clock::time_point last_sent_;
   FeedPosition saved_;
   FeedPosition saving_;  // With the batch that is being sent.

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "ingest/formats/bad_input.h"
 
 namespace th::follow {
@@ -73,8 +74,9 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
   // Debezium counts what a wall clock shows, and sends instants as text. Other connectors mean an instant by Connect's
   // own type. Old releases took every count for one, and the stored keys must still be found.
   const bool is_date = type.ends_with("Date");
+  const bool is_compared = contains(table.primary_key, column.id) || column.name == options.old_version;
   const bool is_instant = (!is_date && !of_envelope_ && !type.starts_with("io.debezium.")) ||
-                          (options.old_feed && (!options.timezone || is_key_or_version(table, column)));
+                          (options.old_feed && (!options.timezone || is_compared));
   if (!is_instant && !is_date && !options.timezone)
     return fail(Code::conflict, "unknown_zone", "the column {} has no time zone; give one, as in --timezone=UTC",
                 column.name);

@@ -14,6 +14,8 @@ class ConnectSchema {
  public:
   // Takes that of the next message, or the empty text if it has none.
   void reset(std::string_view json);
+  // For that of a key, which does not show that its row came in an envelope.
+  void count_as_of_envelope() { of_envelope_ = true; }
 
   // Makes a field of the message's row mean for this column what the schema says: a count becomes the text of its time,
   // which lasts until the next reset(). Code::conflict if the options lack the zone of that time.

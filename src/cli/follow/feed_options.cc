@@ -11,6 +11,10 @@ constexpr const char* kWithZone = "with-zone";
 constexpr const char* kWithoutZone = "without-zone";
 constexpr const char* kUnrecorded = "unrecorded";
 constexpr const char* kUnrecordedWithoutZone = "unrecorded-without-zone";
+// For such a feed, the table's version_by when the options were first kept.
+constexpr const char* kOldVersion = "old_version";
+
+constexpr std::array kKept{"timezone", "epoch", "date_order", "century_start", "decimal_mark"};
 
 // Whether the change can give a text another value. Most new options only settle what has been refused until then.
 bool can_move(const Column& column, std::string_view option, bool is_new, std::string_view value) {
@@ -21,11 +25,18 @@ bool can_move(const Column& column, std::string_view option, bool is_new, std::s
 
 }  // namespace
 
+load::Query kept_options(load::Query recorded) {
+  load::Query kept;
+  for (const char* option : kKept) kept.insert(recorded.extract(option));
+  return kept;
+}
+
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
                                       const std::optional<load::Query>& before) {
   load::Query recorded = before.value_or(load::Query{{kBegun, given.contains("timezone") ? kWithZone : kWithoutZone}});
   recorded.try_emplace(kBegun, given.contains("timezone") ? kUnrecorded : kUnrecordedWithoutZone);
-  for (const char* option : {"timezone", "epoch", "date_order", "century_start", "decimal_mark"}) {
+  if (before && before->empty() && schema.version_by) recorded[kOldVersion] = schema.find(schema.version_by)->name;
+  for (const char* option : kKept) {
     if (!given.contains(option)) continue;
     const std::string& value = given.at(option);
     const std::string earlier = std::exchange(recorded[option], value);
@@ -46,12 +57,12 @@ Result<load::Query> options_to_record(const Schema& schema, const load::Query& g
 }
 
 Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Query& recorded) {
-  load::Query all = recorded;
-  all.erase(kBegun);
+  load::Query all = kept_options(recorded);
   all.insert(given.begin(), given.end());
   ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
   options.dates_in_utc = recorded.at(kBegun).ends_with(kWithoutZone);
   options.old_feed = recorded.at(kBegun).starts_with(kUnrecorded);
+  if (recorded.contains(kOldVersion)) options.old_version = recorded.at(kOldVersion);
   return options;
 }
 

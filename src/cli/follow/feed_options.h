@@ -7,6 +7,9 @@
 // second row, and a delete would miss.
 namespace th::follow {
 
+// Those entries of a record that commands have given.
+load::Query kept_options(load::Query recorded);
+
 // What the record of a feed is to keep. `before` is nothing if no stored row has come from the feed.
 // It refuses options that could read a stored key or version otherwise.
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,

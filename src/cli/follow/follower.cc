@@ -90,19 +90,27 @@ Result<> Follower::take_over() {
   }
 }
 
+Result<SourceRecords> Follower::find_ended_mark() {
+  return table_.find_sources(client_, std::array{ended_mark(name_)});
+}
+
 Result<ReadOptions> Follower::choose_reading(bool anew) {
   const std::optional<SourceRecord> record = TH_TRY(read_record());
+  // An option that is left out keeps its value, also where another value would be taken.
+  load::Query given = options_->reading.file.read;
+  if (record) given.merge(kept_options(record->options));
+  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) given.merge(kept_options(mark.options));
   std::optional<load::Query> before;
   if (record && !anew && (state_.changes > 0 || !state_.sent.empty())) before = record->options;
   // After --end, or a release that kept no options, only the rows show that the zone is new.
-  load::Query others = options_->reading.file.read;
+  load::Query others = given;
   const std::optional<absl::TimeZone> zone = TH_TRY(parse_read_options(others, find_system_zone)).timezone;
   if (zone && !anew && (!before || before->empty()) && TH_TRY(holds_date_keys_in_utc(*this, *zone))) {
     others.erase("timezone");
     before = TH_TRY(options_to_record(table_.schema(), others, before));
   }
-  reading_ = TH_TRY(options_to_record(table_.schema(), options_->reading.file.read, before));
-  return options_to_read_with(options_->reading.file.read, reading_);
+  reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
+  return options_to_read_with(given, reading_);
 }
 
 Result<> Follower::record_reading() {
@@ -110,7 +118,9 @@ Result<> Follower::record_reading() {
   if (found.empty() || found.front().ticket != ticket_) return feed_fenced();
   SourceRecord wanted = found.front();
   if (std::exchange(wanted.options, reading_) == reading_) return {};
-  return table_.change_sources(client_, std::array{SourceChange{found.front(), wanted}});
+  std::vector<SourceChange> changes{{found.front(), wanted}};
+  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) changes.push_back({.expected = mark});
+  return table_.change_sources(client_, changes);
 }
 
 Result<> Follower::forget(bool leaves_mark) {
@@ -119,7 +129,9 @@ Result<> Follower::forget(bool leaves_mark) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
     std::vector<SourceChange> changes{{.expected = record}};
-    if (leaves_mark) changes.push_back({.wanted = SourceRecord{ended_mark(name_)}});
+    SourceRecord mark{ended_mark(name_)};
+    mark.options = kept_options(record->options);
+    if (leaves_mark || !mark.options.empty()) changes.push_back({.wanted = mark});
     TH_TRY(table_.change_sources(client_, changes));
   }
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));

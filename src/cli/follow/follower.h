@@ -45,7 +45,7 @@ class Follower {
 
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();
-  // With `leaves_mark`, a record of the name ended_mark() stays for its rows.
+  // With `leaves_mark`, or if it has kept options, a record of the name ended_mark() stays for its rows.
   Result<> forget(bool leaves_mark = false);
   // How to read the feed's values. `anew` is for a feed whose stored rows are about to go. It changes nothing.
   Result<ReadOptions> choose_reading(bool anew);
@@ -70,6 +70,7 @@ class Follower {
   Follower(const Options& options, Client client, load::RemoteTable table, std::string name)
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
   Result<std::optional<SourceRecord>> read_record();
+  Result<SourceRecords> find_ended_mark();
 
   const Options* options_;
   Client client_;

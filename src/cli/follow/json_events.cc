@@ -84,6 +84,7 @@ JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, Replica
 
 Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std::optional<std::string_view> value) {
   changes_.clear();
+  has_mark_ = false;
   if (!value) {
     TH_TRY(read_tombstone(key));
     return changes_;
@@ -145,6 +146,7 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
   if (envelopes_ && numbered_) return {};
   const Result<std::vector<Value>> row = [&]() -> Result<std::vector<Value>> {
     TH_TRY(key_.parse_unwrapped(key));
+    if (envelopes_) key_.schema.count_as_of_envelope();
     return read_key(keys_, key_, key_.schema, Version::counts);
   }();
   if (!row) return bad_value("a message without a value deletes the row of its key, but there: {}", row.error().detail);
@@ -163,6 +165,7 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
 Result<> JsonEvents::read_plain(std::string_view key) {
   const auto mark = std::ranges::find(value_.fields, "__deleted", &JsonField::name);
   if (mark == value_.fields.end() || names_.find(mark->name)) return read_row(value_);
+  has_mark_ = true;
   const bool deleted = mark->text == "true";
   value_.fields.erase(mark);
   if (!deleted) return read_row(value_);

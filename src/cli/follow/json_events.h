@@ -29,6 +29,8 @@ class JsonEvents {
   // After a bad record, what holds of it all the same: a row has left its old key, which no later message will name.
   std::span<Change> salvage();
   bool has_seen_envelopes() const { return envelopes_; }
+  // Whether a delete of the last message's row would leave no version behind.
+  bool deletes_drop_versions() const { return (envelopes_ || has_mark_) && identity_ != ReplicaIdentity::full; }
   // A hash of all but the values of a message's key. It is 0 unless that has only columns of the primary key, so two
   // keys of one row that have the same spelling are the same bytes.
   std::uint32_t spelling_of(std::string_view key);
@@ -75,6 +77,7 @@ class JsonEvents {
   JsonRows keys_;
   JsonRows new_keys_;
   bool envelopes_;
+  bool has_mark_ = false;  // The last message says by `__deleted` whether it is a delete.
   Object key_;
   Object value_;
   Object before_;

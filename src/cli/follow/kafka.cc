@@ -13,8 +13,10 @@
 #include "cli/follow/kafka_consumer.h"
 #include "cli/follow/kafka_gaps.h"
 #include "cli/follow/kafka_history.h"
+#include "cli/follow/kafka_missing_rows.h"
 #include "cli/follow/kafka_order.h"
 #include "cli/follow/kafka_rejects.h"
+#include "cli/follow/kafka_versions.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
@@ -31,6 +33,7 @@ constexpr Duration kWholeProofInterval = 5s;
 // Each commit leaves a gap, and compaction spares the segment that is being written. So gaps that a running follower
 // meets within this lag are taken for those of transactions.
 constexpr Duration kLiveLag = 5s;
+constexpr Duration kWaitForDelete = 2s;  // See MissingRows.
 
 // FeedState::note.
 struct Note {
@@ -41,7 +44,7 @@ struct Note {
   Since<2, History::State> history;
   Since<2, bool> may_lack_changes;  // Compaction may have dropped messages whose successors are still unread.
   Since<2, RejectedKeys> rejected;
-  Since<2, bool> lacks_row;  // A plain row with a placeholder found none stored, and no file of rejects says so.
+  Since<2, MissingRows::State> missing;  // Unless a file of rejects tells of them.
 };
 constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
 
@@ -100,6 +103,8 @@ struct Topic {
   Gaps gaps;
   std::unique_ptr<KafkaConsumer> watcher;
   std::unique_ptr<KafkaConsumer> prover;  // For History.
+  bool has_caught_up = false;
+  HighestVersions versions;
 };
 
 // Gives every partition a position that the topic still has, or fails.
@@ -140,8 +145,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
     position = std::max(position, {firsts[lane++], 0});
   }
   Note note = note_of(state);
-  if (*note.lacks_row && !skips_lost) return lacks_row();
-  note.lacks_row = {};
+  if (skips_lost) note.missing = {};
   const Result<> proof = history.prove(History::Lanes::all);
   if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
   if (!proof) fmt::print(stderr, "Going on though the topic has other messages than those that were read.\n");
@@ -154,14 +158,14 @@ class Session {
   Session(Follower& follower, KafkaConsumer& consumer, Topic& topic, const ReadOptions& options)
       : follower_(follower),
         consumer_(consumer),
-        watcher_(*topic.watcher),
+        topic_(topic),
         gaps_(topic.gaps),
         old_feed_(options.old_feed),
         id_(old_feed_ ? follower.id() : hash_of_source_name(follower.name())),
         numbering_(numbering_columns(follower.table().schema())),
         note_(note_of(follower.state())),
         rejected_(*note_.rejected),
-        earlier_rejects_(follower.state().rejected),
+        missing_(*note_.missing, wall_time_us()),
         history_(*topic.prover, gaps_, *note_.history, follower.state().positions),
         events_(follower.table().schema(), options, follower.options().replica_identity, note_.envelopes),
         order_(note_.order, static_cast<std::uint32_t>(follower.state().positions.size()), wall_time_us()),
@@ -183,7 +187,6 @@ class Session {
       if (message && sink_.is_resuming(message->partition) == resumes) TH_TRY(pass(*message));
       TH_TRY(watch());
       TH_TRY(sink_.send_if_due(idle));
-      if (has_lost_a_row()) return lacks_row();
     }
     return {};
   }
@@ -191,8 +194,9 @@ class Session {
   Result<> pass(const KafkaConsumer::Message& message) {
     const std::uint32_t lane = message.partition;
     const std::uint64_t next = sink_.state().positions.at(lane).major;
-    if (message.offset > next && TH_TRY(gaps_.may_hide_changes({lane, next, message.offset}, sink_.state()))) {
-      const bool is_live = has_caught_up_ && Duration(wall_time_us() - sink_.state().current_us) < kLiveLag;
+    if (message.offset > next &&
+        TH_TRY(gaps_.may_hide_changes({lane, next, message.offset, message.time_ms}, sink_.state()))) {
+      const bool is_live = topic_.has_caught_up && Duration(wall_time_us() - sink_.state().current_us) < kLiveLag;
       // A replaced message lies before its successor, and matters only to rows that are stored.
       const bool has_stored = sink_.state().changes > 0 || history_.has_witnesses();
       if (!is_live && !message.is_end && has_stored) last_gap_us_ = wall_time_us();
@@ -226,7 +230,8 @@ class Session {
       return reject(message, ordered.error());
     if (changes && !changes->empty() && TH_TRY(rests_on_a_reject(message, changes->back())))
       return reject(message, bad_value("it leaves out a long value that a rejected message may have changed").error());
-    if (changes && last_gap_us_ && !changes->empty() && TH_TRY(needs_erasure_first(message, changes->back()))) {
+    if (changes && !changes->empty()) watch_for_missing_row(message, changes->back());
+    if (changes && !changes->empty() && TH_TRY(needs_erasure_first(message, changes->back()))) {
       std::vector<Value> key = changes->back().row;
       key.at(position_of(sink_.schema(), sink_.schema().version_by)) = Value();
       TH_TRY(sink_.add({RowChange::Kind::erase, lane, position}, key));
@@ -257,10 +262,24 @@ class Session {
     return {};
   }
 
-  // Without a file of rejects, only a patch that found no row is counted as one. Envelopes show their moves, so among
-  // those it is the repeat of an update whose row has been deleted.
-  bool has_lost_a_row() {
-    return !note_.envelopes && follower_.options().rejects.empty() && sink_.state().rejected > earlier_rejects_;
+  // Envelopes show their moves, so among those a patch without a row is the repeat of an update before a delete.
+  void watch_for_missing_row(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
+    const bool is_patch = change.kind == RowChange::Kind::patch;
+    if (note_.envelopes || !follower_.options().rejects.empty() || (!is_patch && missing_.is_idle())) return;
+    const bool names_row = events_.missing_from(message.key) == nullptr;
+    missing_.note(
+        {message.partition, message.offset, names_row ? mark_of(message.key) : MissingRows::kUnknownKey, is_patch});
+  }
+
+  // All that the topic had at this time has been read. It fails if a row's delete is overdue by then.
+  Result<bool> lacks_rows_at(std::int64_t time_us) {
+    const std::int64_t due_us = time_us - kWaitForDelete.count();
+    // One flush stores the last messages, and the next one takes in their outcome.
+    for (int flushes = 0; missing_.any_before(due_us); ++flushes) {
+      if (flushes == 2) return lacks_row();
+      TH_TRY(sink_.flush());
+    }
+    return missing_.any_before(INT64_MAX);
   }
 
   Result<bool> rests_on_a_reject(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
@@ -284,8 +303,8 @@ class Session {
   // them may have been a delete without a version, after which the row may have a lower one than is stored.
   Result<bool> needs_erasure_first(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
     if (message.key.empty() || change.kind == RowChange::Kind::clear) return false;
-    const bool may_be_reborn = change.kind == RowChange::Kind::put && sink_.schema().version_by && note_.envelopes &&
-                               follower_.options().replica_identity != ReplicaIdentity::full;
+    const bool may_be_reborn = TH_TRY(may_follow_a_dropped_delete(message, change));
+    if (!last_gap_us_) return false;
     std::string lack;
     if (const Column* const missing = events_.missing_from(message.key)) {
       lack = fmt::format("its key lacks {}, so they may have been of other rows", missing->name);
@@ -303,6 +322,20 @@ class Session {
                 "{}. Raise the topic's min.compaction.lag.ms above any lag, and fill an empty table from a new "
                 "snapshot. To go on with rows that may be outdated, give --skip-lost once",
                 loss);
+  }
+
+  // Such a delete matters only if the version does not rise. Compaction drops a key's messages from the oldest on, so
+  // it has dropped none while an earlier one is still there.
+  Result<bool> may_follow_a_dropped_delete(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
+    const Schema& schema = sink_.schema();
+    if (!schema.version_by || !events_.deletes_drop_versions()) return false;
+    const auto* const version = std::get_if<std::int64_t>(&change.row.at(position_of(schema, schema.version_by)));
+    const auto earlier = version != nullptr ? topic_.versions.note(message, *version) : std::nullopt;
+    if (!last_gap_us_ || change.kind != RowChange::Kind::put) return false;
+    if (version == nullptr || !earlier || order_.state().has_new_placement) return true;
+    if (*version > earlier->version) return false;
+    const auto found = TH_TRY(topic_.prover->peek({{message.partition, earlier->offset}}));
+    return found.empty() || found.begin()->second.offset != earlier->offset;
   }
 
   Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
@@ -332,7 +365,8 @@ class Session {
     follower_.set_note(encode_note(note_of(follower_.state()), level, history_.state(follower_.state().positions)));
     note_.order = order_.state();
     note_.rejected.set(level, rejected_);
-    note_.lacks_row.set(level, has_lost_a_row());
+    missing_.begin_batch(sink_.unmatched(), wall_time_us());
+    note_.missing.set(level, missing_.state());
     note_.may_lack_changes.set(level, last_gap_us_.has_value());
     sink_.state().note = encode_note(note_, level, history_.state(sink_.state().positions));
     return {};
@@ -355,15 +389,16 @@ class Session {
     }
     if (!sighting_.valid()) {
       read_before_sighting_ = sink_.state().positions;
-      sighting_ = std::async(std::launch::async, sight, std::ref(watcher_));
+      sighting_ = std::async(std::launch::async, sight, std::ref(*topic_.watcher));
     }
     const auto is_reached = [](std::uint64_t end, FeedPosition position) { return end <= position.major; };
     for (; !sightings_.empty() && std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
          sightings_.pop_front()) {
+      if (TH_TRY(lacks_rows_at(sightings_.front().time_us))) continue;
       sink_.state().current_us = sightings_.front().time_us;
       order_.note_current(sightings_.front().time_us);
       sink_.state().copying = false;
-      has_caught_up_ = true;
+      topic_.has_caught_up = true;
       if (last_gap_us_ < sightings_.front().time_us) last_gap_us_.reset();
     }
     return {};
@@ -371,20 +406,19 @@ class Session {
 
   Follower& follower_;
   KafkaConsumer& consumer_;
-  KafkaConsumer& watcher_;
+  Topic& topic_;
   Gaps& gaps_;
   const bool old_feed_;
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
   RejectedKeys rejected_;
-  const std::uint64_t earlier_rejects_;
+  MissingRows missing_;
   History history_;
   JsonEvents events_;
   RowOrder order_;
   ChangeSink sink_;
   std::optional<std::int64_t> last_gap_us_;  // When it was met, while Note::may_lack_changes holds.
-  bool has_caught_up_ = false;
   Clock::time_point next_whole_proof_ = Clock::now() + kWholeProofInterval;
   Clock::time_point next_look_;
   std::string trouble_;

@@ -65,8 +65,11 @@ Result<bool> Gaps::is_compacted() {
 Result<bool> Gaps::may_hide_changes(Gap gap, const FeedState& state) {
   if (!TH_TRY(is_compacted())) return false;
   const Duration lag(wall_time_us() - state.current_us);
-  // What the topic had before the feed began is of any age.
-  if (lag < compaction_->spares_deletes) return lag >= compaction_->spares_all || state.copying;
+  // What the topic had before the feed began is of any age. But compaction ends before the first young message, so
+  // neither that nor a later one has replaced any.
+  const bool is_young = gap.next_ms > wall_time_us() / 1000 - compaction_->spares_all / 1ms;
+  if (lag < compaction_->spares_all && !state.copying) return false;
+  if (lag < compaction_->spares_deletes) return lag >= compaction_->spares_all || !is_young;
   const std::string loss = fmt::format(
       "partition {} lacks the offsets {} to {}, which may have had deletes: the topic keeps those for {} ms, and the "
       "lag is {} ms",

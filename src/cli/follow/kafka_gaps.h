@@ -23,6 +23,7 @@ class Gaps {
     std::uint32_t partition = 0;
     std::uint64_t first = 0;
     std::uint64_t end = 0;
+    std::int64_t next_ms = 0;  // The time of the message at its end, or 0.
   };
   // Whether it may have had messages that later ones of their keys replace. Code::conflict if it may have had the last.
   Result<bool> may_hide_changes(Gap gap, const FeedState& state);

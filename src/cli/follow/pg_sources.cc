@@ -106,8 +106,9 @@ Result<> check_none_ended(Follower& follower) {
 }
 
 Result<> remove_ended_marks(Follower& follower, std::span<const std::string> marks) {
-  for (const std::string& mark : marks) {
-    const SourceChange change{.expected = SourceRecord{mark}};
+  if (marks.empty()) return {};
+  for (const SourceRecord& mark : TH_TRY(follower.table().find_sources(follower.client(), marks))) {
+    const SourceChange change{.expected = mark};
     TH_TRY(follower.table().change_sources(follower.client(), {&change, 1}));
   }
   return {};

@@ -73,6 +73,7 @@ struct ReadOptions {
   // For a follower, which must read a key as it did for the rows that it has stored.
   bool dates_in_utc = false;  // `timezone` moves no date's midnight.
   bool old_feed = false;      // A release up to 0.7.0 began it.
+  std::string old_version;    // The column that was its table's version_by then.
 
   // For a table that numbers its rows.
   std::optional<std::string> source;  // Sets a body apart from an equal one, in the place of its key.

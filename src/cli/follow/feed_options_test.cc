@@ -1,0 +1,34 @@
+#include "cli/follow/feed_options.h"
+
+#include <gtest/gtest.h>
+
+#include "cli/follow/json_events.h"
+
+namespace th::follow {
+namespace {
+
+Value time_read(const Schema& schema, const load::Query& recorded) {
+  const ReadOptions options = options_to_read_with({}, options_to_record(schema, {}, recorded).value()).value();
+  JsonEvents events(schema, options, ReplicaIdentity::full, /*envelopes=*/false);
+  const std::string_view message = R"({"schema": {"fields": [{"field": "at", "name": "io.debezium.time.Timestamp"}]},
+                                       "payload": {"id": 1, "at": 0}})";
+  return events.read("", message).value().front().row.at(1);
+}
+
+TEST(FeedOptions, AnotherVersionByMovesNoTimeOfAnOldFeed) {
+  const Schema plain{.columns = {{.id = ColumnId(1), .name = "id", .type = ColumnType::int64},
+                                 {.id = ColumnId(2), .name = "at", .type = ColumnType::timestamp}},
+                     .partition_by = ColumnId(1),
+                     .primary_key = {ColumnId(1)}};
+  Schema versioned = plain;
+  versioned.version_by = ColumnId(2);
+  for (const Schema& first : {plain, versioned}) {
+    const load::Query recorded = options_to_record(first, {{"timezone", "Europe/Berlin"}}, load::Query()).value();
+    const Value expected = std::int64_t{first.version_by ? 0 : -3'600'000'000};
+    EXPECT_EQ(time_read(plain, recorded), expected);
+    EXPECT_EQ(time_read(versioned, recorded), expected);
+  }
+}
+
+}  // namespace
+}  // namespace th::follow

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/hash.h"
+#include "cli/follow/kafka_consumer.h"
+
+namespace th::follow {
+
+// For the keys that were read lately, the message with the highest version. One thread.
+class HighestVersions {
+ public:
+  struct Highest {
+    std::uint64_t offset = 0;
+    std::int64_t version = 0;
+  };
+
+  // Gives that of the key's earlier messages in this partition, if it is known.
+  std::optional<Highest> note(const KafkaConsumer::Message& message, std::int64_t version) {
+    if (by_key_.size() == kMostKeys) by_key_.clear();
+    const Highest own{message.offset, version};
+    const auto [entry, is_new] = by_key_.try_emplace(checksum(message.key) + message.partition, own);
+    if (is_new) return std::nullopt;
+    return std::exchange(entry->second, std::ranges::max(own, entry->second, {}, &Highest::version));
+  }
+
+ private:
+  static constexpr std::size_t kMostKeys = 1'000'000;  // About 50 MB.
+
+  std::unordered_map<std::uint64_t, Highest> by_key_;
+};
+
+}  // namespace th::follow

@@ -1,0 +1,66 @@
+"""The offsets that transactions leave out of a compacted topic are not taken for losses."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+from broker import IN_TRANSACTION, Broker, Log
+from feeds import MOVING, as_object, stored
+from harness import Cluster
+from servers import following, report_of
+from small_tables import create
+from test_debezium_events import KEY, LAST, with_columns
+from test_kafka_history import add_rows, broker, change
+
+__all__ = ["broker"]
+
+
+def add_after_a_gap(log: Log, value: Any, key: Any) -> None:
+    log.add(b"aborted", flags=IN_TRANSACTION)
+    log.abort()
+    log.add(value, key)
+
+
+@pytest.mark.parametrize("steps", [(2, 3, 2), (3, 1, 2)])
+def test_a_gap_lets_no_repeated_version_in(cluster: Cluster, broker: Broker, steps: tuple[int, ...]) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    for step in steps:
+        add_after_a_gap(log, change("u", step), KEY)
+    add_rows(log, [9])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 3), LAST]
+
+
+def test_a_follower_stays_live_when_its_table_gets_a_column(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, MOVING)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    add_rows(log, [1])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) and report_of(cluster, table).get("copying") is False)
+        with broker.lock:
+            cluster.retrying("PUT", f"/v1/tables/{table}", with_columns(note="string")).ok()
+            add_after_a_gap(log, as_object(LAST), {"id": 9})
+        follower.until(lambda: LAST in stored(cluster, table))
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_no_gap_stops_it_within_the_lag_of_compaction(
+    cluster: Cluster, broker: Broker, tmp_path: Path, is_first: bool
+) -> None:
+    table = create(cluster, MOVING)
+    settings, least_age = tmp_path / "settings", "min.compaction.lag.ms=86400000\n"
+    arguments = [broker.create(table, policy="compact"), "--kafka-config", settings]
+    (log,) = broker.topics[table]
+    add_rows(log, [1])
+    settings.write_text(least_age + "delete.retention.ms=86400000")
+    if not is_first:
+        with following(cluster, table, *arguments) as follower:
+            follower.until(lambda: stored(cluster, table) and report_of(cluster, table).get("copying") is False)
+        settings.write_text(least_age + "delete.retention.ms=1")
+    add_after_a_gap(log, as_object(LAST), {"id": 9})
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
