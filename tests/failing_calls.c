@@ -13,6 +13,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+enum { kHang = -1 };  // For an errno: the call waits until the rule is gone.
+
 // The rule is "CALL ERRNO ONCE PATTERN". One that holds only once is removed by the call that it fails.
 static int error_for(const char* call, int descriptor, const char* path) {
   const char* const rule_path = getenv("FAILING_CALLS");
@@ -27,7 +29,9 @@ static int error_for(const char* call, int descriptor, const char* path) {
   if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
   if (fnmatch(pattern, path ? path : target, 0) != 0 || (once && unlink(rule_path) != 0)) return 0;
   dprintf(2, "failed on purpose: %s\n", call);
-  return number;
+  if (number != kHang) return number;
+  while (access(rule_path, F_OK) == 0) usleep(10000);
+  return 0;
 }
 
 static int fails(const char* call, int descriptor, const char* path) {

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+HANG = -1  # For an errno: the call waits until the fault ends.
+
 
 class FailingCalls:
     """For the processes that a test starts from now on."""

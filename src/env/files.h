@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -45,6 +46,8 @@ class FileSystem {
   virtual Result<> remove(const std::string& path) = 0;
   virtual Result<> sync_folder(const std::string& folder) = 0;
   virtual Result<std::uint64_t> free_bytes() = 0;
+  // Whether a read of one of its files has been waiting for longer than this. It never blocks.
+  virtual bool read_delay_exceeds(std::chrono::microseconds /*limit*/) const { return false; }
 };
 
 Result<Bytes> read_file(FileSystem& files, const std::string& path);

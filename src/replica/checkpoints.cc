@@ -12,6 +12,7 @@ namespace {
 constexpr unsigned kMostRunning = 2;
 constexpr Duration kReviewInterval = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr unsigned kLastingFailures = 3;
 constexpr std::size_t kMostLoggedReigns = 3;
 // A dump may have thousands. Open files are better where they are few, since no purge need wait for them.
 constexpr std::size_t kMostOpenDumpFiles = 4;
@@ -84,6 +85,10 @@ bool Checkpoints::behind() const {
          2 * env_.limits.log_keep_bytes + 4 * env_.limits.log_segment_bytes + env_.limits.unapplied_bytes;
 }
 
+bool Checkpoints::keep_failing() const {
+  return std::ranges::any_of(failures_, [](const auto& group) { return group.second >= kLastingFailures; });
+}
+
 // A partition's files are there already, where a result group must write out all that it has.
 bool Checkpoints::is_dump(const Wish& wish) {
   return !wish.takers.empty() && kind_of(wish.replica->id) == GroupKind::results;
@@ -108,6 +113,7 @@ void Checkpoints::end_turn() {
 void Checkpoints::start(Wish wish) {
   Replica& replica = *wish.replica;
   if (replica.health != Health::ready) {
+    failures_.erase(replica.id);
     for (auto& taker : wish.takers) taker(fail(Code::unavailable, "no_copy", "group {} is not ready here", replica.id));
     return;
   }
@@ -131,6 +137,7 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
   groups_.wake();
   Replica& replica = *wish.replica;
   if (made && made->kept) kept_.emplace(replica.id, made->kept);
+  const auto failed_before = failures_.extract(replica.id);
   for (auto& taker : wish.takers) taker(made);
   if (made && replica.health != Health::leaving) {
     TH_PROBE("replica.checkpoint");
@@ -148,6 +155,7 @@ void Checkpoints::finish(Wish wish, Result<Offer> made) {
   }
   if (made.error().reason == kUnsavedMerges && replica.health == Health::ready)
     return machines_.recover(replica, made.error());
+  failures_[replica.id] = failed_before ? failed_before.mapped() + 1 : 1;
   try_again(replica, made.error());
 }
 

@@ -32,6 +32,8 @@ class Checkpoints {
   bool is_lending(const Replica& replica) const { return kept_.contains(replica.id); }
   // Whether the log has outgrown its limit by far, so that writes must wait.
   bool behind() const;
+  // Whether several checkpoints in a row have failed for one group. That comes to slow the writes of all groups here.
+  bool keep_failing() const;
 
   // A node that is short of room keeps hardly any log, which holds a second copy of its newest rows and results.
   void tick(Room room, std::uint64_t spare_bytes);
@@ -67,6 +69,7 @@ class Checkpoints {
   unsigned running_ = 0;
   bool dumping_ = false;  // Not counted in running_, as it may take long.
   std::set<GroupId> carrying_;
+  std::map<GroupId, unsigned> failures_;  // In a row, of the groups that are being tried again.
   std::uint64_t reviewed_weight_ = 0;
   Instant next_review_;
   Instant next_reign_review_;

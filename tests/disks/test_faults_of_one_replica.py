@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from failing_calls import FailingCalls
-from harness import eventually
+from conftest import StartCluster
+from failing_calls import HANG, FailingCalls
+from harness import Cluster, eventually
 
 NOTES = {
     "columns": [{"name": "key", "type": "int64"}, {"name": "note", "type": "string"}],
@@ -51,6 +52,34 @@ def test_a_leader_that_cannot_open_its_blocks_gives_way(calls, start_cluster):
     leader = cluster.await_healthy()["partitions"][0]["leader"]
     with calls.failing("open-to-read", errno.EIO, cluster.data_dir(leader) / "*.block"):
         assert len(cluster.retrying("POST", "/v1/query", ALL_NOTES).ok()["rows"]) == 10
+
+
+def gives_way(cluster: Cluster, leader: int) -> bool:
+    def has_successor() -> bool:
+        state = cluster.retrying("GET", "/v1/cluster", node=leader % 3 + 1).ok()
+        return state["partitions"][0]["leader"] in set(cluster.ids) - {leader}
+
+    return holds_within(15, has_successor)
+
+
+def test_a_leader_whose_reads_hang_gives_way(calls: FailingCalls, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    store_notes(cluster, 10)
+    restart_from_files(cluster)
+    leader = cluster.await_healthy()["partitions"][0]["leader"]
+    with calls.failing("read", HANG, cluster.data_dir(leader) / "*.block"):
+        cluster.request("POST", "/v1/query", ALL_NOTES, headers={"Tallyhost-Deadline-Ms": "2000"}, node=leader % 3 + 1)
+        eventually(lambda: "failed on purpose" in cluster.log(leader))
+        assert gives_way(cluster, leader)
+
+
+def test_a_leader_that_can_make_no_checkpoint_gives_way(calls: FailingCalls, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1, limits={"new_rows_bytes": "64KiB"})
+    leader = cluster.await_healthy()["partitions"][0]["leader"]
+    with calls.failing("open", errno.EIO, cluster.data_dir(leader) / "groups/*"):
+        store_notes(cluster, 30)
+        eventually(lambda: "could not make a checkpoint" in cluster.log(leader))
+        assert gives_way(cluster, leader)
 
 
 def test_a_wrong_bit_in_a_stored_result_is_found_unasked(start_cluster):

@@ -21,7 +21,8 @@ constexpr int kMostRemovals = 100;
 
 class PosixFile final : public File {
  public:
-  PosixFile(Descriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixFile(Descriptor descriptor, std::string path, std::shared_ptr<ReadsUnderWay> reads)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), reads_(std::move(reads)) {}
 
   Result<std::uint64_t> size() const override {
     struct stat status{};
@@ -30,6 +31,7 @@ class PosixFile final : public File {
   }
 
   Result<> read(std::uint64_t offset, std::span<char> out) const override {
+    const auto timed = reads_->begin_read();
     while (!out.empty()) {
       ssize_t count = 0;
       const bool bad = stays_refused([&] {
@@ -79,6 +81,7 @@ class PosixFile final : public File {
  private:
   Descriptor descriptor_;
   std::string path_;
+  std::shared_ptr<ReadsUnderWay> reads_;
 };
 
 Result<> sync_names(const fs::path& folder) {
@@ -119,7 +122,7 @@ Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mod
   if (!descriptor) return system_failure("open", full, errno);
   // Readers ask for all that they want. Some disks read megabytes ahead of each page, which would flush the page cache.
   if (mode == Mode::read) posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
-  return std::make_shared<PosixFile>(std::move(descriptor), full);
+  return std::make_shared<PosixFile>(std::move(descriptor), full, reads_);
 }
 
 Result<> PosixFiles::make_folder(const std::string& path) {

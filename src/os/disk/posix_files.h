@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "env/files.h"
+#include "os/disk/reads_under_way.h"
 
 namespace th {
 
@@ -46,11 +47,13 @@ class PosixFiles final : public FileSystem {
   Result<> remove(const std::string& path) override;
   Result<> sync_folder(const std::string& folder) override;
   Result<std::uint64_t> free_bytes() override;
+  bool read_delay_exceeds(std::chrono::microseconds limit) const override { return reads_->any_exceeds(limit); }
 
  private:
   std::filesystem::path at(const std::string& path) const { return path.empty() ? root_ : root_ / path; }
 
   std::filesystem::path root_;
+  std::shared_ptr<ReadsUnderWay> reads_ = std::make_shared<ReadsUnderWay>();  // A file may outlive this.
 };
 
 }  // namespace th
