@@ -103,3 +103,11 @@ def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_pat
     old = log.rename(f"{log}.1")
     done = cluster.cli("load", table, write(log, "k,item\n1,open\n1,tea\n"), old, *JOB, check=False)
     assert done.returncode != 0 or items(cluster, table) == ["open", "open", "tea"]
+
+
+def test_a_first_body_with_a_correction_is_no_repeat(cluster: Cluster) -> None:
+    table = create(cluster, schema())
+    post(cluster, table, "k,item,_row,_digest\n1,tea,7,8\n").ok()
+    body = "k,item,_row,_digest\n1,bun,,\n1,cake,7,8\n"
+    assert [post(cluster, table, body, "?on_conflict=replace").status for _ in range(2)] == [200, 409]
+    assert items(cluster, table) == ["bun", "cake"]

@@ -65,7 +65,7 @@ bool Write::follow(const KeyNote& note) {
 
 bool Write::may_have_moved() const {
   const Schema& schema = table_->schema;
-  return old_fingerprint_ && numbered_ && schema.find(schema.partition_by)->name == kDigestColumn;
+  return old_fingerprint_ && numbered_rows_ > 0 && schema.find(schema.partition_by)->name == kDigestColumn;
 }
 
 std::vector<Proposal> Write::recalls() const {

@@ -137,7 +137,8 @@ Result<std::vector<Proposal>> Write::split(const TableInfo& table, std::uint32_t
   if (numbering_columns(table.schema)) choose_numbers();
   std::vector<Proposal> proposals = TH_TRY(split_rows(limits));
   old_claim_.reset();
-  if (numbered_ && !table.keeps_sources && is_known_by_content() && !old_claim_seen_ && options_.old_columns == 0)
+  if (numbered_rows_ > 0 && !table.keeps_sources && is_known_by_content() && !old_claim_seen_ &&
+      options_.old_columns == 0)
     TH_TRY(seek_old_claim());
   return proposals;
 }
@@ -206,7 +207,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   std::vector<std::uint8_t> given_columns;
   std::vector<Value> key_values;
   passed_rows_ = 0;
-  numbered_ = false;
+  numbered_rows_ = 0;
   old_shares_.reset();
   if (old_fingerprint_ && numbering && key == numbering->digest && table_->version > 1)
     old_shares_.emplace(schema, partitions_, OldRun::start(options_.source));
@@ -217,7 +218,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                       bad_value("there is no value, and a replace or update needs one for the table's version_by"));
       return;
     }
-    numbered_ = numbered_ || row.numbered;
+    numbered_rows_ += row.numbered ? 1 : 0;
     if (passes_over(row)) {
       ++passed_rows_;
       return;

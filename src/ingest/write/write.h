@@ -140,7 +140,7 @@ class Write {
   };
   std::optional<OldClaim> old_claim_;
   bool old_claim_seen_ = false;
-  bool numbered_ = false;                // As some row is.
+  std::uint64_t numbered_rows_ = 0;      // That did not bring both of their numbers.
   std::optional<OldShares> old_shares_;  // Of a repeat under an old key, if a new column may have moved its rows.
   std::uint64_t rows_ = 0;               // In split()'s commands.
   Result<WriteOutcome> former_total_;

@@ -70,8 +70,8 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema))
     total.missing = static_cast<std::uint32_t>(rows_ - std::min(rows_, total.deleted + total.stale));
   // Rows of another source have other numbers, and a client that reads only the count would not notice.
-  if (!first_error && request_.kind == WriteKind::delete_rows && numbered_ && !options_.source && !options_.place &&
-      options_.old_columns == 0 && total.missing == rows_) {
+  if (!first_error && request_.kind == WriteKind::delete_rows && numbered_rows_ > 0 && !options_.source &&
+      !options_.place && options_.old_columns == 0 && total.missing == rows_) {
     return fail(
         Code::conflict, "row_missing",
         "no stored row came in this very body without an Idempotency-Key. If it had a source, give that. If the "
@@ -79,9 +79,9 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
         kRowColumn, kDigestColumn);
   }
   // A success could stand for a second, equal sale that is not stored.
-  const bool is_nameless = numbered_ && is_known_by_content() && !options_.source;
+  const bool is_nameless = numbered_rows_ > 0 && is_known_by_content() && !options_.source;
   if (!first_error && request_.kind == WriteKind::insert && is_nameless && total.conflicts == 0 &&
-      total.inserted < rows_) {
+      total.inserted < std::min(rows_, numbered_rows_)) {
     return fail(Code::conflict, "repeated_body",
                 "a body with these very bytes has come before, and its rows are stored once. If this was a retry, "
                 "nothing is left to do. If these rows are others that look the same, send them with an "
