@@ -8,9 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from conftest import StartCluster
 from feeds import MOVING, NUMBERED, as_object, stored
 from folders import ROTATING, append, await_a_look, put, text_of
-from harness import Cluster
+from harness import Cluster, eventually
 from servers import following
 from small_tables import create
 
@@ -198,3 +199,31 @@ def test_a_row_with_a_column_that_was_just_added_is_not_rejected(cluster: Cluste
         await_a_look(cluster, table, follower)
     assert stored(cluster, table) == OLD[:1]
     assert not (tmp_path / "rejects").read_text()
+
+
+@pytest.mark.parametrize("name", ["a.csv", "b.csv"])
+def test_a_follower_vouches_for_no_rows_under_new_options(cluster: Cluster, tmp_path: Path, name: str) -> None:
+    table = create(cluster, {**MOVING, "columns": [*MOVING["columns"], NOTE]})
+    file = put(tmp_path / "a.csv", "id,account,step,note\n1,1,10,x\n")
+    cluster.cli("load", table, file)
+    file = file.rename(tmp_path / name)
+    with following(cluster, table, tmp_path, "--null=x") as follower:
+        await_a_look(cluster, table, follower)
+        append(file, "2,1,20,y\n")
+        await_a_look(cluster, table, follower)
+    assert "other values" in cluster.cli("load", table, file, "--null=x", check=False).stderr
+
+
+def test_an_earlier_rescue_brings_no_erased_row_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, folder = start_cluster(partitions=4), tmp_path / "folder"
+    cluster.await_healthy()
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    folder.mkdir()
+    table, file = create(cluster, MOVING), put(folder / "a.csv", text_of(OLD[:1]))
+    with following(cluster, table, folder) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == OLD[:1]
+    cluster.cli("table", "delete", table, "--key", 1)
+    cluster.cli("load", table, file)
+    assert stored(cluster, table) == []

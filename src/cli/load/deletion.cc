@@ -69,6 +69,19 @@ Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, c
               title_of(named.file.path()), named.file.rows(), shell_word(named.name), table.name());
 }
 
+// If the deletion is cut short, the next load must not pass over the rows that have gone.
+Result<> rewind_keyed(Client& client, const RemoteTable& table, SourceRecords& sources) {
+  std::vector<SourceChange> changes;
+  for (SourceRecord& source : sources) {
+    if (source.rows == 0) continue;
+    const SourceRecord before = source;
+    source.position = 0;
+    ++source.ticket.generation;
+    changes.push_back({before, source});
+  }
+  return table.change_sources(client, changes);
+}
+
 Result<> forget(Client& client, const RemoteTable& table, const SourceRecords& sources) {
   std::vector<SourceChange> changes;
   for (const SourceRecord& source : sources) changes.push_back({.expected = source});
@@ -108,6 +121,7 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
           title_of(path), spell_options(named.earlier->options));
     }
     std::erase_if(related, [&](const SourceRecord& other) { return !named.file.begins_with(other).value_or(false); });
+    TH_TRY(rewind_keyed(client, table, related));
   }
   Sent sent = send_files(table, {cluster}, files, {&source, 1});
   TH_TRY(sent.outcome);

@@ -63,6 +63,9 @@ std::uint64_t CheckedFile::hash_of_reading() const {
 }
 
 std::optional<ReadingEnd> CheckedFile::reading_end() const {
+  // Where rows have keys, nothing else in the record covers the values that folders gave.
+  if (!numbered() && !whole_.from_folders.empty())
+    return ReadingEnd{.reading = checksum(encode(folder_values(path())))};
   if (!end_.mark || end_.may_split_a_line_end || !numbered() || reading_.sifts) return std::nullopt;
   return ReadingEnd{hash_of_reading(), end_.mark->opening.size(),
                     bytes_.size_bytes - static_cast<std::uint64_t>(end_.mark->byte), end_.lines, whole_.evidence()};

@@ -7,6 +7,19 @@ namespace th::load {
 namespace {
 
 constexpr std::int64_t kSecondNs = 1'000'000'000;
+// For a record's reading, if its loaded rows were not all read as it says.
+constexpr ReadingEnd kMixedReading{.reading = 1};
+
+// Whether the bytes of the other's loaded rows give the values that they gave then.
+Result<bool> reads_alike(const CheckedFile& file, const SourceRecord& record, const SourceRecord& other) {
+  if (other.options != record.options || other.bytes.end != record.bytes.end) return false;
+  if (other.columns >= record.columns) return true;
+  bool are_null = true;
+  TH_TRY(file.visit(0, other.position, [&](const ReadRow& row) {
+    for (const Value& value : row.as_read.subspan(other.columns)) are_null = are_null && value == Value();
+  }));
+  return are_null;
+}
 
 // How many of the file's first rows were sent as the other's. Nothing unless it begins with the other's text.
 Result<std::optional<std::uint64_t>> rows_sent_as(const CheckedFile& file, const SourceRecord& other,
@@ -48,9 +61,10 @@ void draw_generation(SourceTicket& ticket) {
 }  // namespace
 
 Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const {
-  const bool reads_alike = before.options == record.options && before.bytes.size_bytes > 0;
-  const bool resumes = choices_.only_adds && reads_alike && before.position > 0 && before.ticket.has_seen(rescues_) &&
-                       TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position;
+  const bool resumes = choices_.only_adds && before.bytes.size_bytes > 0 && before.position > 0 &&
+                       before.ticket.has_seen(rescues_) &&
+                       TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position &&
+                       TH_TRY(reads_alike(named.file, record, before));
   if ((resumes && record.rows > record.position) || rescues_ != 0) draw_generation(record.ticket);
   if (!resumes && (record != before || (choices_.only_adds && before.position > 0))) {
     ++record.ticket.generation;
@@ -74,7 +88,10 @@ Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& be
     record.position = *sent;
     record.ticket.generation = 0;
   }
+  if (sent && record.position > 0 && !TH_TRY(reads_alike(named.file, record, before))) record.bytes.end = kMixedReading;
+  const bool is_new = record.ticket.generation == 0;
   draw_generation(record.ticket);
+  if (is_new && (record.position == 0 || (sent && before.ticket.has_seen(rescues_)))) record.ticket.see(rescues_);
   return {};
 }
 
@@ -92,6 +109,7 @@ Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord
   const TextStarts starts = TH_TRY(file.text_starts(std::move(sizes_bytes)));
   const bool takes_copies = choices_.if_alike == IfAlike::copy;
   const SourceRecord* in_doubt = nullptr;
+  const SourceRecord* resumed = nullptr;
   for (const SourceRecord* other : others) {
     std::optional<std::uint64_t> sent = TH_TRY(rows_sent_as(file, *other, starts));
     const bool was_packed = file.packed() && starts.contains(sum_of(other->bytes));
@@ -101,10 +119,13 @@ Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord
       sent = std::min(other->position, record.rows);
     if (!sent || (!is_same && !takes_copies) || *sent < record.position) continue;
     record.position = *sent;
+    resumed = other;
     passed_ns_[named.name] = other->origin->modified_ns;
     note_first_name(record, other->origin->first_name);
     if (is_same) record.ticket.generation = *sent == other->position ? other->ticket.generation : 0;
   }
+  if (resumed != nullptr && record.position > 0 && !TH_TRY(reads_alike(file, record, *resumed)))
+    record.bytes.end = kMixedReading;
   if (in_doubt == nullptr || record.position > 0 || choices_.if_alike != IfAlike::refuse) return {};
   return may_be_a_copy(named, *in_doubt);
 }
