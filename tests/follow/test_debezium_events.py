@@ -203,3 +203,23 @@ def test_a_retention_excuses_only_a_missing_row_that_is_old(cluster: Cluster, se
         follower.await_following()
         follower.until(lambda: rejects_in(tmp_path / "rejects"))
     assert [reject["position"] for reject in rejects_in(tmp_path / "rejects")] == ["offset 1 of partition 0"]
+
+
+def test_a_whole_row_ends_the_rejects_of_its_own_primary_key(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = server.create(table, 1)
+    rejected = [(1, 1, "old"), (2, 1, "old"), (1, "bad", "new"), (2, "bad", "new")]
+    for row in [*rejected, (1, 3, "whole"), (1, 4, UNCHANGED), (2, 4, UNCHANGED)]:
+        server.send(table, 0, noted(*row), {"account": 7})
+    follow_to_the_end(cluster, server, table, url, "--rejects=/dev/null")
+    assert sorted(table_rows(cluster, table))[:2] == [(1, 7, 4, "whole"), (2, 7, 1, "old")]
+
+
+def test_a_stale_row_does_not_end_the_rejects(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    url = server.create(table, 1)
+    for number, whole in [(1, (1, "old")), (2, (3, "whole"))]:
+        for step, note in [(1, "old"), ("bad", "new"), whole, (4, UNCHANGED)]:
+            server.send(table, 0, noted(number, step, note), {**KEY, "id": number})
+    follow_to_the_end(cluster, server, table, url, "--rejects=/dev/null")
+    assert sorted(table_rows(cluster, table))[:2] == [(1, 7, 1, "old"), (2, 7, 4, "whole")]

@@ -170,3 +170,14 @@ def test_a_new_copy_keeps_the_zone(cluster: Cluster, postgres: Postgres, ends: b
     with pair.follow("--copy-again") as follower:
         follower.await_following()
     assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z"]]
+
+
+def test_a_count_in_an_envelope_without_a_schema_is_a_wall_clock_time(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of(at="timestamp"))
+    url = kafka.create(table, 1)
+    kafka.send(table, 0, {"op": "c", "after": {"id": 1, "at": (20_544 * 24 + 10) * 3600 * 10**9}}, {"id": 1})
+    with following(cluster, table, url, "--epoch=ns", "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: values(cluster, table))
+        kafka.send(table, 0, {"op": "c", "after": {"id": 1, "at": 20_544_000}}, {"id": 1})
+        assert "within three years of 1970" in follower.failure()
+    assert values(cluster, table) == [["2026-04-01T08:00:00Z"]]

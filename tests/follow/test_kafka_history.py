@@ -207,3 +207,20 @@ def test_a_row_is_born_again_after_a_compaction_behind_a_running_follower(cluste
             log.compact()
             log.open_since = None
         follower.until(lambda: stored(cluster, table) == [(1, 7, 1)])
+
+
+def test_a_lane_without_a_witness_gets_one(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, MOVING)
+
+    def make_topic(first: int) -> str:
+        url = broker.create(table)
+        add_rows(broker.topics[table][0], range(first, first + 3))
+        return url
+
+    with following(cluster, table, make_topic(0)) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 3)
+        follower.stop()
+    with following(cluster, table, make_topic(10), "--skip-lost") as follower:
+        follower.await_following()
+    with following(cluster, table, make_topic(20)) as follower:
+        assert "no longer has the message" in follower.failure()

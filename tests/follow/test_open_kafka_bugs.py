@@ -7,6 +7,7 @@ from harness import Cluster
 from servers import following
 from small_tables import create
 from test_debezium_events import KEY, LAST, with_columns
+from test_followed_values import schema_of, values
 from test_kafka_history import add_rows, broker, change
 from test_kafka_transactions import add_after_a_gap
 
@@ -23,8 +24,39 @@ def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Brok
     log.add(change("c", 3), KEY)
     with following(cluster, table, url) as follower:
         follower.until(lambda: stored(cluster, table))
+        follower.stop()
     add_after_a_gap(log, change("u", 2), KEY)
     add_rows(log, [9])
     with following(cluster, table, url) as follower:
         follower.until(lambda: LAST in stored(cluster, table))
     assert stored(cluster, table) == [(1, 7, 3), LAST]
+
+
+@pytest.mark.xfail(reason="the versions of deletes do not name their table", raises=AssertionError, strict=True)
+def test_a_truncation_forgets_the_versions_of_deletes(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    for value in [change("c", 5), change("d", 5), {"op": "t", "source": {}}, change("c", 1)]:
+        log.add(value, KEY)
+    add_rows(log, [9])
+    with following(cluster, table, url, "--replica-identity=full") as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 1), LAST]
+
+
+@pytest.mark.xfail(reason="the stored keys do not name their zone", raises=AssertionError, strict=True)
+def test_a_zone_that_no_record_keeps_doubles_no_row(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, schema_of("day", day="timestamp"))
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    log.add({"id": 1, "day": "2026-03-01"})
+    with following(cluster, table, url, "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: values(cluster, table))
+    cluster.cli("follow", table, url, "--end")
+    cluster.cli("source", "forget", table, f"ended:kafka:{table}")
+    log.add({"id": 2, "day": "2026-03-01"})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: values(cluster, table, 2))
+        follower.stop()
+    assert len(values(cluster, table)) == 1

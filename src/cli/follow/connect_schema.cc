@@ -7,6 +7,7 @@
 
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
+#include "ingest/formats/cells.h"
 
 namespace th::follow {
 namespace {
@@ -20,6 +21,19 @@ std::optional<absl::Duration> unit_of(std::string_view type) {
   if (type == "io.debezium.time.MicroTimestamp") return absl::Microseconds(1);
   if (type == "io.debezium.time.NanoTimestamp") return absl::Nanoseconds(1);
   return std::nullopt;
+}
+
+std::optional<absl::Time> time_of_type(std::string_view text, std::string_view type) {
+  const std::optional<absl::Duration> unit = unit_of(type);
+  std::int64_t count = 0;
+  if (!unit || !absl::SimpleAtoi(std::string(text), &count)) return std::nullopt;
+  return absl::UnixEpoch() + count * *unit;
+}
+
+std::optional<absl::Time> time_by_epoch(std::string_view text, const Column& column, const ReadOptions& options) {
+  const Value value = CellReader(options).read_number(column, text).value_or(Value());
+  const auto* const time_us = std::get_if<std::int64_t>(&value);
+  return time_us != nullptr ? std::optional(absl::FromUnixMicros(*time_us)) : std::nullopt;
 }
 
 std::string text_of(const json& object, const char* name) {
@@ -37,10 +51,11 @@ std::span<const json> fields_of(const json& structure) {
 
 void ConnectSchema::reset(std::string_view json) {
   times_.clear();
+  of_envelope_ = describes_envelope_;
   if (json == json_) return;
   json_ = json;
   logical_types_.clear();
-  of_envelope_ = false;
+  of_envelope_ = describes_envelope_ = false;
   const auto note_types = [this](const nlohmann::json& row) {
     for (const nlohmann::json& field : fields_of(row)) {
       if (std::string type = text_of(field, "name"); !type.empty() && fields_of(field).empty())
@@ -51,7 +66,7 @@ void ConnectSchema::reset(std::string_view json) {
   note_types(schema);
   for (const nlohmann::json& field : fields_of(schema)) {
     if (const std::string name = text_of(field, "field"); name != "before" && name != "after") continue;
-    of_envelope_ = true;
+    of_envelope_ = describes_envelope_ = true;
     note_types(field);
   }
 }
@@ -59,16 +74,18 @@ void ConnectSchema::reset(std::string_view json) {
 Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const Schema& table,
                                   const ReadOptions& options) {
   const auto found = logical_types_.find(field.name);
-  if (found == logical_types_.end()) return {};
-  const std::string& type = found->second;
+  const bool is_typed = found != logical_types_.end();
+  const std::string_view type = is_typed ? std::string_view(found->second) : "";
   if (type == "org.apache.kafka.connect.data.Decimal" && field.kind == JsonField::Kind::string) {
     return bad_value("column {}: {} is a decimal in Base64; set decimal.handling.mode=string in the connector",
                      column.name, quoted_text(field.text));
   }
   if (column.type != ColumnType::timestamp || field.kind != JsonField::Kind::number) return {};
-  const std::optional<absl::Duration> unit = unit_of(type);
-  std::int64_t count = 0;
-  if (!unit || !absl::SimpleAtoi(std::string(field.text), &count))
+  if (!is_typed && !of_envelope_) return {};
+  const std::optional<absl::Time> time =
+      is_typed ? time_of_type(field.text, type) : time_by_epoch(field.text, column, options);
+  if (!time && !is_typed) return {};  // The reader of the row says why.
+  if (!time)
     return bad_value("column {}: {} of the type {} is no time", column.name, quoted_text(field.text),
                      quoted_text(type));
   // Debezium counts what a wall clock shows, and sends instants as text. Other connectors mean an instant by Connect's
@@ -84,7 +101,7 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
   if (is_instant || !is_date) format += "T%H:%M:%E*S";
   if (is_instant) format += 'Z';
   field.kind = JsonField::Kind::string;
-  field.text = times_.emplace_back(absl::FormatTime(format, absl::UnixEpoch() + count * *unit, absl::UTCTimeZone()));
+  field.text = times_.emplace_back(absl::FormatTime(format, *time, absl::UTCTimeZone()));
   return {};
 }
 

@@ -14,7 +14,7 @@ class ConnectSchema {
  public:
   // Takes that of the next message, or the empty text if it has none.
   void reset(std::string_view json);
-  // For that of a key, which does not show that its row came in an envelope.
+  // Until the next reset(). For that of a key, or an empty one, which does not show that its row came in an envelope.
   void count_as_of_envelope() { of_envelope_ = true; }
 
   // Makes a field of the message's row mean for this column what the schema says: a count becomes the text of its time,
@@ -24,6 +24,7 @@ class ConnectSchema {
  private:
   std::string json_;
   std::map<std::string, std::string, std::less<>> logical_types_;  // By field.
+  bool describes_envelope_ = false;
   bool of_envelope_ = false;
   std::deque<std::string> times_;
 };

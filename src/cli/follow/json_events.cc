@@ -85,6 +85,7 @@ JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, Replica
 Result<std::span<JsonEvents::Change>> JsonEvents::read(std::string_view key, std::optional<std::string_view> value) {
   changes_.clear();
   has_mark_ = false;
+  row_ = nullptr;
   if (!value) {
     TH_TRY(read_tombstone(key));
     return changes_;
@@ -102,6 +103,20 @@ std::span<JsonEvents::Change> JsonEvents::salvage() {
   const auto new_key = read_key(new_keys_, after_, value_.schema, Version::may_be_a_filler);
   if (new_key && same_key(schema_, changes_.front().row, *new_key)) return {};
   return changes_;
+}
+
+std::optional<std::string> JsonEvents::primary_key() {
+  if (row_ == nullptr || numbered_) return std::nullopt;
+  const auto row = read_key(new_keys_, *row_, value_.schema, Version::may_be_a_filler);
+  if (!row) return std::nullopt;
+  std::string spelled;
+  for (const ColumnId id : schema_.primary_key) {
+    const Value& value = row->at(position_of(schema_, id));
+    if (const auto* const text = std::get_if<std::string_view>(&value))
+      spelled += fmt::format("{}:{}", text->size(), *text);
+    if (const auto* const number = std::get_if<std::int64_t>(&value)) spelled += fmt::format("{},", *number);
+  }
+  return spelled;
 }
 
 // A row may have an `op` and a nested `source` too, which --unknown-columns=ignore leaves out.
@@ -163,6 +178,7 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
 // A connector that flattens its envelopes may send a delete as the old row with a mark. A table with a column for that
 // mark keeps such rows.
 Result<> JsonEvents::read_plain(std::string_view key) {
+  row_ = &value_;
   const auto mark = std::ranges::find(value_.fields, "__deleted", &JsonField::name);
   if (mark == value_.fields.end() || names_.find(mark->name)) return read_row(value_);
   has_mark_ = true;
@@ -177,6 +193,7 @@ Result<> JsonEvents::read_plain(std::string_view key) {
 
 Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view key) {
   envelopes_ = true;
+  value_.schema.count_as_of_envelope();
   if (operation == "t") changes_.push_back({clear});
   if (operation == "t" || operation == "m") return {};
   if (operation.size() != 1 || !std::string_view("crud").contains(operation))
@@ -189,6 +206,7 @@ Result<> JsonEvents::read_envelope(std::string_view operation, std::string_view 
     return before != nullptr ? read_before(*before, key, erase) : bad_value("its delete has no row `before`");
   if (after == nullptr) return bad_value("it has no row `after`");
   TH_TRY(after_.parse(value_, *after));
+  row_ = &after_;
   if (had_row && before != nullptr) {
     TH_TRY(read_before(*before, key, leave));
   } else if (const Column* const missing = had_row ? missing_from(key) : nullptr) {

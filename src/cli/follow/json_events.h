@@ -28,6 +28,8 @@ class JsonEvents {
   Result<std::span<Change>> read(std::string_view key, std::optional<std::string_view> value);
   // After a bad record, what holds of it all the same: a row has left its old key, which no later message will name.
   std::span<Change> salvage();
+  // That of the last message's new row as a text, if it can be read, as it often can in a bad record.
+  std::optional<std::string> primary_key();
   bool has_seen_envelopes() const { return envelopes_; }
   // Whether a delete of the last message's row would leave no version behind.
   bool deletes_drop_versions() const { return (envelopes_ || has_mark_) && identity_ != ReplicaIdentity::full; }
@@ -82,6 +84,7 @@ class JsonEvents {
   Object value_;
   Object before_;
   Object after_;
+  const Object* row_ = nullptr;  // The one of these with the new row.
   std::vector<Change> changes_;
 };
 

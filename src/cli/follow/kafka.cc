@@ -17,6 +17,7 @@
 #include "cli/follow/kafka_order.h"
 #include "cli/follow/kafka_rejects.h"
 #include "cli/follow/kafka_versions.h"
+#include "cli/follow/stored_values.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 #include "os/disk/local_files.h"
@@ -149,7 +150,10 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
   const Result<> proof = history.prove(History::Lanes::all);
   if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
   if (!proof) fmt::print(stderr, "Going on though the topic has other messages than those that were read.\n");
-  state.note = encode_note(note, follower.table().level(), proof ? history.state(state.positions) : History::State());
+  History trusted(*topic.prover, topic.gaps, proof ? history.state(state.positions) : History::State(),
+                  state.positions);
+  if (state.changes > 0) TH_TRY(trusted.find_missing_witnesses(state.positions, firsts));
+  state.note = encode_note(note, follower.table().level(), trusted.state(state.positions));
   return follower.save(std::move(state));
 }
 
@@ -258,7 +262,7 @@ class Session {
   Result<> reject(const KafkaConsumer::Message& message, Error cause) {
     TH_TRY(sink_.reject(message.partition, {message.offset, 1}, std::move(cause),
                         std::string(message.value.value_or(message.key))));
-    rejected_.add(mark_of(message.key));
+    rejected_.add(mark_of_row(message).value_or(mark_of(message.key)));
     return {};
   }
 
@@ -282,13 +286,41 @@ class Session {
     return missing_.any_before(INT64_MAX);
   }
 
+  // For the message that was read last, a mark that no other row has.
+  std::optional<std::uint32_t> mark_of_row(const KafkaConsumer::Message& message) {
+    if (events_.missing_from(message.key) == nullptr) return mark_of(message.key);
+    return events_.primary_key().transform(mark_of);
+  }
+
+  // Whether the stored row may keep its place by its version.
+  Result<bool> may_be_stale(const JsonEvents::Change& change) {
+    const Schema& schema = sink_.schema();
+    const std::int64_t* const version = version_of(change);
+    if (version == nullptr) return false;
+    if (sink_.is_resuming()) return true;  // That batch must be stored as one.
+    TH_TRY(sink_.flush());
+    const std::vector<rows::ColumnValues> stored = TH_TRY(read_stored_row(follower_, change.row));
+    if (stored.empty()) return false;
+    const std::size_t at = position_of(schema, schema.version_by);
+    const Value other = value_at(stored[at], schema.columns[at].type, 0);
+    const auto* const number = std::get_if<std::int64_t>(&other);
+    return number != nullptr && (change.kind == RowChange::Kind::put ? *version <= *number : *version < *number);
+  }
+
+  const std::int64_t* version_of(const JsonEvents::Change& change) const {
+    const Schema& schema = sink_.schema();
+    if (!schema.version_by || change.row.empty()) return nullptr;
+    return std::get_if<std::int64_t>(&change.row.at(position_of(schema, schema.version_by)));
+  }
+
   Result<bool> rests_on_a_reject(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
     if (rejected_.hashes.empty() && !rejected_.lacks_some) return false;
     const bool is_patch = change.kind == RowChange::Kind::patch;
-    if (const std::uint32_t mark = mark_of(message.key); contains(rejected_.hashes, mark)) {
-      if (!is_patch && events_.missing_from(message.key) == nullptr) std::erase(rejected_.hashes, mark);
+    if (const std::optional<std::uint32_t> mark = mark_of_row(message); mark && contains(rejected_.hashes, *mark)) {
+      if (!is_patch && !TH_TRY(may_be_stale(change))) std::erase(rejected_.hashes, *mark);
       return is_patch;
     }
+    if (contains(rejected_.hashes, mark_of(message.key))) return is_patch;
     if (!is_patch || !rejected_.lacks_some) return false;
     const std::string loss =
         fmt::format("{} leaves out a long value, and too many messages were rejected to tell whether one changed it",
@@ -327,9 +359,8 @@ class Session {
   // Such a delete matters only if the version does not rise. Compaction drops a key's messages from the oldest on, so
   // it has dropped none while an earlier one is still there.
   Result<bool> may_follow_a_dropped_delete(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
-    const Schema& schema = sink_.schema();
-    if (!schema.version_by || !events_.deletes_drop_versions()) return false;
-    const auto* const version = std::get_if<std::int64_t>(&change.row.at(position_of(schema, schema.version_by)));
+    if (!sink_.schema().version_by || !events_.deletes_drop_versions()) return false;
+    const std::int64_t* const version = version_of(change);
     const auto earlier = version != nullptr ? topic_.versions.note(message, *version) : std::nullopt;
     if (!last_gap_us_ || change.kind != RowChange::Kind::put) return false;
     if (version == nullptr || !earlier || order_.state().has_new_placement) return true;

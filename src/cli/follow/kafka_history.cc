@@ -61,6 +61,25 @@ Result<> History::prove(Lanes lanes) {
   return {};
 }
 
+Result<> History::find_missing_witnesses(std::span<const FeedPosition> positions,
+                                         std::span<const std::uint64_t> firsts) {
+  // The last offsets may be those of transactions' markers.
+  for (const std::uint64_t distance : {1U, 2U, 64U}) {
+    KafkaConsumer::Starts starts;
+    for (std::uint32_t lane = 0; lane < positions.size(); ++lane) {
+      const std::uint64_t next = positions[lane].major;
+      if (!witnesses_.contains(lane) && next > firsts[lane])
+        starts[lane] = next - std::min(distance, next - firsts[lane]);
+    }
+    for (const auto& [lane, trace] : TH_TRY(consumer_.peek(starts))) {
+      if (trace.offset >= positions[lane].major) continue;
+      witnesses_[lane] = trace;
+      newest_ms_ = std::max(newest_ms_, trace.time_ms);
+    }
+  }
+  return {};
+}
+
 // Retention takes a witness with all before it, so no message can be passed over. Compaction takes it alone, and then
 // only the time of the oldest message can tell whether that has been read.
 Result<> History::explain_absence(const Traces& absent) {

@@ -30,6 +30,9 @@ class History {
   enum class Lanes : std::uint8_t { with_news, all };
   // Code::conflict if one of them has another log. Otherwise the messages that were noted last become the witnesses.
   Result<> prove(Lanes lanes);
+  // For lanes that were read without one being saved, as at the first level. It trusts the log as it is now, which
+  // begins at `firsts`.
+  Result<> find_missing_witnesses(std::span<const FeedPosition> positions, std::span<const std::uint64_t> firsts);
   State state(std::span<const FeedPosition> positions) const;
 
  private:
