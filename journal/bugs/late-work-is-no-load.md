@@ -8,7 +8,7 @@
 
 **Cause:** A partition's time was noted only when its function returned, and a second start forgot the first.
 
-**Fix:** An order that fails reports the time of all its starts.
+**Fix:** An order that fails reports the time of all its starts. A first version also counted the rows of an unfinished partition, which `test_calls_that_have_failed_leave_no_work_on_the_hosts` caught.
 
 **Test:** `test_work_that_misses_its_deadline_counts_as_load`.
 

@@ -110,7 +110,7 @@ class OrderRun::Slice final : RowSource {
           .budget = setup_.job.budget, .time_left = setup_.deadline - now_, .withdrawn = setup_.withdrawn.get()};
       auto output = run(setup_.dear ? whole : whole.cut_to(kTrialOfAPartition));
       if (output && fresh_instance_) output = fail(Code::failed, "function_trapped", "it never took its partition");
-      if (!claimed_ahead_) close_shard();
+      if (!claimed_ahead_) close_shard(/*finished=*/output.has_value());
       price_closed();
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
@@ -167,9 +167,9 @@ class OrderRun::Slice final : RowSource {
     return {};
   }
 
-  void close_shard() {
+  void close_shard(bool finished = true) {
     if (!std::exchange(open_, false)) return;
-    run_.details_[shard_] = {setup_.shards[shard_].version->index(), feed_.rows()};
+    run_.details_[shard_] = {setup_.shards[shard_].version->index(), finished ? feed_.rows() : 0};
     ++run_.shards_run_;
     unpriced_.push_back(&run_.details_[shard_]);
   }
