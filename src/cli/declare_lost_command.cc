@@ -3,12 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client.h"
+#include "cli/cluster_view.h"
 #include "cli/commands.h"
 
 namespace th {
 namespace {
 
 constexpr Duration kPatience = 30s;
+constexpr Duration kViewPatience = 5s;
+constexpr Level kLevelThatEndsTokens = 2;
 
 struct Arguments {
   ClientOptions client;
@@ -17,14 +20,23 @@ struct Arguments {
   bool keep_tokens = false;
 };
 
+std::string_view advice_on_tokens(Client& client) {
+  if (const auto view = view_cluster(client, kViewPatience); view && view->level < kLevelThatEndsTokens) {
+    return "No token has ended, as the upgrade is not finished. Revoked ones may work again: see `tallyhost principal "
+           "list`, and repeat the revocations that it lacks.";
+  }
+  return "All tokens but yours may have ended; see `tallyhost principal list`.";
+}
+
 Result<> declare_lost(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
   if (!arguments.confirmed) {
-    return fail(Code::bad_request, "usage",
-                "writes that only node {} still had will be lost, if another node was restored from an old copy or "
-                "most disks of a group are declared lost. If revocations may be lost too, all tokens but yours will "
-                "end; add --yes if each disk is gone for good",
-                fmt::join(arguments.nodes, " and node "));
+    return fail(
+        Code::bad_request, "usage",
+        "writes that only node {} still had will be lost, if another node was restored from an old copy or "
+        "most disks of a group are declared lost. So will revocations. If you name most of the catalog's nodes, "
+        "all tokens but yours may end; add --yes if each disk is gone for good",
+        fmt::join(arguments.nodes, " and node "));
   }
   nlohmann::json body;
   if (arguments.nodes.size() > 1) body["with"] = arguments.nodes;
@@ -35,8 +47,7 @@ Result<> declare_lost(const Arguments& arguments) {
     TH_TRY(client.change(std::move(request), kPatience));
     fmt::print("nothing waits for the lost disk of node {} any more\n", node);
   }
-  if (arguments.nodes.size() > 1 && !arguments.keep_tokens)
-    fmt::print("If most nodes were lost or away, only your token works now; see `tallyhost principal list`.\n");
+  if (arguments.nodes.size() > 1 && !arguments.keep_tokens) fmt::print("{}\n", advice_on_tokens(client));
   return {};
 }
 
