@@ -97,7 +97,8 @@ Result<> LocalCluster::load() {
     const std::string own = dir_ / fmt::format("node-{}", node.id);
     copied_ = copied_ || node.data_dir != own;
     std::error_code unknown;
-    has_original_ = has_original_ || (node.data_dir != own && (fs::exists(node.data_dir, unknown) || unknown));
+    const bool is_another = fs::exists(node.data_dir, unknown) && !fs::equivalent(node.data_dir, own, unknown);
+    has_original_ = has_original_ || (node.data_dir != own && (is_another || unknown));
     node.data_dir = own;
   }
   return {};

@@ -102,10 +102,13 @@ def test_a_copy_of_a_cluster_starts_without_the_archive(start_cluster: StartClus
     assert sorted(folder.rglob("*")) == before
 
 
-def test_a_moved_cluster_keeps_its_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("leaves_link", [False, True])
+def test_a_moved_cluster_keeps_its_archive(start_cluster: StartCluster, tmp_path: Path, leaves_link: bool) -> None:
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.down()
     with contextlib.closing(Cluster(source.dir.rename(tmp_path / "moved"))) as moved:
+        if leaves_link:
+            source.dir.symlink_to(moved.dir)
         moved.up().insert("notes", [note(1)])
         moved.cli("archive", "stop")
     assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
