@@ -26,11 +26,11 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
 
 bool is_cut(const Result<LogPage>& page) { return !page && page.error().code == Code::expired; }
 
-// The writer's own head shows that a damaged label was this one. A missing one is never put back.
+// The writer's own head shows that a damaged label was this one, under this key. A missing one is never put back.
 Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
   const Result<Label> found = read_own_label(store, label.cluster);
-  if (!found && found.error().code == Code::corrupt && read<Head>(store, name_in(kHeads, writer)))
-    return write(store, kLabelName, label);
+  const bool is_unreadable = !found && (found.error().code == Code::corrupt || found.error().reason == "wrong_key");
+  if (is_unreadable && read<Head>(store, name_in(kHeads, writer))) return write(store, kLabelName, label);
   if (TH_TRY(found).id == label.id) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
 }

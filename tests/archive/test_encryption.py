@@ -76,3 +76,15 @@ def test_no_archive_starts_while_the_nodes_keys_differ(start_cluster: StartClust
         give_key(cluster, node, key)
     cluster.cli("archive", "start", tmp_path / "archive")
     assert "it is encrypted" in refusal(tmp_path / "archive")
+
+
+@pytest.mark.parametrize("offset", [0, 20])
+def test_a_running_writer_mends_an_encrypted_label(start_cluster: StartCluster, tmp_path: Path, offset: int) -> None:
+    cluster, key = start_cluster(nodes=1, partitions=1), make_key(tmp_path / "key")
+    give_key(cluster, 1, key)
+    cluster.cli("archive", "start", folder := tmp_path / "archive")
+    label = bytearray((folder / "label").read_bytes())
+    label[offset] ^= 1
+    (folder / "label").write_bytes(label)
+    cluster.cli("archive", "stop")
+    cluster.cli("restore", "--check", folder, "--key-file", key)
