@@ -65,14 +65,18 @@ class Running:
         self.step, self.log, self.began = step, log, time.monotonic()
         for folder in filter(None, (step.scratch, step.reports)):
             folder.mkdir(parents=True)
+        # It inherits this thread's cores, so it has them before anyone may move it.
+        own_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, cores)
         self.process = subprocess.Popen(
-            ["taskset", "--cpu-list", ",".join(map(str, cores)), *priority, *step.command],
+            ["env", *priority, *step.command],
             env={**os.environ, "PYTHONUNBUFFERED": "1", **step.environment},
             stdin=subprocess.DEVNULL,
             stdout=(output := log.open("wb")),
             stderr=subprocess.STDOUT,
             process_group=0,
         )
+        os.sched_setaffinity(0, own_cores)
         output.close()
 
     def send(self, number: signal.Signals) -> None:
