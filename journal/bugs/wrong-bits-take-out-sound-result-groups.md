@@ -1,21 +1,16 @@
-# One wrong bit on each node took out result groups that had no damage
+# One wrong bit on each node takes out result groups that have sound replicas
 
-**Status:** Fixed.
+**Status:** Open.
 
-**Found by:** the gaps tester.
+**Found by:** the tester of the gaps between the other parts.
 
-**How it showed:** 12 of 24 groups had no readable replica.
+**How it showed:** With one flipped bit on each of three nodes, each in another group, 12 of 24 result groups had no readable replica. It repeats if the three damaged keys are read at the same time.
 
-**Cause:** Nothing scrubbed the result store, and the first wrong byte set all of it aside. The copies that followed met the peers' wrong
-bytes, so those did the same. A read that met damage inside a scan also waited for a lock that its own thread held.
+**Cause:** Nothing scrubs the result store, and a node sets all of it aside at the first wrong byte. The copies that follow read the peers' wrong bytes, so they do the same.
 
-**Fix:** `ResultScrubber` checks every file once in each `scrub_interval`. A read or a compaction that meets damage moves nothing, and
-compactions pause. The caretaker sets the store aside once the peers hold every group.
+**Fix:** One attempt, 4eca0492, was taken back. It scrubbed the files, stopped only the groups that met damage, and kept the store until the peers held every group. That ended this case, but the reviewer of the rankings' and results' fixes lost results with less: one wrong bit while a node was stopped, and then a replaced disk, in 9 runs of 10.
+The repaired group lay in the damaged database, so lending it read the bad block again. With two replicas, a node also gave up the last sound copy, trusting a twin that had not scrubbed yet. A next attempt must count a group as sound only once a scan of its range passes.
 
-**Test:** `test_a_wrong_bit_in_a_stored_result_is_found_unasked`, `test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result` and
-`Rocks.R4_AFlippedBitInATableCostsOnlyItsBlockUntilTheStoreIsSetAside`.
+With it went its fix of a lead: `read_dump_page` can wait for its own lock if a `get` inside its scan meets damage.
 
-**Cost:** Up to `scrub_bytes_per_s` of further reads. A damaged store that no peer can replace is not compacted, and a purge that meets the
-damage fails. Damage that keeps RocksDB from opening or from taking writes still sets the whole store aside at once.
-
-**What failed:** A scrub that only scanned the keys missed a flipped bit. A scan reads no filter, and takes blocks from the cache.
+**Test:** `test_a_wrong_bit_in_a_stored_result_is_found_unasked` and `test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result`, expected to fail.

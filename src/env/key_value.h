@@ -50,15 +50,6 @@ class KeyValueStore {
   virtual bool is_suspect() const { return false; }
   // Reads those files again, and says whether the disk still refuses.
   virtual bool has_bad_sector() { return false; }
-  // Whether it has met wrong bytes or a missing file. What lies elsewhere can still be read. Quick.
-  virtual bool is_damaged() const { return false; }
-  struct CheckedFile {
-    std::uint64_t number = 0;
-    std::uint64_t size_bytes = 0;
-  };
-  // Checks the newest file whose number is below this one, past its own cache. Damage shows in is_damaged(), and a
-  // refused read in is_suspect().
-  virtual std::optional<CheckedFile> check_file_before(std::uint64_t /*number*/) { return std::nullopt; }
   // Moves all files out of the way. The store is then empty, and its users must notice.
   virtual Result<> set_aside() { return {}; }
 

@@ -22,17 +22,6 @@ std::size_t count_sound(const ClusterReport& report, GroupId group, NodeId excep
                                [&](NodeId voter) { return voter != except && counts_as_sound(report, group, voter); });
 }
 
-// Damage never passes, so for a group of two replicas the other one is enough.
-bool peers_can_repair_results(const ClusterReport& report, NodeId node) {
-  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
-    const GroupId group = result_group(ordinal);
-    if (group.value >= report.groups.size()) return false;
-    const bool twin_is_sound = report.groups[group.value].replicas.size() == 2 && count_sound(report, group, node) > 0;
-    if (!twin_is_sound && !others_hold(report, node, group, group.next())) return false;
-  }
-  return true;
-}
-
 // A look at what was set aside and the next one lie within the time that docs/erasure.md gives for deleted rows.
 Duration between_looks(const Limits& limits) { return std::max<Duration>(limits.scrub_interval, 10s) / 2; }
 
@@ -78,20 +67,14 @@ void Caretaker::watch_results() {
 
 void Caretaker::judge_results(bool unreadable) {
   failed_reads_ = unreadable ? failed_reads_ + 1 : 0;
-  const bool damaged = env_.key_values.is_damaged();
-  if (!damaged && failed_reads_ < kReadsBeforeGivingUp)
-    return results_timer_.start(kReadInterval, [this] { watch_results(); });
+  if (failed_reads_ < kReadsBeforeGivingUp) return results_timer_.start(kReadInterval, [this] { watch_results(); });
   giving_up_ = true;
-  cluster_.report([this, damaged](const ClusterReport& report) {
-    if (damaged ? peers_can_repair_results(report, env_.self)
-                : others_hold(report, env_.self, result_group(0), group_of(PartitionId(0))))
-      return give_up_results();
+  cluster_.report([this](const ClusterReport& report) {
+    if (others_hold(report, env_.self, result_group(0), group_of(PartitionId(0)))) return give_up_results();
     if (failed_reads_ == kReadsBeforeGivingUp)
       log::warn("the result store has a bad sector, and stays until the peers hold every group without it");
     giving_up_ = false;
-    // Nodes that ask at the same moment hold each other back.
-    const Duration jitter(env_.loop.random() % (kReadInterval / 4).count());
-    results_timer_.start(kReadInterval + jitter, [this] { watch_results(); });
+    results_timer_.start(kReadInterval, [this] { watch_results(); });
   });
 }
 

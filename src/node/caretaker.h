@@ -16,9 +16,9 @@ bool others_hold(const ClusterReport& report, NodeId node, GroupId first, GroupI
 // Gives up files of this node, but only once the other nodes have shown that they hold every group. An error of reading
 // may pass, and may strike all nodes at once, so it is never reason enough. Loop thread only.
 //
-// It sets aside a result store with damage or a bad sector, whose groups then copy from their peers. It deletes what
-// was set aside, and the results of groups that have left while the log was lost. And it answers AskIfSpare for a node
-// that cannot read its log.
+// It sets aside a result store with a bad sector, whose groups then copy from their peers. It deletes what was set
+// aside, and the results of groups that have left while the log was lost. And it answers AskIfSpare for a node that
+// cannot read its log.
 class Caretaker {
  public:
   Caretaker(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);

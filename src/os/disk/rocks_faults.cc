@@ -24,15 +24,10 @@ bool is_errno(const rocksdb::Status& status, int number) {
 
 class BackgroundErrors final : public rocksdb::EventListener {
  public:
-  BackgroundErrors(RefusedFiles& refused, std::atomic<bool>& damaged) : refused_(refused), damaged_(damaged) {}
+  explicit BackgroundErrors(RefusedFiles& refused) : refused_(refused) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
     refused_.note(error->ToString());
-    // The groups whose keys lie elsewhere must go on writing.
-    if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_damage(*error)) {
-      damaged_ = true;
-      *error = rocksdb::Status();
-    }
     // A compaction that the disk refused has changed nothing. RocksDB would remember a lack of room, until there is
     // room for all of its input, and meanwhile refuse the compactions that free room. Resume() does not make it forget.
     if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsIOError()) *error = rocksdb::Status();
@@ -44,7 +39,6 @@ class BackgroundErrors final : public rocksdb::EventListener {
 
  private:
   RefusedFiles& refused_;
-  std::atomic<bool>& damaged_;
 };
 
 class RereadFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
@@ -78,10 +72,10 @@ class RereadFiles final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused, std::atomic<bool>& damaged) {
+void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused) {
   static rocksdb::Env* const kEnv = rocksdb::NewCompositeEnv(std::make_shared<RereadFiles>()).release();
   options.env = kEnv;
-  options.listeners.push_back(std::make_shared<BackgroundErrors>(refused, damaged));
+  options.listeners.push_back(std::make_shared<BackgroundErrors>(refused));
 }
 
 // RocksDB 7.8 loses a flush that starts while it is stopped and no Resume() runs, and the next Resume() waits for that

@@ -15,8 +15,8 @@ class Status;
 namespace th {
 
 // A failed write can then be resumed, and a table's read that stays refused gives kBadSector. The errors of work in the
-// background go to `refused`, and a compaction that meets damage sets `damaged`. Both outlive the database.
-void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused, std::atomic<bool>& damaged);
+// background go to `refused`, which outlives the database.
+void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused);
 // Lets a database that an error has stopped try again. Returns whether it takes writes now.
 bool resume(rocksdb::DB& database);
 // Every call that flushes the database goes through this. It is made again if an earlier error was in its way.

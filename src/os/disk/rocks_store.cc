@@ -117,14 +117,6 @@ std::uint64_t file_bytes(rocksdb::DB& database) {
   return property(database, rocksdb::DB::Properties::kLiveSstFilesSize);
 }
 
-std::optional<rocksdb::LiveFileMetaData> newest_file_before(rocksdb::DB& database, std::uint64_t number) {
-  std::vector<rocksdb::LiveFileMetaData> files;
-  database.GetLiveFilesMetaData(&files);
-  std::erase_if(files, [&](const auto& file) { return file.file_number >= number; });
-  if (files.empty()) return std::nullopt;
-  return *std::ranges::max_element(files, {}, &rocksdb::LiveFileMetaData::file_number);
-}
-
 rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(limits.result_cache_bytes);
@@ -140,7 +132,7 @@ rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   return table;
 }
 
-rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused, std::atomic<bool>& damaged) {
+rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(limits)));
@@ -168,7 +160,7 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused, s
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
-  handle_disk_faults(options, refused, damaged);
+  handle_disk_faults(options, refused);
   options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
@@ -306,25 +298,12 @@ Result<> RocksStore::with_database(IfAbsent if_absent, Action action) {
   }
   const rocksdb::Status status = action(*database_);
   if (!status.ok()) refused_.note(status.ToString());
-  if (is_damage(status) && !damaged_.exchange(true)) log::error("the result store is damaged: {}", status.ToString());
+  if (!is_damage(status)) return to_result(status);
+  const std::uint64_t damaged = opened_count_;
+  reading.unlock();
+  const std::lock_guard writing(mutex_);
+  if (database_ && opened_count_ == damaged) TH_TRY(move_away(status.ToString()));
   return to_result(status);
-}
-
-// Damage that fails a write fails all later ones, so no group could go on in this database, nor be repaired in it.
-template <class Action>
-Result<> RocksStore::change_database(IfAbsent if_absent, Action action) {
-  std::optional<std::uint64_t> stopped;
-  const Result<> changed = with_database(if_absent, [&](rocksdb::DB& database) {
-    rocksdb::Status status = action(database);
-    if (is_damage(status)) stopped = opened_count_;
-    return status;
-  });
-  if (changed) return {};
-  if (stopped) {
-    const std::lock_guard writing(mutex_);
-    if (database_ && opened_count_ == stopped) TH_TRY(move_away(changed.error().detail));
-  }
-  return std::unexpected(changed.error());
 }
 
 Result<> RocksStore::open(IfAbsent if_absent) {
@@ -340,7 +319,7 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   TH_TRY(PosixFiles(folder_.parent_path()).make_folder(folder_.filename()));
 
   rocksdb::DB* opened = nullptr;
-  rocksdb::Options options = database_options(limits_, refused_, damaged_);
+  rocksdb::Options options = database_options(limits_, refused_);
   options.compaction_filter_factory = dead_;
   options.listeners.push_back(flusher_ = std::make_shared<RocksFlusher>());
   const rocksdb::Status status = rocksdb::DB::Open(options, folder_, &opened);
@@ -357,25 +336,9 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   return std::unexpected(*refusal_);
 }
 
-std::optional<KeyValueStore::CheckedFile> RocksStore::check_file_before(std::uint64_t number) {
-  std::optional<CheckedFile> checked;
-  std::ignore = with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
-    const auto file = newest_file_before(database, number);
-    if (!file) return rocksdb::Status();
-    checked = CheckedFile{file->file_number, file->size};
-    const rocksdb::Status status =
-        rocksdb::VerifySstFileChecksum(database.GetOptions(), rocksdb::EnvOptions(), folder_ / file->relative_filename);
-    // A compaction may have deleted it meanwhile.
-    const auto still = newest_file_before(database, file->file_number + 1);
-    return still && still->file_number == file->file_number ? status : rocksdb::Status();
-  });
-  return checked;
-}
-
 Result<> RocksStore::set_aside() {
   const std::lock_guard writing(mutex_);
-  return refused_.any() || damaged_ ? move_away("a file cannot be read, and the other nodes hold every group")
-                                    : Result<>();
+  return refused_.any() ? move_away("a file cannot be read, and the other nodes hold every group") : Result<>();
 }
 
 Result<> RocksStore::move_away(std::string_view cause) {
@@ -388,7 +351,6 @@ Result<> RocksStore::move_away(std::string_view cause) {
   database_.reset();
   ++removals_;
   refused_.clear();
-  damaged_ = false;
   return parent.sync_folder("");
 }
 
@@ -406,7 +368,7 @@ Result<std::optional<Bytes>> RocksStore::get(std::string_view key) {
 Result<> RocksStore::write(const std::vector<Change>& batch) {
   rocksdb::WriteBatch changes;
   for (const auto& [key, value] : batch) TH_TRY(to_result(value ? changes.Put(key, *value) : changes.Delete(key)));
-  return change_database(IfAbsent::create, [&](rocksdb::DB& database) {
+  return with_database(IfAbsent::create, [&](rocksdb::DB& database) {
     if ((unpaced_bytes_ += changes.GetDataSize()) > write_buffer_bytes(limits_) / 2) pace_compactions(database);
     return write_batch(database, changes);
   });
@@ -430,11 +392,11 @@ Result<> RocksStore::erase_range(std::string_view from, std::string_view to) {
   rocksdb::WriteBatch changes;
   TH_TRY(to_result(add_erasure(changes, from, to)));
   const absl::Cleanup count = [this] { ++removals_; };
-  return change_database(IfAbsent::skip, [&](rocksdb::DB& database) { return write_batch(database, changes); });
+  return with_database(IfAbsent::skip, [&](rocksdb::DB& database) { return write_batch(database, changes); });
 }
 
 Result<> RocksStore::flush() {
-  return change_database(IfAbsent::skip, [this](rocksdb::DB& database) {
+  return with_database(IfAbsent::skip, [this](rocksdb::DB& database) {
     pace_compactions(database);
     return flusher_->flush(database);
   });
@@ -471,8 +433,7 @@ bool RocksStore::pace_compactions(rocksdb::DB& database) {
   const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
   // A small store may use the reserve, or a disk that rows have filled would leave it in ever more files.
   const bool small = output_bytes < limits_.disk_reserve_bytes / 8;
-  // One that meets damage would be tried again without end.
-  const bool pause = damaged_ || free_bytes() < output_bytes + (small ? output_bytes : limits_.disk_reserve_bytes);
+  const bool pause = free_bytes() < output_bytes + (small ? output_bytes : limits_.disk_reserve_bytes);
   if (pause != compactions_paused_ &&
       database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
     compactions_paused_ = pause;

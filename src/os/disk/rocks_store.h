@@ -23,9 +23,8 @@ class RocksHistory;
 // The real KeyValueStore: RocksDB without its write-ahead log, since the Raft log already holds every change.
 //
 // It is created by the first write, so a node without results pays nothing. A call that meets damage fails with
-// Code::corrupt, and a read that the disk refuses makes the store suspect. The other keys stay readable until
-// set_aside() moves the whole database to "<folder>.damaged". Only damage that keeps it from opening or from taking
-// writes moves it at once. The store is then empty, and its users must notice.
+// Code::corrupt and moves the whole database to "<folder>.damaged". The store is then empty, and its users must notice.
+// A read that the disk refuses moves nothing, and only makes the store suspect.
 //
 // A compaction writes its output before it deletes its input, so compactions pause while that might not fit on the
 // disk. reclaim() then rewrites one file at a time, and so needs no more room than what is alive in one file.
@@ -44,8 +43,6 @@ class RocksStore final : public KeyValueStore {
   Result<> forget_history(const std::vector<Bytes>& prefixes) override;
   bool is_suspect() const override { return refused_.any(); }
   bool has_bad_sector() override { return refused_.reread(); }
-  bool is_damaged() const override { return damaged_; }
-  std::optional<CheckedFile> check_file_before(std::uint64_t number) override;
   Result<> set_aside() override;
   Size size() override;
 
@@ -58,8 +55,6 @@ class RocksStore final : public KeyValueStore {
 
   template <class Action>
   Result<> with_database(IfAbsent if_absent, Action action);
-  template <class Action>
-  Result<> change_database(IfAbsent if_absent, Action action);
   Result<> open(IfAbsent if_absent);
   // With `mutex_` held.
   Result<> move_away(std::string_view cause);
@@ -72,7 +67,6 @@ class RocksStore final : public KeyValueStore {
   const std::filesystem::path folder_;
   const Limits& limits_;
   RefusedFiles refused_{folder_};
-  std::atomic<bool> damaged_ = false;
   std::shared_mutex mutex_;  // Exclusive to open or close.
   std::unique_ptr<rocksdb::DB> database_;
   std::shared_ptr<RocksFlusher> flusher_;  // Of `database_`, like the next.

@@ -111,26 +111,9 @@ TEST_F(Rocks, ACompactionGivesTheResultsOfEachGroupFilesOfTheirOwn) {
   for (const auto& file : files) EXPECT_EQ(file.smallestkey.substr(0, 2), file.largestkey.substr(0, 2));
 }
 
-TEST_F(Rocks, R4_AFlippedBitInATableCostsOnlyItsBlockUntilTheStoreIsSetAside) {
+TEST_F(Rocks, R4_AFlippedBitInATableSetsTheStoreAside) {
   fill_and_close();
   std::fstream(file_named(".sst"), std::ios::in | std::ios::out).seekp(50'000).put('\xff').flush();
-  reopen();
-  int failures = 0;
-  // Inside a scan, as a backup reads the owner of a piece.
-  EXPECT_TRUE(store->scan("a", "z", [&](auto /*key*/, auto /*value*/) {
-    for (int i = 0; i < 2000; ++i) {
-      const auto value = store->get(fmt::format("k{:04}", i));
-      EXPECT_TRUE(value ? *value == to_hex(sha256(std::to_string(i))) : value.error().code == Code::corrupt);
-      failures += value ? 0 : 1;
-    }
-    return false;
-  }));
-  EXPECT_GT(failures, 0);
-  EXPECT_LT(failures, 100);
-  EXPECT_TRUE(store->is_damaged());
-  EXPECT_TRUE(store->write({{"other", "value"}}) && store->flush());
-  ASSERT_TRUE(store->set_aside());
-  EXPECT_FALSE(store->is_damaged());
   expect_set_aside();
   EXPECT_TRUE(fs::exists(folder / "results.damaged"));
 }
