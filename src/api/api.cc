@@ -99,6 +99,23 @@ std::optional<Duration> wait_for_fresh_catalog(const Endpoint& endpoint) {
   return std::nullopt;
 }
 
+// A node that answers on a new disk knows of no revocation, but shows that there is no old disk to wait for.
+void consult_for_rescue(Cluster& cluster, Fn<void(bool)> done) {
+  cluster.consult([&cluster, done = std::move(done)](bool consulted) mutable {
+    if (consulted) return done(true);
+    cluster.report([&cluster, done = std::move(done)](ClusterReport report) mutable {
+      std::erase_if(report.nodes, [catalog = cluster.catalog()](const NodeReport& node) {
+        return catalog->find(node.id) == nullptr || dismissed(catalog->find(node.id)->state);
+      });
+      const auto answered = std::ranges::count_if(report.nodes, &NodeReport::reachable);
+      const auto known =
+          std::ranges::count_if(report.nodes, [](const NodeReport& node) { return node.reachable && node.joined; });
+      // If half run on their known disks, it is their copies that must be had.
+      done(2 * known < std::ssize(report.nodes) && 2 * answered >= std::ssize(report.nodes));
+    });
+  });
+}
+
 // An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
 bool shows_state(const Endpoint& endpoint) { return contains(std::array{get_cluster, get_metrics}, endpoint.handler); }
 
@@ -254,8 +271,9 @@ void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy 
                               "this node has no recent word of the catalog's leader, so it cannot tell whether the "
                               "token has been revoked; `tallyhost status --secret-file` shows its state"}));
   });
-  endpoint.handler == lose_node || shows_state(endpoint) ? parts_->shared.cluster.consult(std::move(go_on))
-                                                         : parts_->shared.cluster.stand_in(std::move(go_on));
+  if (endpoint.handler == lose_node) return consult_for_rescue(parts_->shared.cluster, std::move(go_on));
+  shows_state(endpoint) ? parts_->shared.cluster.consult(std::move(go_on))
+                        : parts_->shared.cluster.stand_in(std::move(go_on));
 }
 
 void Api::dispatch(Exchange exchange, Copy copy) {

@@ -81,7 +81,12 @@ void Cluster::form(const Formation& formation, Done<> done) { parts_->founder.fo
 
 const std::shared_ptr<const Catalog>& Cluster::catalog() const { return parts_->catalog.shared(); }
 void Cluster::on_catalog(Task listener) { parts_->catalog.on_change(std::move(listener)); }
-void Cluster::refresh(Duration timeout, Done<> done) { parts_->refresher.refresh(timeout, std::move(done)); }
+void Cluster::refresh(Duration timeout, Done<> done) {
+  parts_->refresher.refresh(timeout, [&lease = parts_->lease, done = std::move(done)](Result<> refreshed) mutable {
+    if (!refreshed || !lease.awaits_declaration()) return done(std::move(refreshed));
+    done(fail(Code::unavailable, "no_leader", "the rescue of the catalog is not recorded yet"));
+  });
+}
 void Cluster::catch_up(std::uint64_t version, Duration timeout, Done<> done) {
   parts_->catch_up.reach(version, timeout, std::move(done));
 }

@@ -1,20 +1,42 @@
 """A revocation that was confirmed holds on a node that was down at the time."""
 
+import contextlib
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 import pytest
 from conftest import StartCluster
-from harness import Cluster, tallyhost
+from harness import TALLYHOST, Cluster, tallyhost
 
 
-def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str]:
-    cluster = start_cluster(nodes=3, partitions=1)
+def with_a_second_admin(start_cluster: StartCluster) -> tuple[Cluster, str]:
+    cluster = start_cluster(nodes=3, partitions=1, limits={"token_lease": "5s"})
     cluster.cli("principal", "put", "leaver", "--admin")
     token = cluster.retrying("POST", "/v1/principals/leaver/tokens", {}).ok()["token"]
     cluster.retrying("GET", "/v1/cluster", token=token, node=3).ok()
+    return cluster, token
+
+
+def remove_it_unheard(cluster: Cluster) -> None:
     cluster.stop(3)
     cluster.cli("principal", "remove", "leaver")
     cluster.kill(1, 2)
     cluster.start(3)
+
+
+def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str]:
+    cluster, token = with_a_second_admin(start_cluster)
+    remove_it_unheard(cluster)
     return cluster, token
+
+
+def start_empty(cluster: Cluster, *nodes: int) -> None:
+    for node in nodes:
+        cluster.wipe(node)
+        cluster.start(node)
 
 
 def test_a_revoked_token_does_not_read_the_status(start_cluster: StartCluster) -> None:
@@ -32,9 +54,7 @@ def test_a_rescue_revives_no_removed_admin_unasked(
     start_cluster: StartCluster, flags: tuple[str, ...], status: int
 ) -> None:
     cluster, token = alone_with_an_old_catalog(start_cluster)
-    for node in (1, 2):
-        cluster.wipe(node)
-        cluster.start(node)
+    start_empty(cluster, 1, 2)
     command = ("declare-lost", 1, 2, "--yes", *flags, "--url", cluster.url(3), "--token", cluster.token)
     tallyhost(*command)
     for node in cluster.ids:
@@ -43,3 +63,50 @@ def test_a_rescue_revives_no_removed_admin_unasked(
     issued = cluster.retrying("POST", "/v1/principals/admin/tokens", {}).ok()["token"]
     tallyhost(*command)
     cluster.retrying("GET", "/v1/principals", token=issued).ok()
+
+
+@pytest.mark.xfail(reason="an old copy passes for the disk that knew", raises=AssertionError, strict=True)
+def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, token = with_a_second_admin(start_cluster)
+    cluster.stop(2)
+    shutil.copytree(cluster.data_dir(2), tmp_path / "copy")
+    cluster.start(2)
+    cluster.await_healthy()
+    remove_it_unheard(cluster)
+    cluster.wipe(2)
+    (tmp_path / "copy").rename(cluster.data_dir(2))
+    cluster.start(2)
+    tallyhost("declare-lost", 1, "--yes", "--url", cluster.url(3), "--token", cluster.token)
+    assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
+
+
+def test_a_revoked_token_gets_no_answer_during_a_rescue(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    start_empty(cluster, 1, 2)
+    with ThreadPoolExecutor(8) as pool:
+        answers = [pool.submit(cluster.retrying, "GET", "/v1/tables", token=token, node=3) for _ in range(8)]
+        tallyhost("declare-lost", 1, 2, "--yes", "--url", cluster.url(3), "--token", cluster.token)
+    assert {answer.result().status for answer in answers} == {401}
+
+
+def test_an_empty_disk_vouches_for_no_token(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    start_empty(cluster, 1)
+    for path in ("/v1/cluster", "/metrics") * 3:
+        assert cluster.request("GET", path, token=token, node=3).status == 503
+        assert cluster.request("GET", path, token=cluster.secret_token, node=3).status == 200
+
+
+@pytest.mark.xfail(reason="the entry that ends the tokens is dropped", raises=AssertionError, strict=False)
+def test_an_interrupted_rescue_revives_no_removed_admin(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    start_empty(cluster, 1, 2)
+    time.sleep(3)  # A disk is given up only after so long a silence.
+    command = [TALLYHOST, "declare-lost", "1", "2", "--yes", "--url", cluster.url(3), "--token", cluster.token]
+    for tenths in range(30, 70, 5):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run(command, timeout=tenths / 10, check=True)
+        time.sleep(3)  # For an election, or for the word to lapse.
+        if cluster.request("GET", "/v1/cluster", token=cluster.secret_token, node=3).ok()["catalog"]["leader"]:
+            break
+    assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401

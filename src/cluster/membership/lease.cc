@@ -38,7 +38,24 @@ bool Lease::recent() const {
   return confirmed && context_.env.loop.now() - *confirmed < term();
 }
 
-bool Lease::held() const { return recent() && on_record() && may_hold_lease(*context_.catalog, context_.env.self); }
+bool Lease::awaits_declaration() const {
+  const Catalog& catalog = *context_.catalog;
+  if (catalog.placement.empty()) return false;
+  const std::vector<NodeId>& keepers = catalog.placement[kCatalogGroup.value];
+  const auto unrecorded = std::ranges::count_if(keepers, [&](NodeId id) {
+    const NodeInfo* node = catalog.find(id);
+    if (node == nullptr) return false;
+    const auto is_unrecorded = [&](Incarnation disk) {
+      return context_.replicas.is_lost({id, disk}) && !contains(catalog.lost, Member{id, disk});
+    };
+    return is_unrecorded(node->incarnation) || std::ranges::any_of(node->former, is_unrecorded);
+  });
+  return 2 * unrecorded > std::ssize(keepers);
+}
+
+bool Lease::held() const {
+  return recent() && on_record() && may_hold_lease(*context_.catalog, context_.env.self) && !awaits_declaration();
+}
 
 // A sweep may have been under way for any time. But if the leader got this node's answer to the round before, it began
 // this round's fence after that answer.
@@ -76,15 +93,14 @@ void Lease::borrow() {
 void Lease::consult(Fn<void(bool)> done) {
   std::vector<NodeId> nodes = holders();
   std::erase_if(nodes, [&](NodeId node) { return !may_hold_lease(*context_.catalog, node); });
-  poll(
-      nodes, std::max<std::size_t>((nodes.size() + 1) / 2, 1), [](NodeId, const Fetched&) { return true; },
-      std::move(done));
+  const auto is_known = [this](NodeId, const Fetched& fetched) { return context_.catalog->names(fetched.member); };
+  poll(nodes, std::max<std::size_t>((nodes.size() + 1) / 2, 1), is_known, std::move(done));
 }
 
 void Lease::stand_in(Fn<void(bool)> done) {
   const auto holds_lease = [this](NodeId node, const Fetched& fetched) {
     return fetched.confirmed_ago_us && Duration(*fetched.confirmed_ago_us) < term() &&
-           may_hold_lease(*context_.catalog, node);
+           may_hold_lease(*context_.catalog, node) && !awaits_declaration();
   };
   poll(recent() ? lenders() : std::vector<NodeId>(), 1, holds_lease, std::move(done));
 }

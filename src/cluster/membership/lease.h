@@ -21,8 +21,11 @@ class Lease {
 
   // A node that is dead, removed, replaced or not yet a member holds none, since revocations do not wait for it.
   bool held() const;
+  // The catalog's group goes on before it can record the declaration that rescues it, and that may end tokens. No copy
+  // is trusted meanwhile.
+  bool awaits_declaration() const;
   void hear(const News& news);
-  // Takes the newest copy that any node has, and says whether at least half of the nodes answered.
+  // Takes the newest copy that any node has, and says whether half of the nodes answered on their known disks.
   void consult(Fn<void(bool)> done);
   // For one request on a node that can hold no lease: takes the copy of a node that holds one now, if it finds any.
   void stand_in(Fn<void(bool)> done);
