@@ -5,50 +5,73 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
-- [A followed folder skips a new file's values for known keys](folder-skips-new-values-of-known-keys.md)
-- [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
+- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
+- [A followed truncation keeps the versions of earlier deletes](a-truncation-keeps-the-versions-of-deletes.md)
+- [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
+- [Calls count a table that `--copy-again` has emptied](calls-count-a-half-copied-table.md)
 - [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
-- [A float16 that is too coarse for a decimal column is stored](coarse-half-float-is-stored.md)
-- [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
-- [`table delete --source` leaves the rows that brought their own numbers](deleted-source-keeps-numbered-rows.md)
-- [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
-- [An interrupted restore into another number of partitions leaves rows in the clear](interrupted-restore-leaves-plain-rows.md)
+- [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
+- [The Kafka follower stores a `1.234` that comes before any decimal comma with a decimal point](doubtful-number-before-a-decimal-comma.md)
+- [An edit undoes an update if the file has `_row`](edit-undoes-an-update-of-a-numbered-row.md)
+- [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
+- [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
+- [A follower misses the truncation of a partition that another statement hides](hidden-truncation-of-a-partition.md)
+- [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
+- [A job that runs just after a rotation drops a row, and is then refused](job-just-after-a-rotation.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
-- [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
-- [`TallyhostNoLeader` cannot fire for a group with no running replica](no-alert-without-a-running-replica.md)
-- [`--propose-schema` merges 4599.1 and 4599.10 after 4,096 other codes](proposal-merges-late-codes.md)
-- [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
-- [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
-- [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
+- [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
+- [`load` stores half of a last value](load-stores-half-a-value.md)
+- [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
+- [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
+- [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
+- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
+- [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
+- [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
+- [`--null` does nothing for PostgreSQL](null-option-is-ignored-for-postgres.md)
+- [Other options still double some moved files](other-options-still-double-some-files.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [A table that is made again with another `order_by` changes a `key` function's answer](remade-table-changes-a-sequence.md)
-- [After a shared certificate has expired, the advice of `status` takes the renewed node out of service](renewed-node-refuses-its-peers.md)
-- [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
-- [Restored rows expire before the operator can keep them](restored-rows-expire-unasked.md)
-- [A simulated storm of retries passes its bounds once the cluster forms at level 2](retry-storm-passes-its-bounds.md)
-- [A revoked token reads the status of a node that missed the revocation](revoked-token-reads-the-status.md)
-- [The job for rotated logs stops if logs open with the same row](rotation-stops-at-an-equal-first-row.md)
-- [`load` and `table delete --rows` take a title for the header](title-is-taken-for-the-header.md)
+- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
+- [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
+- [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
+- [A skipped row is "already there" once its rival is deleted](skipped-row-is-called-stored.md)
+- [A follower misjudges where a column stands in the log](swapped-names-after-a-dropped-column.md)
+- [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
+- [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
+- [A few calls with several windows take a node to three times its `memory`](windows-flood-memory.md)
+- [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 
 ## Fixed in part
 
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
-- [An abandoned load blocked a change of the number of partitions](cut-load-blocks-repartitioning.md)
+- [A damaged label stops an archive for good](damaged-label-ends-the-archive.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
-- [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
-- [One long record of a source made a partition unreadable on every replica](long-source-record-ruins-a-partition.md)
+- [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [A restore of a running archive could not be taken up with its printed time](restore-of-a-live-archive-cannot-be-resumed.md)
+- [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
+- [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
+- [Writes for a partition that is down get the others refused](waiting-writes-shut-out-sound-partitions.md)
 
 ## Fixed
 
+- [A commit marker turns `version_by` off](a-commit-marker-turns-version-by-off.md)
+- [A compacted `__deleted` leaves the deleted row in place of its successor](a-compacted-flattened-delete-keeps-its-row.md)
+- [A flattened delete of Debezium was stored as a row](a-flattened-delete-is-stored-as-a-row.md)
+- [The `--timezone` that a follower asked for moved date keys, so updates doubled rows](a-followers-new-zone-moves-keys.md)
+- [An exported CSV that was loaded through a link kept its apostrophes](a-link-to-an-export-keeps-apostrophes.md)
+- [A new column stops a live follower of a compacted, transactional topic](a-new-column-stops-a-transactional-topic.md)
+- [A connector's restart stops the follower of flattened rows](a-repeated-flattened-log-stops-the-follower.md)
+- [With a retention, a moved flattened row vanishes in silence](a-retention-hides-a-flattened-move.md)
+- [An idle, ended or newly copied source forgets its options](a-source-forgets-its-options.md)
+- [A stale repeat lets a placeholder stand for an old text](a-stale-row-ends-the-rejects.md)
+- [The advised `--end` stored a topic twice in a table without a key](a-topic-read-anew-doubles-numbered-rows.md)
+- [The Kafka follower stored `1.234` among decimal commas with a decimal point](a-topic-stores-a-doubtful-number.md)
+- [Updates with a placeholder stay bad though the row has come whole](a-whole-row-does-not-end-the-rejects.md)
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
@@ -56,6 +79,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
+- [A good update of Debezium was rejected if the row's old key was bad](an-update-that-mends-a-key-is-rejected.md)
+- [After an upgrade, a topic that is made again still loses its first messages](an-upgraded-source-has-no-witness.md)
+- [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
 - [`archive stop` exited with 0 while the archive lacked confirmed writes](archive-stop-succeeds-without-confirmed-writes.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
@@ -72,6 +98,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
+- [Two builds with the same level and other encodings joined each other](builds-of-one-level-misread-each-other.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
 - [A call that runs for longer than `result_retention` is never answered](call-longer-than-retention-never-answers.md)
@@ -80,6 +107,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
 - [An update without a version was dropped with a `200`](change-without-a-version-gets-200.md)
+- [Calls after a small change of a reference table took nodes past their `memory`](changed-labels-flood-memory.md)
 - [A null turned a filter off if the reducer checked its value](checked-null-turns-filter-off.md)
 - [One write of chosen ids stopped all wide calls, again after a restart](chosen-ids-collide.md)
 - [Guests were handed the node's heap, and the strings of deleted rows](chunks-hold-bytes-of-other-rows.md)
@@ -88,28 +116,39 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
+- [A float16 that is too coarse for a decimal column is stored](coarse-half-float-is-stored.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
 - [Commands stay with a node that is cut off, frozen or not trusted](commands-stay-with-a-bad-node.md)
 - [A commit can rest on a new voter that still takes itself for a learner](commit-rests-on-unaware-voter.md)
+- [A short stop on a compacted topic left rows that the source did not have](compaction-leaves-old-values.md)
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
+- [Three figures of the console did not say what they left out](console-hides-what-it-leaves-out.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
+- [The console named times that a deleted archive could not restore](console-vouches-for-a-deleted-archive.md)
+- [`row` could not read a constant `Map` at namespace scope](constant-map-traps-in-row.md)
+- [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
+- [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
+- [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
 - [One cut link stops the repair of a dead node, a drain or a growth, and `status` says to wait](cut-link-stops-repairs-and-drains.md)
+- [An abandoned load blocked a change of the number of partitions](cut-load-blocks-repartitioning.md)
 - [A file whose load was cut short shares its first rows with the next that starts alike](cut-short-file-shares-its-start.md)
 - [Cutting a standing line took goodput below 70% in its worst second](cutting-a-line-takes-all-the-slack.md)
+- [A damaged label stopped the running writer of an encrypted archive](damaged-encrypted-label-stops-the-writer.md)
 - [A damaged gzip file leaves wrong rows in the table](damaged-gzip-stores-rows.md)
 - [A damaged head stopped the archive for good](damaged-head-stops-the-archive.md)
 - [Damage in a block that only a backup held took an only replica out of service](damaged-held-block-stops-a-partition.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
+- [Migrations and changes of partitions left a followed table wrong](ddl-changes-rows-behind-a-follower.md)
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
 - [A dead node was never replaced while the catalog's leader changed now and then](dead-node-never-replaced.md)
 - [Requests were refused long after their deadline, or never](deadlines-are-overrun-at-the-door.md)
@@ -117,8 +156,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A Debezium delete was dropped as stale, since its filler was taken for a version](debezium-filler-is-taken-for-a-version.md)
 - [Debezium's placeholder overwrote a long `bytea` or `hstore`](debezium-placeholder-overwrites-bytes.md)
 - [A far date in milliseconds was stored as a day in 1978](debezium-times-have-one-unit.md)
+- [Debezium's times without a zone were stored as UTC, in spite of `--timezone`](debezium-times-ignore-the-zone.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
+- [`table delete --source` leaves the rows that brought their own numbers](deleted-source-keeps-numbered-rows.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [Python's `delete_rows` passed over the rows that `insert` had stored](deletion-by-content-passes-over-keyed-rows.md)
 - [Deleting one file took another's rows if they agreed for 8,192 rows](deletion-misses-a-late-fork.md)
@@ -130,6 +171,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
+- [A division by `-0.0` gave the infinity of the other sign](division-by-a-negative-zero.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
 - [After a burst, a slow cluster worked only on writes that would time out](doomed-writes-keep-a-burst-going.md)
 - [An answer to a replica in doubt can be older than a commit that its lost acknowledgement made](doubt-answers-are-no-snapshot.md)
@@ -140,15 +182,23 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
+- [After any rescue, `load` brought back an erased row of a followed file](earlier-rescue-brings-a-row-back.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
+- [A correction in a new column was dropped as already there](edit-of-a-gained-column.md)
+- [Correcting a file undid the updates of its other rows](edit-undoes-an-update.md)
+- [An empty log stopped a follower and the rotation job](empty-log-stops.md)
 - [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
 - [A module whose memory starts empty aborted every host](empty-memory-aborts-hosts.md)
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
+- [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
+- [Debezium's times ignore `--timezone` in envelopes without a schema](epoch-ignores-the-zone.md)
+- [Two equal sales without a key got `200`, and one was stored](equal-bodies-lose-a-sale.md)
+- [`tallyhost test` counted two equal files once](equal-sample-files-count-once.md)
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
 - [A new or deposed leader replayed an erased result](erased-result-is-replayed.md)
 - [An erased result stayed on every node that had held its group earlier](erased-result-stays-on-former-holders.md)
@@ -158,22 +208,35 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--backslashes=escape` was ignored in a file of one column](escapes-in-one-column.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
 - [An expiry that followed a drop counted as a fault of the replica](expiry-after-a-drop-is-a-fault.md)
+- [`least` and `greatest` gave the other zero than DuckDB](extreme-of-two-zeros.md)
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
+- [One failed listing made `load` store the deleted rows of a Delta table](failed-listing-loads-delta-rows.md)
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
 - [A fence counts only seven voters](fence-counts-seven-voters.md)
+- [A paused follower dropped its successor's slot](fenced-follower-drops-its-successors-slot.md)
 - [A field whose name fits two columns was left out as unknown](field-that-fits-two-columns-is-dropped.md)
 - [`TH_FIELDS` could miss a member if the struct or its base had a constructor](fields-miss-a-member-beside-a-constructor.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [A first send got `409 repeated_body`](first-body-is-called-a-repeat.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
+- [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [After one failed flush, later ones did not wait, so results were lost and erased ones stayed](flush-stops-waiting-after-a-full-disk.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
+- [A followed file skipped new values of known keys](folder-skips-new-values-of-known-keys.md)
+- [Following PostgreSQL again after `--end` kept deleted rows and doubled moved ones](follow-after-end-keeps-deleted-rows.md)
+- [`follow` printed the password of a malformed URL](follow-prints-its-password.md)
+- [A follower missed an edit of a growing file](followed-edit-missed.md)
+- [A follower left files out in silence](followed-files-left-out.md)
+- [A new column stopped a folder's follower](followed-folder-new-column.md)
+- [A follower stored half of a value after a pause](followed-half-line.md)
+- [A running follower ignored a new `version_by`](follower-ignores-a-new-version-column.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
@@ -186,6 +249,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
+- [On full disks the versions of deleted rows never expired](full-disk-stops-the-write-clock.md)
 - [A full node that has missed a move keeps a dropped table for good](full-node-keeps-a-dropped-table-after-a-move.md)
 - [A full node asks the voters that it last knew, so after a move it keeps deleted rows, or deletes its replica while another is down](full-node-polls-voters-that-have-left.md)
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
@@ -195,18 +259,28 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
+- [A grown file brought an erased row back](grown-file-undoes-an-erasure.md)
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
+- [Three harmless migrations stop a follower of PostgreSQL](harmless-migrations-stop-a-follower.md)
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
 - [The clients repeat a `HEAD` call whose function has failed](head-call-repeats-a-final-failure.md)
+- [A held last line was stored over a newer file](held-line-overtaken.md)
+- [A service whose `row` called a function of nine parameters could not be deployed](helper-of-nine-parameters.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
+- [A key with millions of rows could not be read, even with `limit=1`](hot-key-cannot-be-read.md)
+- [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
+- [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
+- [A node whose reads of the disk hung kept leading](hung-reads-keep-the-lead.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
+- [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
+- [An interrupted restore into another number of partitions leaves rows in the clear](interrupted-restore-leaves-plain-rows.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
 - [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
 - [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
@@ -216,67 +290,90 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A retry that joined a deposed coordinator's call got an erased result](joined-retry-gets-an-erased-result.md)
 - [A wrong join through `keys()` or a tally was published](joins-by-keys-or-tallies.md)
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
+- [With `keep` in `partition`, a top listed the highest sums whatever `rank` had declared](keep-in-partition-ignores-the-order.md)
 - [`space_rows=keep` stored a file of an earlier release again](kept-row-of-spaces-doubles-a-file.md)
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A table without a key keeps one of five equal sales that have keys of their own](keyed-bodies-share-rows.md)
+- [Values that were never stored were "already there"](keyed-values-are-called-stored.md)
 - [`.keys()` applied to whatever column partitioned each table](keys-of-another-column.md)
 - [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
 - [One principal pushed out another's idempotency keys, and a retried drop erased a new table](keys-pushed-out-by-another-principal.md)
+- [The lag stayed at a second behind an open transaction](lag-hides-an-open-transaction.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
+- [A column that was followed late, or added with a default, stayed null](late-column-stays-null.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
 - [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
+- [Work that missed its deadline was not counted as load](late-work-is-no-load.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
+- [A leader that could make no checkpoint kept leading, and slowed all writes](leader-without-checkpoints.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [After a rescue, a node that was still copying a partition counts as behind, though it has every entry](learner-stays-behind-after-a-rescue.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
+- [`LIMIT` changed which of two nearly equal averages came first](limit-changes-the-order-of-averages.md)
+- [A link at the old path of a moved local cluster ended its archive](link-passes-for-an-original.md)
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
+- [`load` left out objects with two slashes in a row, and succeeded](load-leaves-out-odd-keys.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
+- [A deep page of a `LocalTop` was refused once nodes were added](local-top-stops-fitting-on-more-nodes.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
+- [A list after `IN` was refused long before the body was full](long-list-is-refused-within-the-body-limit.md)
+- [One long record of a source made a partition unreadable on every replica](long-source-record-ruins-a-partition.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
+- [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
+- [The members of a struct that derived from a measure were added to another measure](members-beside-an-inherited-measure.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
+- [A `rank` with another signature was ignored in a stage of `partition`, and in any final stage](misdeclared-rank-is-ignored.md)
 - [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [A module's own names reached the generated C](module-names-reach-the-compiler.md)
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
 - [A zone that fails during a move takes a group with it](move-puts-half-the-voters-in-one-zone.md)
+- [Renaming a local cluster's folder ended its archive in silence](moved-cluster-drops-its-archive.md)
+- [A moved file was stored again under other options](moved-file-doubled.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
+- [An export as NDJSON printed `_digest` without quotes](ndjson-exports-a-bare-digest.md)
+- [A constant `-0.0` gave wrong answers while two releases ran together](negative-zero-in-a-rolling-upgrade.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
+- [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
+- [A new `version_by` drops updates of a source that 0.7.0 began](new-version-by-moves-an-old-feeds-times.md)
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
+- [`TallyhostNoLeader` could not fire for a group with no running replica](no-alert-without-a-running-replica.md)
 - [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
@@ -284,12 +381,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A null turns a filter off through std::max of a list, std::clamp and std::minmax](null-is-lost-among-several.md)
 - [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
 - [The option null did not apply to the value of a folder](null-text-in-a-folder.md)
+- [One row far after the others made calls for the latest rows fail for good](odd-time-refuses-the-latest-rows.md)
 - [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
 - [One start beside the old compiler kept a service down for good](old-compiler-poisons-remade.md)
 - [An old copy of an only node is served without a reboot if it lies at another path](old-copy-at-another-path.md)
 - [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
+- [An old file was sent again over newer ones](old-file-sent-again.md)
 - [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
@@ -301,6 +400,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
+- [`ORDER BY` applied an expression twice, or sorted by another column or by none](order-by-binds-the-wrong-name.md)
+- [With `partition`, a top ignored the order that a constructor had declared](order-declared-in-a-constructor.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
@@ -309,12 +410,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
 - [A `partition` that took its `Partial` by value answered zero](partial-by-value.md)
+- [A `partition` stage over many partitions filled the memory itself](partition-stage-fills-its-own-memory.md)
 - [A charset, a precondition and a repeated name are passed over](parts-of-a-request-are-passed-over.md)
 - [A passing failure to open or read a block was taken for damage, and the partition never returned](passing-error-taken-for-damage.md)
 - [A passing error of reading the log ended a running node](passing-log-error-ends-a-node.md)
 - [Half a second of `EIO` at their start made nodes discard all their data](passing-read-error-destroys-log.md)
 - [Two seconds of `EIO` on reads made every node set its results aside](passing-read-error-destroys-results.md)
 - [Rows that a passing retention had erased come back with a restore](passing-retention-is-undone-by-a-restore.md)
+- [An update that left a long text alone was stored with an old text, dropped, or doubled](patch-meets-another-row.md)
 - [`Tallyhost-Path` halved the longest path that the clients could call](path-header-halves-the-longest-path.md)
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
@@ -322,15 +425,23 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
 - [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
+- [After a rejected update from Debezium, the next was stored with an old long text](placeholder-follows-a-rejected-message.md)
 - [A plain row with `op` and `source` emptied the table](plain-row-is-taken-for-a-truncation.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
+- [The lag was near zero while PostgreSQL worked through a backlog](postgres-lag-ignores-a-backlog.md)
+- [The PostgreSQL follower read every value as a number of JSON](postgres-values-are-read-without-their-types.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [The rule for promotions stalled groups for good, and still let a term have two leaders](promotion-rule-stalls-and-misses-votes.md)
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
+- [`--propose-schema` merges 4599.1 and 4599.10 after 4,096 other codes](proposal-merges-late-codes.md)
 - [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
+- [Changes were lost while a table was out of its publication](publication-gap-is-passed-over.md)
+- [On PostgreSQL 18, a follower made the source's own updates fail](publication-stops-the-sources-updates.md)
 - [`table purge` gave up on a backup after 90 s](purge-gives-up-before-a-backup.md)
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
+- [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
+- [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
 - [The Python client changes a doubtful number, and cannot pass a `Decimal`](python-client-changes-numbers.md)
 - [A shared Python client returns another call's answer](python-client-mixes-answers.md)
@@ -342,12 +453,16 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The Python client waited for a frozen node beyond its patience](python-stays-with-a-frozen-node.md)
 - [The Python client spent its patience on connections that the node had closed](python-tries-every-dead-connection.md)
 - [Quantiles, `TH_FIELDS` and JSON names lost values](quantiles-and-json-lose-values.md)
+- [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
 - [A quote in a column's name turned off the looks for a long file's later pieces](quote-in-a-name-hides-a-fork.md)
+- [A quoted time beside a date lost a day, and `least` compared quoted numbers as text](quoted-constants-get-the-wrong-type.md)
+- [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
 - [`status` asked for a rebuild that the deploy refused](rebuild-is-refused-for-memory.md)
 - [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)
+- [A receipt named the largest partition as the slowest](receipt-names-the-largest-partition.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
 - [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
@@ -360,10 +475,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all](reigns-take-an-only-node-past-its-memory.md)
 - [A rejected update from Debezium that moved its row left it twice](rejected-move-doubles-a-row.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
+- [A follower skipped the first messages of a topic that was made again](remade-topic-loses-its-first-messages.md)
 - [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
+- [A renamed table became a second source, and deleted rows stayed](renamed-table-becomes-a-second-source.md)
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
+- [After a shared certificate had expired, the advice of `status` took the renewed node out of service](renewed-node-refuses-its-peers.md)
+- [After a topic had gained a partition, rows got their newest version with an old long text](reordered-placeholder-keeps-an-old-text.md)
 - [A restore into another number of partitions ran out of open files](repartition-runs-out-of-files.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
@@ -376,18 +495,22 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
+- [A rescue said that tokens had ended when none had](rescue-claims-that-tokens-ended.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
+- [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
+- [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
 - [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
 - [A rescue waits for disks of healthy nodes that were replaced long before the loss](rescue-waits-for-long-replaced-disks.md)
 - [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
+- [A result group that was rescued from a fresh copy called its only replica damaged](rescued-copy-of-results-is-ahead.md)
 - [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
 - [Right after a rescue, a read gets a final `404` and a call a final `500` for a table that the last disk had missed](rescued-partition-denies-a-table-to-reads.md)
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
@@ -406,27 +529,37 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [The repair of old backups ran on those of this release too](restore-invents-claims.md)
-- [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
 - [A restore ended well without its rows if its last step waited for a rescue, or if one node was declared lost](restore-misses-a-rescue.md)
+- [A restore of a running archive could not be taken up with its printed time](restore-of-a-live-archive-cannot-be-resumed.md)
 - [A restore that outlasted a rescue ended well without its rows](restore-outlasts-a-rescue.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
 - [`restore --to` lacked a write that was slow to commit](restore-to-a-time-lacks-a-slow-write.md)
 - [A cluster with a small `body_bytes` could not restore its own backups](restore-under-a-small-body-limit.md)
+- [After a restore to a time within the first copy, deleted rows stayed](restore-within-a-copy-keeps-deleted-rows.md)
+- [A follower without a witness misses a restore of PostgreSQL](restore-without-a-witness-is-missed.md)
 - [After a restore, a restarted node refuses inserts while half of the nodes are down, though those are only gateways](restored-node-refuses-inserts-without-gateways.md)
+- [A restored PostgreSQL was followed once its new log was long enough](restored-postgres-is-followed-across-the-gap.md)
+- [Restored rows expire before the operator can keep them](restored-rows-expire-unasked.md)
 - [A restored version could be listed though its files were only on former keepers](restored-version-on-former-keepers.md)
+- [A leader that waits for a quota or for descriptors never hands over](restoring-leader-never-hands-over.md)
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
 - [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
 - [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
+- [Calls that found no line were not paced in an overload](retry-storm-passes-its-bounds.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
 - [After a machine came back under a new id at its old address, every purge failed](reused-address-stops-purges.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
+- [A revoked token reads the status of a node that missed the revocation](revoked-token-reads-the-status.md)
+- [A migration just after the slot's snapshot gave an empty copy](rewrite-empties-the-first-copy.md)
 - [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
 - [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
+- [The rotation job lost a packed file's last row](rotated-file-loses-last-row.md)
+- [The job for rotated logs stops if logs open with the same row](rotation-stops-at-an-equal-first-row.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
 - [A top that fits its cap on keys got a final `422` from its rounds while a node was away](rounds-of-a-top-pass-its-cap-on-keys.md)
 - [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
@@ -449,15 +582,18 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
+- [A rotation by copy and truncation took rows back](short-copy-of-a-log.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
 - [A pause of under 250 ms let a write apply after its deadline](short-pause-lets-a-write-in-late.md)
 - [Rows with a short text in neighbouring columns can get one `_digest`](short-texts-share-a-digest.md)
 - [An `additive` stage was refused for ever where a plain run was answered](shortcuts-without-a-way-back.md)
+- [A table counted as current when its topic was made again with fewer messages](shorter-topic-counts-as-caught-up.md)
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
 - [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
+- [Slices gave a final `budget` to a `LocalTop` that a scan answers](slices-refuse-a-local-top.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)
 - [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
@@ -468,6 +604,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A right join by `card * 24 + hour` got `wrong_join`](small-packed-key-is-refused.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
+- [A new source of PostgreSQL counted as current before its copy began](source-is-current-before-its-copy.md)
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
@@ -475,6 +612,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A keyed insert is stored twice if the restore's own admin is put between its first use and its repeat](stand-in-admin-doubles-a-repeat.md)
 - [A call that fits `memory_bytes` or `keys` got a final `422` while a node was away](stand-ins-pass-memory-and-keys.md)
 - [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
+- [`--if-changed=rotated` doubled a corrected file](standing-option-doubles-a-file.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
@@ -483,6 +621,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
+- [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
 - [A cluster that is stopped and started five times by its operator counts as a crash loop](stops-on-request-count-as-a-crash-loop.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
@@ -496,14 +635,21 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
+- [A `TallyVia` that fitted was refused after a restart, a changed label or added nodes](tally-via-counts-once-for-each-host.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 - [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
+- [The advised `min.compaction.lag.ms` does not end the stops](the-advised-compaction-lag-still-stops.md)
 - [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [The best cards of two tables through a `Top` got `wrong_join`](tie-through-a-top-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
+- [`load` and `table delete --rows` take a title for the header](title-is-taken-for-the-header.md)
 - [`std::to_string` of a double built, but could not be deployed](to-string-imports-files.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
+- [A tombstone deletes another row than its own](tombstone-key-ignores-the-zone.md)
+- [Tombstones stopped a restarted follower at every start](tombstones-stop-a-restarted-follower.md)
+- [The top of each group was refused once nodes were added](top-of-each-group-stops-fitting-on-more-nodes.md)
+- [A top ten with sketches was refused once nodes were added](top-with-sketches-stops-fitting-on-more-nodes.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
@@ -521,6 +667,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
+- [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
@@ -529,16 +676,20 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
 - [After a restore, two wrong clocks of six overwrote live rows](two-wrong-clocks-of-six.md)
+- [One byte without a form in UTF-8 stopped a follower for good](unconvertible-byte-stops-a-follower.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)
 - [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
+- [A follower misses the changes of a table that was unlogged for a while](unlogged-spell-is-missed.md)
 - [A copy that was no longer needed kept deleted rows past a purge](unneeded-copy-outlasts-a-purge.md)
+- [A block that could not be opened never counted as damage](unopenable-block-stops-calls.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
+- [An upgrade step doubled rotated logs](upgrade-note-doubles-rotated-logs.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)
 - [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)
@@ -559,6 +710,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
+- [Zones whose names have no slash did not exist](zones-without-a-slash.md)
 
 ## No bug
 

@@ -63,3 +63,16 @@ def test_slices_answer_a_local_top_of_more_keys_than_its_cap(visits: Cluster) ->
         expected = sorted(range(first, ROWS), key=lambda n: (-amount_of(n), n))[:3]
         assert visits.call("app/best", {"from": first, "to": ROWS}).ok() == expected
     assert sum(visits.metric("slice_orders_total", node) for node in visits.ids) > 0
+
+
+ONE_HOST = pytest.mark.xfail(reason="one host's first reply must fit as it is", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("nodes", [pytest.param(1, marks=ONE_HOST), 6])
+def test_a_ranking_fits_on_any_number_of_nodes(start_cluster: StartCluster, nodes: int) -> None:
+    cluster = start_cluster(nodes=nodes, replicas=1, partitions=12, limits={"default_budget.partial_bytes": "56KiB"})
+    columns = [{"name": name, "type": "int64"} for name in ("id", "shop")]
+    cluster.create_table("sales", {"columns": columns, "partition_by": "id", "primary_key": ["id"]})
+    cluster.insert("sales", ({"id": n, "shop": n % 3000} for n in range(3001)))
+    query = {"sql": "select shop, count(*) as sales from sales group by shop order by 2 desc, 1 limit 1"}
+    assert cluster.retrying("POST", "/v1/query", query).ok()["rows"] == [{"shop": 0, "sales": 2}]
