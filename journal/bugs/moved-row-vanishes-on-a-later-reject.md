@@ -1,6 +1,6 @@
 # A moved row vanishes when a later update of it is rejected
 
-**Status:** Open for a row that moves twice. Fixed for one move.
+**Status:** Open after any earlier reject, under a retention, and for a row that moves twice. Fixed otherwise.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
@@ -10,9 +10,10 @@
 
 **Fix:** The row then moves with the log's values and its stored long texts. It is still missing until its next good update, and listed
 among the rejects, if it has changed under an earlier key in the same backlog, or the follower may not read the table here or is killed
-within that batch. To carry a row through every move would cost a scan for each.
+within that batch. To carry a row through every move would cost a scan for each. The stored row is used only
+[while it is surely right](moved-row-takes-a-wrong-text.md).
 
-**Test:** `test_a_moved_row_outlasts_a_later_rejected_update` in `tests/follow/test_postgres_long_texts.py`. Its case of two moves is
+**Test:** `test_a_moved_row_outlasts_a_later_rejected_update` in `tests/follow/test_postgres_long_texts.py`. Its cases of two moves are
 expected to fail.
 
 **Cost:** A flush and a scan of one partition for each such move.

@@ -38,23 +38,25 @@ def test_a_rejected_update_keeps_a_row_whose_key_is_long(cluster: Cluster, serve
         assert stored(cluster, pair.name) == [(1, 1, 1), (2, 1, 1)]
 
 
-LOST_BETWEEN = pytest.mark.xfail(reason="the first move drops the stored text", raises=AssertionError, strict=True)
+LOST_BETWEEN = pytest.mark.xfail(reason="only the first move trusts a stored text", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("via", [pytest.param(1, id="once"), pytest.param(2, id="twice", marks=LOST_BETWEEN)])
+@pytest.mark.parametrize(
+    ("via", "rows"), [(1, 1), pytest.param(1, 2, marks=LOST_BETWEEN), pytest.param(2, 2, marks=LOST_BETWEEN)]
+)
 def test_a_moved_row_outlasts_a_later_rejected_update(
-    cluster: Cluster, server: Postgres, tmp_path: Path, via: int
+    cluster: Cluster, server: Postgres, tmp_path: Path, via: int, rows: int
 ) -> None:
     pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
     with pair.follow() as follower:
         follower.await_following()
     pair.run(f"""insert into $ values (2, 1, 1, repeat('two', 1000));
         update $ set account = {via} where account <> {via};
-        update $ set account = 3, step = 2; update $ set step = null, note = repeat('new', 1000);
+        update $ set account = 3, step = 2 where id <= {rows}; update $ set step = null, note = repeat('new', 1000);
         insert into $ values (3, 1, 1, 'last')""")
     with pair.follow("--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
-        moved = [(1, 3, 2, "old" * 1000), (2, 3, 2, "two" * 1000)]
+        moved = [(1, 3, 2, "old" * 1000), (2, *((3, 2) if rows == 2 else (1, 1)), "two" * 1000)]
         assert sorted(table_rows(cluster, pair.name)) == [*moved, (3, 1, 1, "last")]
         pair.run("update $ set step = 3")
         assert pair.catches_up(follower)
@@ -121,3 +123,23 @@ def test_a_moving_row_is_never_under_both_keys(start_cluster: StartCluster, serv
             assert not has_row(account - 1)
             moved.result()
         assert pair.catches_up(follower)
+
+
+OUT_OF_STEP = {
+    "stale": "update $ set step = null, note = repeat('new', 1000); update $ set account = 2, step = 2",
+    "ahead": """insert into $ values (9, 9, null); update $ set step = 2 where id = 1;
+        update $ set account = 2 where id = 1; insert into $ values (1, 1, 7, repeat('bob', 1000))""",
+}
+
+
+@pytest.mark.parametrize(("name", "text"), [("stale", "new"), ("ahead", "old")])
+def test_a_moved_row_takes_no_wrong_text(cluster: Cluster, server: Postgres, name: str, text: str) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow() as follower:
+        follower.await_following()
+        follower.stop()
+    pair.run(f"{OUT_OF_STEP[name]}; update $ set step = null where account = 2; insert into $ values (3, 1, 1)")
+    with pair.follow("--rejects=/dev/null") as follower:
+        follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
+        follower.stop()
+    assert [row for row in table_rows(cluster, pair.name) if row[1] == 2] in ([], [(1, 2, 2, text * 1000)])

@@ -272,10 +272,11 @@ Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosit
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
-  const bool needs_source = puts && !after_.kept.empty() && (erases || !old_key || !can_patch());
+  const bool is_in_step = can_patch();  // To read the source, or to reject a row, ends that.
+  const bool needs_source = puts && !after_.kept.empty() && (erases || !old_key || !is_in_step);
   const std::optional<std::string> present =
       needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
-  if (erases && present && !present_rows_.is_good(*present)) {
+  if (erases && is_in_step && present && !present_rows_.is_good(*present)) {
     TH_TRY(present_rows_.put(*present, sink_, second));
     return move_stored_row(first, second);
   }
