@@ -181,3 +181,14 @@ def test_a_count_in_an_envelope_without_a_schema_is_a_wall_clock_time(cluster: C
         kafka.send(table, 0, {"op": "c", "after": {"id": 1, "at": 20_544_000}}, {"id": 1})
         assert "within three years of 1970" in follower.failure()
     assert values(cluster, table) == [["2026-04-01T08:00:00Z"]]
+
+
+def test_a_count_that_the_schema_calls_a_plain_number_is_an_instant(cluster: Cluster, kafka: Kafka) -> None:
+    table = create(cluster, schema_of(at="timestamp"))
+    url = kafka.create(table, 1)
+    schema = {"fields": [{"field": "after", "fields": [{"field": "at", "type": "int64"}]}]}
+    event = {"op": "c", "after": {"id": 1, "at": (20_544 * 24 + 10) * 3_600_000}}
+    kafka.send(table, 0, {"schema": schema, "payload": event}, {"id": 1})
+    with following(cluster, table, url, "--epoch=ms", "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: values(cluster, table))
+    assert values(cluster, table) == [["2026-04-01T10:00:00Z"]]

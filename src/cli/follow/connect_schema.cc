@@ -81,7 +81,8 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
                      column.name, quoted_text(field.text));
   }
   if (column.type != ColumnType::timestamp || field.kind != JsonField::Kind::number) return {};
-  if (!is_typed && !of_envelope_) return {};
+  const bool has_schema = json_.starts_with('{');  // It would have named the type of a wall clock's count.
+  if (!is_typed && (has_schema || !of_envelope_)) return {};
   const std::optional<absl::Time> time =
       is_typed ? time_of_type(field.text, type) : time_by_epoch(field.text, column, options);
   if (!time && !is_typed) return {};  // The reader of the row says why.
