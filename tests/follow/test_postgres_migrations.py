@@ -1,6 +1,7 @@
 """After a migration of its source, a table equals that, or its follower stops. Ordinary upkeep stops nothing."""
 
 import pytest
+from feeds import stored
 from harness import Cluster
 from pairs import NOTED, PARTITIONED, PLAIN, Pair, server
 from servers import Postgres
@@ -227,3 +228,19 @@ def test_the_fingerprint_of_the_widest_table_fits_its_note(cluster: Cluster, ser
         assert pair.catches_up(follower), follower.said()
         pair.run("alter type $_label rename value 'a' to 'c'")
         pair.check_broken(follower, "a label")
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_a_filled_column_that_takes_a_name_here_stops_it(cluster: Cluster, server: Postgres, runs: bool) -> None:
+    pair = Pair(cluster, server, definition=PLAIN.replace("note", "draft") + "; insert into $ values (1, 1, 1)")
+    with pair.follow("--unknown-columns=ignore") as follower:
+        follower.await_following()
+        if not runs:
+            follower.stop()
+        pair.run("update $ set draft = 'x', step = 2")
+        if runs:
+            follower.until(lambda: stored(cluster, pair.name) == [(1, 1, 2)])
+        pair.run("alter table $ rename draft to note")
+        if not runs:
+            follower.start()
+        pair.check_broken(follower, "values that were never copied")

@@ -145,7 +145,9 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
   }
   for (const Attribute& theirs : attributes) {
     const auto old = before.blanks.find(theirs.number);
-    if (old != before.blanks.end() && (old->second.version == theirs.version || !has_new_files))
+    // A column that was altered may have been renamed, and then the log has its earlier values under another name.
+    const bool is_followed = contains(places, static_cast<std::size_t>(&theirs - attributes.data()));
+    if (old != before.blanks.end() && (old->second.version == theirs.version || (!has_new_files && !is_followed)))
       after.blanks[theirs.number] = {theirs.version, old->second.filled};
     if (theirs.number > before.last_column && !theirs.fills_old_rows && !has_new_files)
       after.blanks[theirs.number] = {theirs.version};
