@@ -36,6 +36,18 @@ struct Constructed {
 };
 TH_ROUTE("POST /lowest", Constructed<Lowest>);
 TH_ROUTE("POST /small", Constructed<Small>);
+constexpr PartitionColumn<"pay.id", std::int64_t> id;
+struct Skipping {
+  using Args = NoArgs;
+  struct Partial { Partial() { top.skip(2); } LocalTop<id> top; TH_FIELDS(top) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void rank(const Args&, Partial& out) { out.top.keep(3); }
+  static void partition(Rows<id> rows, Partial& out) {
+    for (auto [each] : rows) out.top[each] += each;
+  }
+  static Response reduce(const Args&, const Partial& all) { return json(all.top.keys()); }
+};
+TH_ROUTE("POST /skipping", Skipping);
 """
 
 
@@ -50,7 +62,9 @@ def service(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> None:
     cluster.deploy("s", tmp_path / "service.wasm")
 
 
-@pytest.mark.parametrize(("route", "keys"), [("lowest", [0, 1, 2]), ("small", [9, 8, 7])])
+@pytest.mark.parametrize(
+    ("route", "keys"), [("lowest", [0, 1, 2]), ("small", [9, 8, 7]), ("skipping", [19_997, 19_996, 19_995])]
+)
 def test_a_constructor_may_declare_the_order(cluster: Cluster, route: str, keys: list[int]) -> None:
     assert cluster.call(f"s/{route}", {}).ok() == keys
 

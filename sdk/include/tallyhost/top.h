@@ -212,7 +212,7 @@ class Ranked : public Tally<Key, Value> {
   }
 
   // Whether keys may be dropped by their first measure before the reducer. rank() or a constructor may say otherwise.
-  bool has_plain_order() const { return knows_order_ && declared_.is_plain(); }
+  bool has_plain_order() const { return knows_order_ && declared_.is_plain() && declared_.skip == 0; }
 
   Declaration declared_;
   // partition() is not told an order that rank() declares. Then only the reducer may apply what partition() keeps.
