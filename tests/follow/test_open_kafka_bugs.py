@@ -1,12 +1,17 @@
 """Each of these shows an open bug."""
 
+import math
+import time
+from pathlib import Path
+
 import pytest
 from broker import Broker
 from feeds import stored
-from harness import Cluster
-from servers import following
+from harness import Cluster, eventually
+from servers import following, report_of
 from small_tables import create
-from test_debezium_events import KEY, LAST, with_columns
+from test_debezium_events import KEY, LAST, noted, with_columns
+from test_follow_kafka import UNCHANGED
 from test_followed_values import schema_of, values
 from test_kafka_history import add_rows, broker, change
 from test_kafka_transactions import add_after_a_gap
@@ -60,3 +65,44 @@ def test_a_zone_that_no_record_keeps_doubles_no_row(cluster: Cluster, broker: Br
         follower.until(lambda: values(cluster, table, 2))
         follower.stop()
     assert len(values(cluster, table)) == 1
+
+
+@pytest.mark.xfail(reason="the present setting is taken to have always held", raises=AssertionError, strict=True)
+def test_a_raised_compaction_lag_hides_no_gap(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(noted(1, 1, "old"), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) and report_of(cluster, table).get("copying") is False)
+        follower.stop()
+    log.add(noted(1, 2, "new"), KEY)
+    log.add(noted(1, 3, UNCHANGED), KEY)
+    log.compact()
+    (tmp_path / "settings").write_text("min.compaction.lag.ms=86400000\ndelete.retention.ms=86400000")
+    with following(cluster, table, url, "--kafka-config", tmp_path / "settings") as follower:
+        eventually(lambda: follower.process.poll() is not None or stored(cluster, table) == [(1, 7, 3)])
+    assert stored(cluster, table) == [(1, 7, 1)]
+
+
+@pytest.mark.xfail(reason="a missing row is noted only with the next save", raises=AssertionError, strict=False)
+def test_a_kill_hides_no_missing_row(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    log.add(noted(1, 1, "long"), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        with broker.lock:
+            log.add(None, KEY)
+            log.add(noted(2, 1, UNCHANGED), {**KEY, "id": 2})
+        follower.until(lambda: not stored(cluster, table))
+        follower.kill()
+        follower.start()
+        then = time.time() + 4
+
+        def is_current() -> bool:
+            return bool(time.time() - report_of(cluster, table).get("lag_us", math.inf) / 1e6 > then)
+
+        eventually(lambda: follower.process.poll() is not None or is_current())
+        assert follower.process.poll() is not None

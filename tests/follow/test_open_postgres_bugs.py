@@ -59,6 +59,14 @@ def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, ser
 
 FILL = "insert into $ (id, account, step) values (1, 1, 1), (6, 1, 1)"
 UNSEEN = {
+    "unlogged_reload": (
+        PARTITIONED,
+        f"begin; truncate $; alter table $_old set unlogged; {FILL}; alter table $_old set logged; commit",
+    ),
+    "added_filled_and_renamed": (
+        PLAIN.replace("note text, other int, ", ""),
+        "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
+    ),
     "label_in_a_range": (
         "create type $_label as enum ('a'); create type $_span as range (subtype = $_label);"
         + PLAIN.replace("text", "$_span"),
@@ -75,6 +83,14 @@ UNSEEN = {
     ),
 }
 NEEDLESS = {
+    "dropped_expression": (
+        PLAIN.replace("note text", "twice int generated always as (2 * id) stored, note text"),
+        "update $ set step = 2; alter table $ alter twice drop expression",
+    ),
+    "renumbered_labels": (
+        "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
+        ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
+    ),
     "attached_and_filled": (
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
@@ -98,7 +114,7 @@ def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migr
 @pytest.mark.parametrize("name", UNSEEN)
 def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *UNSEEN[name])
-    with pair.follow() as follower:
+    with pair.follow("--unknown-columns=ignore") as follower:
         assert not pair.catches_up(follower)
 
 
