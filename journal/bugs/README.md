@@ -13,12 +13,17 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
 - [The Kafka follower stores a `1.234` that comes before any decimal comma with a decimal point](doubtful-number-before-a-decimal-comma.md)
 - [An edit undoes an update if the file has `_row`](edit-undoes-an-update-of-a-numbered-row.md)
+- [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
+- [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
+- [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
 - [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [A follower misses the truncation of a partition that another statement hides](hidden-truncation-of-a-partition.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
+- [An interrupted rescue leaves revoked tokens working](interrupted-rescue-revives-tokens.md)
 - [A job that runs just after a rotation drops a row, and is then refused](job-just-after-a-rotation.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A kill hides a flattened row that was lost](kill-hides-a-missing-row.md)
 - [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
 - [`load` stores half of a last value](load-stores-half-a-value.md)
 - [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
@@ -29,14 +34,18 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [`--null` does nothing for PostgreSQL](null-option-is-ignored-for-postgres.md)
 - [Other options still double some moved files](other-options-still-double-some-files.md)
+- [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
+- [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [A table that is made again with another `order_by` changes a `key` function's answer](remade-table-changes-a-sequence.md)
 - [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
+- [A rescue with a copy gives a removed admin its rights back](rescue-with-a-copy-revives-a-removed-admin.md)
 - [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A skipped row is "already there" once its rival is deleted](skipped-row-is-called-stored.md)
 - [A follower misjudges where a column stands in the log](swapped-names-after-a-dropped-column.md)
 - [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
+- [A follower misses an unlogged load after a truncation](unlogged-reload-is-missed.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 - [A few calls with several windows take a node to three times its `memory`](windows-flood-memory.md)
 - [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
@@ -186,6 +195,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [A correction in a new column was dropped as already there](edit-of-a-gained-column.md)
 - [Correcting a file undid the updates of its other rows](edit-undoes-an-update.md)
+- [An empty disk vouched for a revoked token](empty-disk-vouches-for-a-token.md)
 - [An empty log stopped a follower and the rotation job](empty-log-stops.md)
 - [An empty measure in the next stage's `Args` turned its filter off](empty-measure-carried-in-args.md)
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
@@ -356,6 +366,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Renaming a local cluster's folder ended its archive in silence](moved-cluster-drops-its-archive.md)
 - [A moved file was stored again under other options](moved-file-doubled.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
+- [A moved row takes a stale long text, or another row's](moved-row-takes-a-wrong-text.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
@@ -426,6 +437,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [If all rows of a middle piece have been deleted, a refused file stores rows and keeps the claim](piece-without-stored-rows-ends-the-checks.md)
 - [A client that pipelined requests and closed its side got only the first answers](pipelined-requests-count-as-abandoned.md)
 - [After a rejected update from Debezium, the next was stored with an old long text](placeholder-follows-a-rejected-message.md)
+- [A plain count in an envelope is shifted by the zone](plain-count-is-shifted.md)
 - [A plain row with `op` and `source` emptied the table](plain-row-is-taken-for-a-truncation.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [The lag was near zero while PostgreSQL worked through a backlog](postgres-lag-ignores-a-backlog.md)
@@ -553,6 +565,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a machine came back under a new id at its old address, every purge failed](reused-address-stops-purges.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
 - [A revoked token reads the status of a node that missed the revocation](revoked-token-reads-the-status.md)
+- [A revoked token read and wrote rows during a rescue](revoked-token-works-during-a-rescue.md)
 - [A migration just after the slot's snapshot gave an empty copy](rewrite-empties-the-first-copy.md)
 - [A right `additive` mark with a member that nothing adds to misses deadlines after a deploy or restart](right-marks-wait-for-whole-checks.md)
 - [New checks of the SDK refused right services](right-services-refused.md)
@@ -591,6 +604,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table counted as current when its topic was made again with fewer messages](shorter-topic-counts-as-caught-up.md)
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
+- [A LocalTop whose constructor skips does so in every partition](skip-in-a-constructor.md)
 - [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [Slices gave a final `budget` to a `LocalTop` that a scan answers](slices-refuse-a-local-top.md)
