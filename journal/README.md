@@ -128,6 +128,7 @@ outline that was written before the code.
 | [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [cost-of-0.7.md](cost-of-0.7.md) | 0.6.0 against the first stored tree and the tuned one, in turn on an idle machine |
+| [What the fixes of 0.8.0 cost](cost-of-0.8.md) | Nothing that shows at 2,000 calls a second |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
 | [promise-check-0.4.md](promise-check-0.4.md) | the same for 0.4.0 |

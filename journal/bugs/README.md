@@ -284,6 +284,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
 - [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
 - [A node whose reads of the disk hung kept leading](hung-reads-keep-the-lead.md)
+- [An idle connection stopped being counted before its client was told](idle-connection-is-uncounted-while-open.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
 - [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
@@ -650,6 +651,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [A `TallyVia` that fitted was refused after a restart, a changed label or added nodes](tally-via-counts-once-for-each-host.md)
+- [The test runner could move a step before it had its cores](test-step-is-moved-before-it-has-its-cores.md)
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 - [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
 - [The advised `min.compaction.lag.ms` does not end the stops](the-advised-compaction-lag-still-stops.md)

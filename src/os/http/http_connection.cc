@@ -47,6 +47,7 @@ void HttpConnection::watch_idleness(Duration left) {
   timer_.start(step, [this, rest = left - step] {
     const std::uint64_t seats = home_.limits.http_connections;
     if (rest > 0us && home_.seats.used() <= seats - seats / 8) return watch_idleness(rest);
+    stream_->finish_writing();
     seat_.release();  // At once, or all that are due in this turn would go.
     close();
   });

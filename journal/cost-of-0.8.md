@@ -1,0 +1,18 @@
+# What the fixes of 0.8.0 cost
+
+Several fixes touch the path of every call: workers merge their partials under a lock, each read of a file is timed, and arrivals are paced. So 3032c238 and 18b653ae ran in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine:
+
+```sh
+bench/run product --size hour --mix MIX --rate 2000 --warmup 10 --seconds 15
+```
+
+Every call was on time, and no checked answer was wrong. A cell has the three runs in order.
+
+| Mix | Commit | p50, ms | p99, ms | Hosts' CPU a call, µs |
+|---|---|---|---|---|
+| `recent` | 3032c238 | 19.5, 20.2, 20.0 | 132.5, 33.8, 36.0 | 5,762; 6,106; 6,303 |
+| | 18b653ae | 19.2, 20.2, 20.1 | 35.0, 36.1, 34.7 | 5,687; 6,134; 6,126 |
+| `history` | 3032c238 | 20.3, 21.3, 21.7 | 37.9, 39.4, 98.2 | 6,628; 7,041; 6,984 |
+| | 18b653ae | 21.3, 20.6, 20.5 | 45.9, 38.3, 39.4 | 6,988; 6,792; 6,862 |
+
+No cost shows at this size and rate. The goodput, larger tables, loads and followers were not timed. Each bug's file has what its fix costs in availability.
