@@ -380,6 +380,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
+- [A node took a new service while it had no room for live ones](new-service-takes-the-room-of-live-ones.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
 - [A new `version_by` drops updates of a source that 0.7.0 began](new-version-by-moves-an-old-feeds-times.md)
@@ -416,6 +417,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With `partition`, a top ignored the order that a constructor had declared](order-declared-in-a-constructor.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
+- [A load that another had overtaken was told to correct the file](overtaken-load-is-told-to-correct.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)

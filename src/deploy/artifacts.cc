@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/memory_account.h"
 
 namespace th {
 namespace {
@@ -31,6 +32,9 @@ Artifacts::Artifacts(Env& env, Bus& bus, Cluster& cluster)
       retry_(env.loop),
       next_tidy_(env.loop) {
   bus.serve<deploy::Warm>([this](NodeId /*from*/, const deploy::Warm& request, Done<deploy::Warm::Reply> done) {
+    if (!request.replaces && !find(request.native)) {
+      if (std::optional<Error> lack = lack_of_room()) return done(std::unexpected(*std::move(lack)));
+    }
     entries_[request.native].module = request.module;
     load(request.native, request.source, [this, request, done = std::move(done)](const auto& program) mutable {
       if (!program) return done(std::unexpected(program.error()));
@@ -135,6 +139,15 @@ std::vector<Digest> Artifacts::unloadable() const {
       natives.push_back(native);
   }
   return natives;
+}
+
+// Room that comes free is for the live services that wait for it, and not for a new one.
+std::optional<Error> Artifacts::lack_of_room() const {
+  for (const Digest& native : unloadable()) {
+    std::optional<Error> cause = failure(native);
+    if (cause && (cause->reason == kNoMemory || cause->reason == "service_memory")) return cause;
+  }
+  return std::nullopt;
 }
 
 // Other nodes may be able to load what this one cannot, and should then lead. None can if the files are lost.

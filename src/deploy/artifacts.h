@@ -62,6 +62,7 @@ class Artifacts {
   void open_next();
   void finish_load(const Digest& native, const Result<std::shared_ptr<const Program>>& program);
   void load_live();
+  std::optional<Error> lack_of_room() const;
   void report_warmth();
   void tidy();
 

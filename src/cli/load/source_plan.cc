@@ -269,7 +269,8 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<Sou
       predecessor->first_row == file.first_row(predecessor->columns)) {
     return refuse(named,
                   "it has the first row of the file that had its name, and that has not turned up under another. If it "
-                  "corrects that file, give --if-changed=edited. If all its rows are new, give --if-alike=other");
+                  "corrects that file, give --if-changed=edited. If all its rows are new, give --if-alike=other. "
+                  "An earlier copy needs no load, as when another command has since loaded more of this file");
   }
   if (alike != nullptr) {
     return refuse(
