@@ -14,6 +14,7 @@ constexpr Duration kReviewInterval = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr unsigned kLastingFailures = 3;
 constexpr std::size_t kMostLoggedReigns = 3;
+constexpr std::uint64_t kMostBacklogBytes = 8_GiB;  // A start reads all of it.
 // A dump may have thousands. Open files are better where they are few, since no purge need wait for them.
 constexpr std::size_t kMostOpenDumpFiles = 4;
 
@@ -224,8 +225,19 @@ void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
     }
   }
   if (!stuck.empty()) carry_if_it_pays(stuck, room, spare_bytes);
-  store_.trim(keep_bytes / 2, room == Room::ample);
+  store_.trim(keep_bytes / 2, most_backlog_bytes(spare_bytes), room == Room::ample);
   reviewed_weight_ = store_.weight();
+}
+
+// The backlog takes at most half of the room above the reserve. Each of its entries also takes memory, so there are no
+// more of them than the smallest entries would make without it.
+std::uint64_t Checkpoints::most_backlog_bytes(std::uint64_t spare_bytes) const {
+  const Limits& limits = env_.limits;
+  std::uint64_t entries = 0;
+  for (const auto& [id, replica] : groups_.all())
+    entries += replica->raft.log().last_index().value - replica->raft.log().base().index.value;
+  if (entries * raft::Log::kEntryOverheadBytes > limits.log_keep_bytes) return 0;
+  return std::min(kMostBacklogBytes, spare_bytes - std::min(spare_bytes, limits.disk_reserve_bytes));
 }
 
 bool Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {

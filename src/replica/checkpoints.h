@@ -55,6 +55,8 @@ class Checkpoints {
   void try_again(Replica& replica, const Error& cause);
   void delete_old_files(const std::shared_ptr<Replica>& replica);
   void review_reigns();
+  // How much log may stay for a reader that is at work and has fallen behind.
+  std::uint64_t most_backlog_bytes(std::uint64_t spare_bytes) const;
   // `damaged` avoids reading the entries back. Returns false if the group can only carry a tail that is not tiny.
   bool release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
   void carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes);

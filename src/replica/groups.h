@@ -45,7 +45,9 @@ struct Replica : std::enable_shared_from_this<Replica> {
   std::uint64_t cached_bytes = 0;
   std::uint64_t saved_in_turn = 0;
   EarlierEntries earlier;
-  std::optional<LogIndex> read_after;  // Where Replicas::read_logs() last began.
+  std::optional<LogIndex> read_after;   // Where Replicas::read_logs() last began.
+  LogIndex read_through;                // And where it ended.
+  Instant read_until = Instant::min();  // Up to then, that reader counts as being at work.
   LogIndex cut_through;  // No file has the entries up to here. Those that the log still lists are all in memory.
 
   // CopyTails

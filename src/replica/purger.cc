@@ -9,6 +9,7 @@ namespace th::replica {
 namespace {
 
 constexpr Duration kPoll = 10ms;
+constexpr Duration kPatienceForReader = 5s;
 constexpr Duration kPatience = 30s;  // For one wait. A retry finds done whatever was done meanwhile.
 
 // Each cut checkpoints every group that was written to, which must not become a node's main work.
@@ -155,12 +156,25 @@ void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
 void Purger::await_copies(const std::shared_ptr<Purge>& purge) {
   const auto ended = [this] { return !fetcher_.is_receiving(); };
   await("the copy of a replica to end", ended,
-        [this, purge](Result<> waited) { waited ? cut_log(purge) : purge->done(std::move(waited)); });
+        [this, purge](Result<> waited) { waited ? await_reader(purge) : purge->done(std::move(waited)); });
 }
 
-void Purger::cut_log(const std::shared_ptr<Purge>& purge) {
-  machines_.discard_stray_results();
+// The archive would otherwise be left with a gap. One that is far behind holds up no erasure.
+void Purger::await_reader(const std::shared_ptr<Purge>& purge) {
   const std::uint64_t segment = store_.close_segment();
+  std::map<std::shared_ptr<Replica>, LogIndex> ends;
+  for (const auto& [id, replica] : groups_.all()) ends.emplace(replica, replica->raft.log().last_index());
+  auto has_read = [this, ends = std::move(ends), give_up = env_.loop.now() + kPatienceForReader] {
+    return std::ranges::all_of(ends, [&](const auto& end) {
+      return env_.loop.now() >= std::min(give_up, end.first->read_until) || end.first->read_after >= end.second;
+    });
+  };
+  await("the archive", std::move(has_read),
+        [this, purge, segment](const Result<>& /*waited*/) { cut_log(purge, segment); });
+}
+
+void Purger::cut_log(const std::shared_ptr<Purge>& purge, std::uint64_t segment) {
+  machines_.discard_stray_results();
   store_.condemn(segment);
   const auto dropped = [this, segment] { return store_.oldest_segment() > segment && !machines_.discarding(); };
   await("its log to be cut", dropped, [this, purge](Result<> waited) {

@@ -33,7 +33,8 @@ class Purger {
   void shed_next(const std::shared_ptr<Purge>& purge);
   void await_checkpoints(const std::shared_ptr<Purge>& purge);
   void await_copies(const std::shared_ptr<Purge>& purge);
-  void cut_log(const std::shared_ptr<Purge>& purge);
+  void await_reader(const std::shared_ptr<Purge>& purge);
+  void cut_log(const std::shared_ptr<Purge>& purge, std::uint64_t segment);
 
   Env& env_;
   Groups& groups_;

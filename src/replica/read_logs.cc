@@ -5,6 +5,8 @@
 namespace th {
 namespace {
 
+constexpr Duration kLongestRound = 10s;  // Of a reader that is at work.
+
 // A page whose entries have yet to be loaded.
 struct Draft {
   LogPage page;
@@ -17,7 +19,32 @@ std::uint64_t sum_of(const raft::Entry& entry) {
   return checksum(std::string_view(*entry.payload).substr(0, replica::kStampBytes), entry.term.value) | 1U;
 }
 
-Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uint64_t& left_bytes) {
+// A reader is at work if it has moved on, or has all that its last read offered. One that cannot store what it reads is
+// not.
+void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, Instant now) {
+  std::vector<replica::Replica*> read;
+  bool has_moved = false;
+  bool has_all = true;
+  for (const LogCursor& cursor : cursors) {
+    replica::Replica* replica = groups.find(cursor.group);
+    if (replica == nullptr || !cursor.after) continue;
+    read.push_back(replica);
+    has_moved = has_moved || cursor.after > replica->read_after;
+    has_all = has_all && cursor.after >= replica->read_through;
+  }
+  if (!has_moved && !has_all) return;
+  for (replica::Replica* replica : read) replica->read_until = now + kLongestRound;
+}
+
+// Of the entry after the cursor, or zero if the log lacks it.
+std::uint64_t unread_segment(const replica::Replica* replica, const LogCursor& cursor) {
+  if (replica == nullptr || !cursor.after) return 0;
+  const raft::Log& log = replica->raft.log();
+  const bool has_next = *cursor.after >= log.base().index && *cursor.after < log.last_index();
+  return has_next ? log.at(cursor.after->next()).place.segment : 0;
+}
+
+Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, Instant now, std::uint64_t& left_bytes) {
   if (replica == nullptr || replica->raft.state().set_aside)
     return fail(Code::unavailable, "no_copy", "group {} has left this node", cursor.group);
   const raft::Log& log = replica->raft.log();
@@ -27,7 +54,7 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uin
   const bool is_early = after < log.base().index;
   if (after > commit || (is_early && (after < earlier.after || after >= earlier.last())))
     return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after.next());
-  replica->read_after = after;
+  if (cursor.after || now >= replica->read_until) replica->read_after = after;
   replica::Run run{cursor.group, after.next()};
   const bool is_in_log = after > log.base().index;
   const bool compares = cursor.sum != 0 && (is_in_log || (after > earlier.after && after <= earlier.last()));
@@ -39,6 +66,7 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, std::uin
     run.entries.push_back(entry);
     last = last.next();
   }
+  replica->read_through = last;
   return Draft{{cursor.group, after, last, {}, last == commit}, std::move(run), compares ? cursor.sum : 0};
 }
 
@@ -68,9 +96,14 @@ Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch t
 
 void Replicas::read_logs(const std::vector<LogCursor>& cursors, Epoch through, std::uint64_t most_bytes,
                          Fn<void(std::vector<Result<LogPage>>)> done) {
-  std::vector<Result<Draft>> drafts;
+  note_reader(parts_->groups, cursors, parts_->env.loop.now());
+  // The oldest entries go first, or a busy group would keep the reader from the others until the log is cut.
+  std::multimap<std::uint64_t, std::size_t> by_age;
   for (const LogCursor& cursor : cursors)
-    drafts.push_back(draft(parts_->groups.find(cursor.group), cursor, most_bytes));
+    by_age.emplace(unread_segment(parts_->groups.find(cursor.group), cursor), by_age.size());
+  std::vector<Result<Draft>> drafts(cursors.size());
+  for (const auto& [segment, at] : by_age)
+    drafts[at] = draft(parts_->groups.find(cursors[at].group), cursors[at], parts_->env.loop.now(), most_bytes);
   replica::Store& store = parts_->store;
   offload(
       parts_->env, Pool::storage,

@@ -312,12 +312,14 @@ std::uint64_t Store::segment_to_hold(const Replica& replica, std::optional<LogIn
   return is_there && weight_from(segment) <= most_bytes ? segment : UINT64_MAX;
 }
 
-void Store::trim(std::uint64_t unread_bytes, bool has_room) {
+void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool has_room) {
   std::uint64_t needed = node_segment_;
   std::uint64_t keep = UINT64_MAX;
   for (const auto& [id, replica] : groups_.all()) {
     needed = std::min(
         {needed, first_needed_segment(*replica), segment_to_hold(*replica, replica->read_after, unread_bytes)});
+    if (has_room && env_.loop.now() < replica->read_until)
+      keep = std::min(keep, segment_to_hold(*replica, replica->read_after, backlog_bytes));
     if (!replica->filed_tail_after || !has_room) continue;
     // Beyond the size of the copy, another copy is the cheaper way.
     std::uint64_t copy_bytes = 0;

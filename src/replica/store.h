@@ -87,8 +87,9 @@ class Store {
   void condemn(std::uint64_t segment) { condemned_segment_ = std::max(condemned_segment_, segment); }
   std::uint64_t oldest_segment() const { return wal_->oldest_segment(); }
   // Frees the segments that no one needs. A reader of the logs may hold back this much of them. Where there is
-  // room, the tail of a copy may hold back as much as the copy's size.
-  void trim(std::uint64_t unread_bytes, bool has_room);
+  // room, the tail of a copy may hold back as much as the copy's size, and a reader that is at work
+  // `backlog_bytes`. Those two count as weight_for_copies(), for which no write waits.
+  void trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool has_room);
   std::uint64_t weight_for_copies() const { return weight_for_copies_; }
   void free_spares() { wal_->free_spares(); }
 
