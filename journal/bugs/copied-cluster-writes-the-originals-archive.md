@@ -10,10 +10,10 @@
 
 **Fix:** A local copy's nodes open no archive while the file `copied` exists, and `cluster up` removes it once the catalog names no archive.
 
-For folders that are adopted by hand, a writer ends when it finds a later writer's head. A new writer whose logs do not continue a recent head waits for 3 s, and ends if the head has moved. After three such ends a keeper tries no more until `archive start` or its next term. So one cluster writes, and the other warns.
+For folders that are adopted by hand, a writer ends when it finds a later writer's head. A new writer waits until the head has stood still for 3 s, and ends if it moves. After three such ends a keeper tries no more until `archive start` or its next term. So one cluster writes, and the other warns.
 
-What is left: a copy that has all of the archived logs, or that starts while the original does not write, gets the archive. It has the same bytes as a cluster that was moved, and the operator's word `--original-is-gone`, and a moved cluster must keep its archive.
+What is left: a copy that starts while the original does not write gets the archive. No rule can prevent that. It has the same bytes as a cluster that was moved, sees the same archive, and has the operator's word `--original-is-gone`, and a moved cluster must keep its archive.
 
-**Test:** `tests/archive/test_archive_ownership.py`.
+**Test:** `tests/archive/test_archive_ownership.py`, where what is left is expected to fail.
 
-**Cost:** A new base after a break within ten seconds of the last head begins 3 s later.
+**Cost:** After a failover or a restart, the archive goes on no sooner than 3 s after its last head. A new base after a break within ten seconds of the last head begins 3 s later still.

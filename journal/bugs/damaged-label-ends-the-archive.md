@@ -1,6 +1,6 @@
 # A damaged label stops an archive for good
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the upgrade tester.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Every step gave up on a label that it could not read.
 
-**Fix:** A running writer that finds its own head writes the label again. A new writer cannot, since nothing else names the archive's cluster, and a restore still needs the label.
+**Fix:** Each head has a copy of the label. Writers and restores take that for a damaged label, and a writer puts it back. A missing label is never replaced, as the folder may be an empty mount point.
 
-**Test:** `test_a_running_writer_mends_its_label` in `tests/archive/test_lost_objects.py`. What is left is in `tests/archive/test_open_archive_bugs.py`.
+**Test:** `test_a_running_writer_mends_its_label` and `test_a_damaged_label_stops_no_restore_and_no_new_writer` in `tests/archive/test_lost_objects.py`.
 
-**Cost:** None.
+**Cost:** A field of level 2. Before `upgrade finish`, only a running writer mends its label.

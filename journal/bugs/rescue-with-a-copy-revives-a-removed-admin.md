@@ -1,6 +1,6 @@
 # A rescue with a copy gives a removed admin its rights back
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the reviewer of the archive and access fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Tokens [end](rescue-revives-a-removed-admin.md) only if most keepers are named, and an old copy passes for the disk that knew.
 
-**Fix:** None yet. Ending them whenever the catalog waits for the named disk would do, but would also end all tokens after a power cut that costs one disk.
+**Fix:** A keeper whose replica of the catalog is in doubt when it hears the declaration counts as named. A node that hears a declaration without a lease trusts no copy until that is recorded, for up to 10 s.
 
-**Test:** `test_a_rescue_with_a_copy_revives_no_removed_admin` in `tests/access/test_revocations_that_a_node_missed.py`, expected to fail.
+**Test:** `test_a_rescue_with_a_copy_revives_no_removed_admin` in `tests/access/test_revocations_that_a_node_missed.py`.
 
-**Cost:** None.
+**Cost:** A field of level 2. A rebooted disk cannot be told from a copy, so the tokens also end after a power cut that costs one disk of three, unless `--keep-tokens` is given.

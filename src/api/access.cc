@@ -45,6 +45,11 @@ bool Caller::may_count_rows_of(const Digest& artifact) const {
   return false;
 }
 
+bool Access::shows_secret(const HttpRequest& request) const {
+  const auto token = request.header("tallyhost-secret-token");
+  return token && sha256(*token) == formation_token_;
+}
+
 Result<Caller> Access::authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
                                  std::string_view subject) {
   if (need == Need::nothing) return Caller{catalog};

@@ -35,6 +35,8 @@ class Access {
 
   Result<Caller> authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
                            std::string_view subject);
+  // Whether the request has the token of the nodes' secret beside its own.
+  bool shows_secret(const HttpRequest& request) const;
 
  private:
   const Digest formation_token_;

@@ -264,6 +264,16 @@ void Api::retry_if_fresh_or_not(Exchange exchange) {
 // state.
 void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy) {
   if (copy == Copy::unchecked && !shows_state(endpoint)) return retry_if_fresh_or_not(std::move(exchange));
+  // The disks that knew of this token's revocation may be the very ones that it declares lost.
+  if (endpoint.handler == lose_node && !parts_->access.shows_secret(exchange.request)) {
+    return parts_->shared.cluster.stand_in(await<bool>(std::move(exchange), [this](Exchange waited, bool vouched) {
+      if (vouched) return dispatch(std::move(waited), Copy::consulted);
+      waited.respond(
+          turn_away(waited.request, {Code::unavailable, "needs_secret",
+                                     "the catalog has no leader, so no node can tell whether the token has been "
+                                     "revoked; give `declare-lost` the nodes' secret as well, with --secret-file"}));
+    }));
+  }
   auto go_on = await<bool>(std::move(exchange), [this](Exchange waited, bool consulted) {
     if (consulted) return dispatch(std::move(waited), Copy::consulted);
     waited.respond(turn_away(waited.request,

@@ -4,6 +4,7 @@
 #include "api/endpoints.h"
 #include "archive/archiver.h"
 #include "base/contains.h"
+#include "cluster/membership/changer.h"
 #include "cluster/routing/ask_all.h"
 #include "cluster/routing/proposer.h"
 #include "ingest/read/table_reader.h"
@@ -164,6 +165,19 @@ class Purge : public std::enable_shared_from_this<Purge> {
   cluster::Replies<PurgeFiles> purged_;  // Empty until all have answered.
 };
 
+// An archive that is stopped now learns of the purge from the catalog, if it is ever started again.
+void reach_archive(ApiParts& parts, Done<> done) {
+  parts.archiver.start_over([&parts, done = std::move(done)](const Result<>& dropped) mutable {
+    if (!dropped || !parts.cluster.catalog()->archive.empty() || parts.env.level < 2) return done(dropped);
+    cluster::submit_command(parts.cluster.proposer(), NotePurge{parts.bus.epochs().now()},
+                            parts.env.loop.now() + kAskTimeout,
+                            [&parts, done = std::move(done)](const Result<>& noted) mutable {
+                              // It may have been started just before the note.
+                              noted ? parts.archiver.start_over(std::move(done)) : done(noted);
+                            });
+  });
+}
+
 }  // namespace
 
 void serve_purges(ApiParts& parts) {
@@ -196,7 +210,7 @@ Result<> purge_table(ApiParts& parts, Exchange& exchange) {
   // The archive's new base is copied from files that have been purged.
   auto purge_archive = [&parts, done = exchange.answer<Unheard>(render_unheard)](Result<Unheard> purged) mutable {
     if (!purged) return done(std::move(purged));
-    parts.archiver.start_over([purged = std::move(purged), done = std::move(done)](const Result<>& dropped) mutable {
+    reach_archive(parts, [purged = std::move(purged), done = std::move(done)](const Result<>& dropped) mutable {
       done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
     });
   };

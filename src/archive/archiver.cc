@@ -153,7 +153,8 @@ void Archiver::tick() {
   if (!writer_ && !place_.empty() && now >= retry_at_) {
     const Result<Place> opened = open(place_);
     report_.encrypted = opened && opened->is_encrypted();
-    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened)) : give_up(opened.error());
+    const bool is_sequel = report_.epoch && ousted_ == 0;
+    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, is_sequel)) : give_up(opened.error());
   }
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });
@@ -179,7 +180,7 @@ void Archiver::watch_writer() {
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
-  if (head) report_.trouble = writer_->trouble();
+  if (head && (ousted_ == 0 || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
   if (connection.silence() > kNotableLag / 2) report_.trouble = "its folder does not answer";
 }
 

@@ -166,7 +166,7 @@ Result<> replay(CatalogHistory& history, const std::vector<LoggedCommand>& comma
 }
 
 Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us) {
-  const Label label = TH_TRY(read<Label>(store, kLabelName));
+  const Label label = TH_TRY(read_label(store));
   const Head head = TH_TRY(read_head(store));
   const Span span = TH_TRY(choose_span(head, time_us));
   Image image{.time_us = time_us.value_or(span.until.time_us), .blocks = name_in(kBlocks, span.era)};

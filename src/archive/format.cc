@@ -15,11 +15,6 @@ struct Sealed {
   std::string_view content;
 };
 
-bool is_before(const std::string& name, std::uint64_t first_kept) {
-  std::uint64_t number = 0;
-  return absl::SimpleAtoi(name, &number) && number < first_kept;
-}
-
 Result<Head> latest_head(ObjectStore& store) {
   Head latest;
   for (const std::string& name : TH_TRY(store.list(kHeads))) {
@@ -76,8 +71,19 @@ Result<Head> read_head(ObjectStore& store) {
   return head || head.error().code != Code::not_found ? head : latest_head(store);
 }
 
+bool is_unreadable(const Result<Label>& label) {
+  return !label && (label.error().code == Code::corrupt || label.error().reason == "wrong_key");
+}
+
+Result<Label> read_label(ObjectStore& store) {
+  Result<Label> label = read<Label>(store, kLabelName);
+  if (!is_unreadable(label)) return label;
+  if (const Result<Head> head = read_head(store); head && head->label->cluster) return *head->label;
+  return label;
+}
+
 Result<Label> read_own_label(ObjectStore& store, ClusterId cluster) {
-  const Label label = TH_TRY(read<Label>(store, kLabelName));
+  const Label label = TH_TRY(read_label(store));
   if (label.cluster == cluster) return label;
   return fail(Code::conflict, "not_empty", "it is the archive of another cluster");
 }
@@ -92,6 +98,11 @@ Result<> claim(ObjectStore& store, Label label) {
   if (own.error().code == Code::bad_request && names.size() == 1) return write(store, kLabelName, label);
   if (own.error().code != Code::not_found) return std::unexpected(own.error());
   return fail(Code::conflict, "not_empty", "it holds other files, and an archive needs a new or empty folder");
+}
+
+bool is_before(const std::string& name, std::uint64_t first_kept) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(name, &number) && number < first_kept;
 }
 
 Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/level.h"
 #include "env/object_store.h"
 #include "replica/log_page.h"
 #include "replica/state_machine.h"
@@ -22,6 +23,7 @@ struct Point {
 struct Label {
   ClusterId cluster;
   std::uint64_t id = 0;  // Random.
+  bool operator==(const Label&) const = default;
 };
 
 // Every group's state, each of another moment. The logs bring them to a common one.
@@ -68,6 +70,7 @@ struct Head {
   std::optional<Loss> loss;                     // The latest.
   std::int64_t written_us = 0;
   std::vector<std::uint64_t> sums;  // By GroupId: the LogPage::sum of the entry in `logged`, or zero.
+  Since<2, Label> label;            // Stands in for a damaged one.
 
   std::string segment_name(std::uint64_t number) const;
 };
@@ -127,7 +130,13 @@ Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::str
 Result<Head> read_head(ObjectStore& store);
 // Labels an empty store as this cluster's archive. One that is so already is a success.
 Result<> claim(ObjectStore& store, Label label);
+// Damage to the header of an encrypted label looks like a wrong key.
+bool is_unreadable(const Result<Label>& label);
+// The head's copy stands in for a damaged label, but never for a missing one.
+Result<Label> read_label(ObjectStore& store);
 Result<Label> read_own_label(ObjectStore& store, ClusterId cluster);
+// Whether the name is a number below this one.
+bool is_before(const std::string& name, std::uint64_t first_kept);
 // Removes all in the folder whose name is a number below this one.
 Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
 // The same, and first what failed puts have left there.

@@ -26,32 +26,36 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
 
 bool is_cut(const Result<LogPage>& page) { return !page && page.error().code == Code::expired; }
 
-// The writer's own head shows that a damaged label was this one, under this key. A missing one is never put back.
+// A head shows that a damaged label was this one, under this key. A missing one is never put back.
 Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
-  const Result<Label> found = read_own_label(store, label.cluster);
-  const bool is_unreadable = !found && (found.error().code == Code::corrupt || found.error().reason == "wrong_key");
-  if (is_unreadable && read<Head>(store, name_in(kHeads, writer))) return write(store, kLabelName, label);
-  if (TH_TRY(found).id == label.id) return {};
+  const Result<Label> found = read<Label>(store, kLabelName);
+  if (found == label) return {};
+  if (!found && !is_unreadable(found)) return std::unexpected(found.error());
+  if (is_unreadable(found) && (read<Head>(store, name_in(kHeads, writer)) || read_label(store) == label))
+    return write(store, kLabelName, label);
+  if (TH_TRY(read_own_label(store, label.cluster)) == label) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
 }
 
 }  // namespace
 
-Writer::Writer(Context context, deploy::Blobs& blobs, Place place)
+Writer::Writer(Context context, deploy::Blobs& blobs, Place place, bool is_sequel)
     : context_(context),
       blobs_(blobs),
       connection_(std::make_shared<Connection>(context.env, std::move(place))),
       audit_(std::make_shared<Audit>(context.env.loop.random())),
-      term_(context.replicas.hint(kCatalogGroup).term) {
+      term_(context.replicas.hint(kCatalogGroup).term),
+      is_sequel_(is_sequel) {
+  using Found = std::tuple<Label, Head, std::vector<std::string>>;
   connection_->run(
-      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<std::tuple<Label, Head, bool>> {
+      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<Found> {
         const Label label = TH_TRY(read_own_label(objects, cluster));
-        const bool has_bases = !TH_TRY(objects.list(kBases)).empty();  // First, as a head precedes every base.
+        const auto bases = TH_TRY(objects.list(kBases));  // First, as a head precedes every base.
         const Result<Head> head = read_head(objects);
-        if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), has_bases);
-        return std::tuple(label, TH_TRY(head), has_bases);
+        if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), bases);
+        return std::tuple(label, TH_TRY(head), bases);
       },
-      [this](std::tuple<Label, Head, bool> found) { std::apply(std::bind_front(&Writer::resume, this), found); });
+      [this](Found found) { std::apply(std::bind_front(&Writer::resume, this), found); });
 }
 
 Writer::~Writer() { connection_->end({}); }
@@ -68,7 +72,8 @@ void Writer::end(const Error& cause) {
 
 std::string Writer::trouble() const { return trouble_.empty() && coming_ ? coming_->copy->trouble() : trouble_; }
 
-void Writer::resume(Label label, Head head, bool has_bases) {
+void Writer::resume(Label label, Head head, const std::vector<std::string>& bases) {
+  context_.bus.epochs().witness(context_.cluster.catalog()->unarchived_purge->next());
   context_.bus.epochs().witness(head.written.next());
   id_ = context_.bus.epochs().now();
   label_ = label;
@@ -79,10 +84,25 @@ void Writer::resume(Label label, Head head, bool has_bases) {
   unchecked_sums_ = head_.sums;
   found_old_head_ = head_.written && Duration(context_.bus.epochs().time_us() - head_.written_us) > kLongestHandover;
   may_have_rival_ = head_.written && !found_old_head_;
-  if (has_bases && !head_.written) note_loss("its heads, and with them all earlier times");
+  if (!bases.empty() && !head_.written) note_loss("its heads, and with them all earlier times");
   head_.release = context_.env.release.name;
+  head_.label.set(context_.env.level, label);
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
-  begin_round();
+  make_up_for_purge(bases);
+  if (!may_have_rival_ || is_sequel_) return begin_round();
+  const Duration age(std::max<std::int64_t>(context_.bus.epochs().time_us() - head_.written_us, 0));
+  await_silence(std::max(kSilenceOfARival - age, Duration(0)), [this] { begin_round(); });
+}
+
+// A base that was begun before a purge may hold what that erased, and so may logs that follow no base.
+void Writer::make_up_for_purge(const std::vector<std::string>& bases) {
+  const Epoch purge = *context_.cluster.catalog()->unarchived_purge;
+  const auto is_older = [purge](const std::string& base) { return is_before(base, purge.value); };
+  has_missed_purge_ = std::ranges::any_of(bases, is_older) ||
+                      (head_.spans.empty() ? head_.writers.begin()->second : head_.spans.front().base) < purge;
+  if (!has_missed_purge_) return;
+  log::warn("the archive was stopped during a purge, so it drops all earlier times now");
+  start_over([this](const Result<>& dropped) { has_missed_purge_ = !dropped; });
 }
 
 void Writer::begin_round() {
@@ -100,7 +120,11 @@ void Writer::begin_round() {
       context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); }));
       return;
     }
-    if (may_have_rival_ && std::ranges::any_of(reading.pages, is_cut)) return await_silence();
+    if (may_have_rival_ && std::ranges::any_of(reading.pages, is_cut)) {
+      trouble_ = "its logs are not this cluster's, so a copy of this cluster may be writing it";
+      may_have_rival_ = false;
+      return await_silence(kSilenceOfARival, [this] { begin_round(); });
+    }
     if (std::ranges::all_of(reading.pages, [](const auto& page) { return page.has_value(); })) may_have_rival_ = false;
     // A round that only catches up claims nothing, and the next is waiting.
     const bool has_more = std::ranges::any_of(reading.pages, [](const auto& page) { return page && !page->complete; });
@@ -111,16 +135,12 @@ void Writer::begin_round() {
   }));
 }
 
-void Writer::await_silence() {
+void Writer::await_silence(Duration silence, Task then) {
   const auto compare = [written = head_.written](ObjectStore& store) -> Result<> {
     return TH_TRY(read_head(store)).written == written ? Result<>() : other_writer();
   };
-  trouble_ = "its logs are not this cluster's, so a copy of this cluster may be writing it";
-  context_.env.loop.start_timer(kSilenceOfARival, connection_->guard([this, compare] {
-    connection_->run(compare, [this] {
-      may_have_rival_ = false;
-      begin_round();
-    });
+  context_.env.loop.start_timer(silence, connection_->guard([this, compare, then = std::move(then)]() mutable {
+    connection_->run(compare, std::move(then));
   }));
 }
 
@@ -161,11 +181,12 @@ void Writer::drop_older(Task then) {
   connection_->run(
       [head = head_, writer = id_](ObjectStore& store) -> Result<> {
         const Span& kept = head.spans.front();
-        TH_TRY(purge_before(store, kBases, kept.base.value));
         TH_TRY(purge_before(store, kBlocks, kept.era.value));
         TH_TRY(purge_before(store, kLogs, writer.value));
         TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
-        return remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment);
+        TH_TRY(remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
+        // Last, as an old base tells the next writer that this is unfinished.
+        return purge_before(store, kBases, kept.base.value);
       },
       [this, then = std::move(then)]() mutable {
         for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
@@ -291,7 +312,7 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
       },
       [this, complete, pause] {
         stored_ = head_;
-        if (complete && head_.growing) covered_at_ = round_began_;
+        if (complete && head_.growing && !has_missed_purge_) covered_at_ = round_began_;
         if (complete) begin_base_if_due();
         // Someone waits for the end of a base or a purge.
         const bool awaited =

@@ -24,10 +24,11 @@ inline constexpr const char* kOtherWriter = "other_writer";
 // removes only what was begun before it. Any error of the store ends a writer, and the next goes on from the head.
 //
 // A cluster that runs on copied data folders looks like a successor. So a writer ends once it finds the head of a later
-// one, and a writer whose logs do not continue a recent head leaves the archive alone until that head has stood still.
+// one, and a writer that finds a recent head leaves the archive alone until that head has stood still.
 class Writer {
  public:
-  Writer(Context context, deploy::Blobs& blobs, Place place);
+  // A sequel follows a writer of the same term that had the archive to itself.
+  Writer(Context context, deploy::Blobs& blobs, Place place, bool is_sequel);
   Writer(const Writer&) = delete;
   ~Writer();
 
@@ -52,9 +53,10 @@ class Writer {
     std::vector<Done<>> purges;
   };
 
-  void resume(Label label, Head head, bool has_bases);
+  void resume(Label label, Head head, const std::vector<std::string>& bases);
+  void make_up_for_purge(const std::vector<std::string>& bases);
   void begin_round();
-  void await_silence();
+  void await_silence(Duration silence, Task then);
   void audit(Epoch epoch, Task then);
   void take(Epoch epoch, Reading reading);
   void break_off(std::string_view why, bool is_planned);
@@ -71,6 +73,7 @@ class Writer {
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Audit> audit_;
   const Term term_;
+  const bool is_sequel_;
 
   Epoch id_;
   Label label_;
@@ -92,6 +95,7 @@ class Writer {
   std::optional<ComingBase> coming_;
   bool coming_follows_logs_ = false;  // No gap has come since it began.
 
+  bool has_missed_purge_ = false;
   // A purge passes through these in turn, and through ComingBase::purges after the second.
   std::vector<Done<>> asked_purges_;
   std::vector<Done<>> purges_before_round_;

@@ -6,6 +6,17 @@
 
 namespace th {
 
+RowOrder row_order(const Schema& schema) {
+  RowOrder order;
+  const auto add = [&](ColumnId id) {
+    if (id && id != schema.partition_by && !contains(order, schema.find(id)->name))
+      order.push_back(schema.find(id)->name);
+  };
+  add(schema.order_by);
+  std::ranges::for_each(schema.primary_key, add);
+  return order;
+}
+
 std::string_view to_string(NodeState state) {
   switch (state) {
     case NodeState::active:

@@ -173,6 +173,10 @@ struct ExpiryHold {
   std::int64_t until_us = 0;
 };
 
+// The columns that order the rows of one partition key, the most significant first.
+using RowOrder = std::vector<std::string>;
+RowOrder row_order(const Schema& schema);
+
 using Placement = std::vector<std::vector<NodeId>>;
 
 // One version of the catalog. Every node keeps a copy, which may be a little behind.
@@ -239,6 +243,10 @@ struct Catalog {
   // lengthened after the restored time.
   Since<2, std::vector<std::string>> held_tables;
   Since<2, std::uint32_t> token_endings;  // How often a rescue has ended the tokens. See DeclareLost.
+  Since<2, Epoch> unarchived_purge;       // When the latest purge ended that found no archive running.
+  // As `former_keys`, the order of one key's rows in each dropped table. A deploy of the .wasm accepts the present
+  // ones.
+  Since<2, std::map<Digest, std::map<std::string, RowOrder>>> former_orders;
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

@@ -79,6 +79,24 @@ void note_former_key(Catalog& catalog, const std::string& table, const Schema& s
   catalog.former_keys = std::move(listed);
 }
 
+// A service cannot say in which order it needs a key's rows, so it means the one that the table had at its deploy.
+void note_former_order(Catalog& catalog, const std::string& table, const Schema& schema) {
+  auto orders = *catalog.former_orders;
+  std::erase_if(orders, [listed = catalog.artifacts()](const auto& each) { return !listed.contains(each.first); });
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) {
+      if (contains(version.tables, table)) orders[version.artifact].emplace(table, row_order(schema));
+    }
+  }
+  catalog.former_orders.set(catalog.level, std::move(orders));
+}
+
+void accept_present_orders(Catalog& catalog, const Digest& artifact) {
+  auto orders = *catalog.former_orders;
+  orders.erase(artifact);
+  catalog.former_orders.set(catalog.level, std::move(orders));
+}
+
 Result<> run(Catalog& catalog, const RemoveTable& remove) {
   if (const auto job = catalog.table_jobs.find(remove.name); job != catalog.table_jobs.end()) {
     if (job->second.drop) return {};
@@ -87,6 +105,7 @@ Result<> run(Catalog& catalog, const RemoveTable& remove) {
   const auto table = catalog.tables.extract(remove.name);
   if (!table) return fail(Code::not_found, "unknown_table", "there is no table {}", remove.name);
   note_former_key(catalog, remove.name, table.mapped().schema);
+  note_former_order(catalog, remove.name, table.mapped().schema);
   catalog.table_jobs[remove.name] = {.table = {table.mapped().id, table.mapped().version + 1}, .drop = true};
   return {};
 }
@@ -107,6 +126,7 @@ Result<> run(Catalog& catalog, const ActivateService& activate) {
   TH_TRY(check_keepers(catalog, activate.stored_on));
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
   catalog.ever_deployed = true;
+  if (!activate.rolls_back_to) accept_present_orders(catalog, activate.version.artifact);
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;
   versions.emplace_back(activate.version).number = number;
   if (versions.size() > kServiceVersionsKept) versions.erase(versions.begin());

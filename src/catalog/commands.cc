@@ -283,6 +283,21 @@ Result<> run(Catalog& catalog, const RecallTable& recall) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const NotePurge& note) {
+  if (note.ended <= *catalog.unarchived_purge) return {};
+  catalog.unarchived_purge.set(catalog.level, note.ended);
+  ++catalog.version;
+  return {};
+}
+
+Result<> run(Catalog& catalog, const EndTokens& end) {
+  if (*catalog.token_endings > end.seen_endings) return {};
+  std::ignore = TH_TRY(identify(catalog, end.author));
+  end_other_tokens(catalog, end.author.token);
+  ++catalog.version;
+  return {};
+}
+
 }  // namespace
 
 void queue_drop_again(Catalog& catalog, TableId table) {

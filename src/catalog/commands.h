@@ -108,8 +108,19 @@ struct RecallTable {
   Schema schema;
 };
 
+// See Catalog::unarchived_purge. From level 2 on, as is the next.
+struct NotePurge {
+  Epoch ended;
+};
+
+// Does what DeclareLost::ends_tokens would have done, for a request that ended before its entry was committed.
+struct EndTokens {
+  Author author;
+  std::uint32_t seen_endings = 0;  // Catalog::token_endings, so that it acts once.
+};
+
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds, RecallTable>;
+                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds, RecallTable, NotePurge, EndTokens>;
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.

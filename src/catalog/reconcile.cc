@@ -230,6 +230,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.chosen.clear();
   merged.level = std::max(group.level, copy.level);
   merged.token_endings.set(merged.level, std::max(*group.token_endings, *copy.token_endings));
+  merged.unarchived_purge.set(merged.level, std::max(*group.unarchived_purge, *copy.unarchived_purge));
   if (is_early_fork(copy, group)) return merged;
 
   take_newcomers(merged, copy);
@@ -245,6 +246,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.service_removed_at = copy.service_removed_at;
   merged.ever_deployed = copy.ever_deployed;
   merged.former_keys = copy.former_keys;
+  merged.former_orders = copy.former_orders;
   merged.principals = copy.principals;
   if (*group.token_endings > *copy.token_endings) keep_only_access_of(merged, group);
   merged.disputed_tables = copy.disputed_tables;

@@ -144,6 +144,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   disown_tokens_left_out(catalog);
   catalog.services = std::move(catalog.restoring->services);
   catalog.former_keys = saved.former_keys;
+  catalog.former_orders.set(catalog.level, *saved.former_orders);
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;
   catalog.restoring.reset();

@@ -68,7 +68,8 @@ Result<> stop(const Arguments& arguments) {
   }
   TH_TRY(end_archive(client));
   if (until) {
-    fmt::print("The archive ends at {}. Its files stay, and no purge reaches them any more.\n", *until);
+    fmt::print("The archive ends at {}. Its files stay, and no purge reaches them unless you start it again.\n",
+               *until);
   } else {
     fmt::print("The cluster keeps no archive.\n");
   }

@@ -33,6 +33,10 @@ def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str
     return cluster, token
 
 
+def as_operator(cluster: Cluster) -> tuple[str, ...]:
+    return ("--url", cluster.url(3), "--token", cluster.token, "--secret-file", str(cluster.dir / "secret"))
+
+
 def start_empty(cluster: Cluster, *nodes: int) -> None:
     for node in nodes:
         cluster.wipe(node)
@@ -55,7 +59,7 @@ def test_a_rescue_revives_no_removed_admin_unasked(
 ) -> None:
     cluster, token = alone_with_an_old_catalog(start_cluster)
     start_empty(cluster, 1, 2)
-    command = ("declare-lost", 1, 2, "--yes", *flags, "--url", cluster.url(3), "--token", cluster.token)
+    command = ("declare-lost", 1, 2, "--yes", *flags, *as_operator(cluster))
     tallyhost(*command)
     for node in cluster.ids:
         assert cluster.retrying("GET", "/v1/principals", token=token, node=node).status == status
@@ -65,7 +69,6 @@ def test_a_rescue_revives_no_removed_admin_unasked(
     cluster.retrying("GET", "/v1/principals", token=issued).ok()
 
 
-@pytest.mark.xfail(reason="an old copy passes for the disk that knew", raises=AssertionError, strict=True)
 def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, token = with_a_second_admin(start_cluster)
     cluster.stop(2)
@@ -76,7 +79,10 @@ def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartClust
     cluster.wipe(2)
     (tmp_path / "copy").rename(cluster.data_dir(2))
     cluster.start(2)
-    tallyhost("declare-lost", 1, "--yes", "--url", cluster.url(3), "--token", cluster.token)
+    with ThreadPoolExecutor(8) as pool:
+        answers = [pool.submit(cluster.retrying, "GET", "/v1/tables", token=token, node=3) for _ in range(8)]
+        tallyhost("declare-lost", 1, "--yes", *as_operator(cluster))
+    assert {answer.result().status for answer in answers} == {401}
     assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
 
 
@@ -85,8 +91,19 @@ def test_a_revoked_token_gets_no_answer_during_a_rescue(start_cluster: StartClus
     start_empty(cluster, 1, 2)
     with ThreadPoolExecutor(8) as pool:
         answers = [pool.submit(cluster.retrying, "GET", "/v1/tables", token=token, node=3) for _ in range(8)]
-        tallyhost("declare-lost", 1, 2, "--yes", "--url", cluster.url(3), "--token", cluster.token)
+        tallyhost("declare-lost", 1, 2, "--yes", *as_operator(cluster))
     assert {answer.result().status for answer in answers} == {401}
+
+
+def test_a_revoked_token_declares_no_disk_lost(start_cluster: StartCluster) -> None:
+    cluster, token = alone_with_an_old_catalog(start_cluster)
+    start_empty(cluster, 1, 2)
+    for headers in ({}, {"Tallyhost-Secret-Token": token}):
+        answer = cluster.request("POST", "/v1/nodes/1/lost", {"with": [2]}, token=token, node=3, headers=headers)
+        assert answer.status == 503
+        assert "--secret-file" in answer.json()["detail"]
+    tallyhost("declare-lost", 1, 2, "--yes", *as_operator(cluster))
+    assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
 
 
 def test_an_empty_disk_vouches_for_no_token(start_cluster: StartCluster) -> None:
@@ -97,12 +114,11 @@ def test_an_empty_disk_vouches_for_no_token(start_cluster: StartCluster) -> None
         assert cluster.request("GET", path, token=cluster.secret_token, node=3).status == 200
 
 
-@pytest.mark.xfail(reason="the entry that ends the tokens is dropped", raises=AssertionError, strict=False)
 def test_an_interrupted_rescue_revives_no_removed_admin(start_cluster: StartCluster) -> None:
     cluster, token = alone_with_an_old_catalog(start_cluster)
     start_empty(cluster, 1, 2)
     time.sleep(3)  # A disk is given up only after so long a silence.
-    command = [TALLYHOST, "declare-lost", "1", "2", "--yes", "--url", cluster.url(3), "--token", cluster.token]
+    command = [TALLYHOST, "declare-lost", "1", "2", "--yes", *as_operator(cluster)]
     for tenths in range(30, 70, 5):
         with contextlib.suppress(subprocess.TimeoutExpired):
             subprocess.run(command, timeout=tenths / 10, check=True)

@@ -80,7 +80,10 @@ def test_any_damaged_or_missing_file_is_refused_before_anything_changes(
         for damaged in (None, sound[:-1], sound[:middle] + bytes([sound[middle] ^ 1]) + sound[middle + 1 :]):
             if damaged is not None:
                 path.write_bytes(damaged)
-            assert "cannot use" in target.cli("restore", folder, check=False).stderr, path
+            if damaged is not None and path.name == "label":  # The head has a copy.
+                assert tallyhost("restore", "--check", folder).stdout == whole
+            else:
+                assert "cannot use" in target.cli("restore", folder, check=False).stderr, path
         path.write_bytes(sound)
     assert target.retrying("GET", "/v1/tables").ok() == {"tables": []}
     target.cli("restore", folder)
@@ -147,13 +150,17 @@ def test_a_purge_fails_without_the_archive_and_then_leaves_no_erased_byte_in_it(
 
 
 def test_a_gap_starts_a_new_base_and_both_sides_of_it_are_restored(start_cluster: StartCluster, tmp_path: Path) -> None:
-    source = archived(start_cluster, folder := tmp_path / "archive")
+    limits = {"log_keep_bytes": "8MiB", "log_segment_bytes": "1MiB"}
+    source = archived(start_cluster, folder := tmp_path / "archive", limits=limits)
     before = now()
     source.cli("archive", "stop")
-    source.cli("table", "purge", "notes")
     source.insert("notes", [note(1)])
     within = now()
-    source.cli("table", "purge", "notes")  # It cuts the logs.
+    source.stop(1)  # A running node would keep its log for the archive a little longer.
+    source.start(1)
+    source.create_table("filler", NOTES)
+    for key in range(40):  # That cuts the logs.
+        source.insert("filler", [note(n, key, "x" * 4000) for n in range(250)])
     source.cli("archive", "start", folder)
     assert ", and from" in refusal(folder, "--to", within)
     assert rows_of(restored(start_cluster, folder, "--to", before)) == [note(0)]

@@ -139,6 +139,19 @@ def test_a_copy_by_hand_leaves_a_running_archive_alone(start_cluster: StartClust
         assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
 
 
+def test_a_copy_with_all_logs_leaves_a_running_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    heads = list((folder / "heads").iterdir())
+    source.pause(1)
+    shutil.copytree(source.dir, tmp_path / "copy")
+    source.resume(1)
+    with adopted(tmp_path / "copy") as copy:
+        copy.insert("notes", [note(2)])
+        eventually(lambda: "another node writes it" in copy.log(1) + source.log(1), "one of the two to give way")
+        assert any(head.exists() for head in heads)
+        assert rows_of(restored(start_cluster, folder)) == [note(0)]
+
+
 def test_a_cluster_says_that_a_copy_has_taken_its_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
     """A copy that starts first cannot be told from a cluster that has moved."""
     source = archived(start_cluster, folder := tmp_path / "archive")

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from archives import now, rows_of
 from conftest import StartCluster
-from harness import RISK_SERVICE, ROOT, Cluster, eventually
+from harness import RISK_SERVICE, ROOT, Cluster, eventually, tallyhost
 from test_archive import archived, files_in, note, refusal, restored
 from test_backup_faults import NOTES
 
@@ -197,4 +197,17 @@ def test_a_running_writer_mends_its_label(start_cluster: StartCluster, tmp_path:
     sound = (folder / "label").read_bytes()
     (folder / "label").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     source.cli("archive", "stop")
+    assert (folder / "label").read_bytes() == sound
+
+
+def test_a_damaged_label_stops_no_restore_and_no_new_writer(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    sound = (folder / "label").read_bytes()
+    (folder / "label").write_bytes(b"damaged")
+    tallyhost("restore", "--check", folder)
+    other = start_cluster(nodes=1, partitions=2)
+    assert "another cluster" in other.cli("archive", "start", folder, check=False).stderr
+    source.start(1)
+    source.cli("archive", "start", folder)
     assert (folder / "label").read_bytes() == sound

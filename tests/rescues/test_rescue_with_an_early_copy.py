@@ -34,5 +34,6 @@ def test_one_disk_goes_on_with_a_copy_from_many_starts_ago(
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     cluster.start(3)
     cluster.start(1)
-    assert cluster.request("POST", "/v1/nodes/2/lost", node=3).status == 200
+    secret = {"Tallyhost-Secret-Token": cluster.secret_token}
+    assert cluster.request("POST", "/v1/nodes/2/lost", node=3, headers=secret).status == 200
     cluster.insert("t", [{"id": 1}])

@@ -53,7 +53,8 @@ def test_the_follower_of_a_fork_does_not_rescue_it(
     for node in nodes:
         cluster.start(node)
     time.sleep(2)
-    tallyhost("declare-lost", 1, 2, "--yes", "--url", cluster.url(3), "--token", cluster.token, check=False)
+    operator = ("--url", cluster.url(3), "--token", cluster.token, "--secret-file", cluster.dir / "secret")
+    tallyhost("declare-lost", 1, 2, "--yes", *operator, check=False)
     time.sleep(5)  # For whatever harm the fork would do.
     assert cluster.metric("replicas_set_aside", 3) == 0
     assert cluster.retrying("GET", "/v1/tables/later", node=3).status == 200

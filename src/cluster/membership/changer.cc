@@ -71,8 +71,13 @@ void note_forgotten(DeclareLost& declared, const Sweeper::Beats& beats) {
 }
 
 // A revocation is confirmed once most of the catalog's keepers and most of all nodes have it. So it is safe if half of
-// either are left. Only the nodes that have answered on their known disks count as left.
-bool may_forget_revocations(const Catalog& catalog, const std::vector<NodeId>& lost, const Sweeper::Beats& beats) {
+// either are left. Only the nodes that have answered on their known disks count as left. A keeper that is in
+// doubt may be on an old copy, and the lost disk may have been the only one that could tell.
+bool may_forget_revocations(const Catalog& catalog, std::vector<NodeId> lost, const Sweeper::Beats& beats) {
+  for (const Beat& beat : beats) {
+    if (*beat.doubts_catalog && catalog.names(beat.member) && !contains(lost, beat.member.node))
+      lost.push_back(beat.member.node);
+  }
   const auto loses_most = [&](const std::vector<NodeId>& keepers) {
     return 2 * std::ranges::count_if(keepers, [&](NodeId id) { return contains(lost, id); }) > std::ssize(keepers);
   };
@@ -110,6 +115,11 @@ void Changer::change(CatalogChange change, ChangeOrigin origin, Done<Unheard> do
       origin.arrived.value_or(context_.env.loop.now()) + context_.env.limits.catalog_change_deadline;
   const bool repeated = origin.key && context_.catalog->find(*origin.key) != nullptr;
   auto job = std::make_unique<Job>(std::move(change), std::move(origin), deadline, std::move(done));
+  if (!repeated) {
+    auto claim = room_.claim(*context_.catalog, job->change, context_.env.limits.message_bytes);
+    if (!claim) return job->done(std::unexpected(claim.error()));
+    job->claim = *std::move(claim);
+  }
   if (std::holds_alternative<AcceptTime>(job->change) && !repeated) return check_clocks(std::move(job));
   // An announcement that cannot reach every partition would close the table for nothing. An alteration would leave the
   // other partitions ahead of the nodes, which refuses some writes, and could not be taken back.
@@ -166,6 +176,9 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
     if (other != declared.node) lost->insert(lost->end(), more->begin(), more->end());
   }
   job->repeater.emplace(context_.env.loop);
+  const bool is_news = !std::ranges::all_of(*lost, [&](Member disk) { return contains(catalog.lost, disk); });
+  if (is_news && job->origin.author && !job->origin.keeps_tokens && context_.env.level >= 2)
+    job->ending = std::make_shared<Ending>(EndTokens{*job->origin.author, *catalog.token_endings});
   repeat_loss(*job, *lost);
   sweeper_.sweep(
       {.lost = *lost}, catalog.current_nodes(), [this, job = std::move(job)](const Sweeper::Beats& told) mutable {
@@ -173,6 +186,7 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
         note_forgotten(loss, told);
         loss.ends_tokens.set(context_.env.level, !job->origin.keeps_tokens &&
                                                      may_forget_revocations(*context_.catalog, loss.command, told));
+        if (job->ending) job->ending->is_due |= *loss.ends_tokens;
         commit(std::move(job));
       });
 }
@@ -180,9 +194,21 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
 void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
   job.repeater->start(kLossGap, [this, &job, lost = std::move(lost)] {
     if (time_left(job) == 0ms || (job.origin.given_up && *job.origin.given_up)) return;
-    sweeper_.sweep({.lost = lost}, context_.catalog->current_nodes(), [](const Sweeper::Beats& /*beats*/) {});
+    sweeper_.sweep(
+        {.lost = lost}, context_.catalog->current_nodes(),
+        [this, ending = job.ending, named = std::get<DeclareLost>(job.change).command](const Sweeper::Beats& told) {
+          // A copy may be started while the request waits.
+          const bool doubts = std::ranges::any_of(told, [](const Beat& beat) { return *beat.doubts_catalog; });
+          if (ending && doubts) ending->is_due |= may_forget_revocations(*context_.catalog, named, told);
+        });
     repeat_loss(job, lost);
   });
+}
+
+// The catalog's group may go on at the word of a request that then fails, so the tokens must end without it.
+void Changer::end_tokens_if_due(const Job& job) {
+  if (job.ending && job.ending->is_due)
+    submit_command(proposer_, job.ending->command, context_.env.loop.now() + kLongestRescue, [](const Result<>&) {});
 }
 
 // So the change is judged against every definition that a partition has, also one that the catalog has forgotten.
@@ -219,6 +245,7 @@ void Changer::commit(JobPtr job) {
   auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
     if (job->repeater && (outcome || outcome.error().reason != "forming")) job->repeater->cancel();
+    end_tokens_if_due(*job);
     if (!outcome && outcome.error().reason == kAnnounced) {
       job->intent = id;
       return announce(std::move(job));

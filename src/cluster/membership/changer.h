@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/commands.h"
+#include "catalog/room.h"
 #include "cluster/membership/lease.h"
 #include "cluster/membership/sweeper.h"
 #include "cluster/routing/refresher.h"
@@ -18,6 +19,10 @@ class Changer {
   void change(CatalogChange change, ChangeOrigin origin, Done<Unheard> done);
 
  private:
+  struct Ending {
+    EndTokens command;
+    bool is_due = false;
+  };
   struct Job {
     CatalogChange change;
     ChangeOrigin origin;
@@ -25,13 +30,16 @@ class Changer {
     Done<Unheard> done;
     Result<> outcome;
     std::uint64_t intent = 0;
-    std::optional<Timer> repeater;  // Of a declaration of loss, which stands only while the job lasts.
+    std::optional<Timer> repeater;   // Of a declaration of loss, which stands only while the job lasts.
+    std::shared_ptr<Ending> ending;  // Of a declaration that could end tokens.
+    CatalogRoom::Claim claim;
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void check_clocks(JobPtr job);
   void spread_loss(JobPtr job, const Sweeper::Beats& beats);
   void repeat_loss(Job& job, std::vector<Member> lost);
+  void end_tokens_if_due(const Job& job);
   void ask_definitions(JobPtr job);
   void commit(JobPtr job);
   void announce(JobPtr job);
@@ -51,6 +59,7 @@ class Changer {
   Refresher& refresher_;
   Sweeper& sweeper_;
   const Lease& lease_;
+  CatalogRoom room_;
 };
 
 // Commits one command to the catalog's group, and gives its outcome.

@@ -50,7 +50,8 @@ bool Lease::awaits_declaration() const {
     };
     return is_unrecorded(node->incarnation) || std::ranges::any_of(node->former, is_unrecorded);
   });
-  return 2 * unrecorded > std::ssize(keepers);
+  const bool may_be_rescue = context_.env.loop.now() < rescue_.until && catalog.lost == rescue_.recorded;
+  return 2 * unrecorded > std::ssize(keepers) || (unrecorded > 0 && may_be_rescue);
 }
 
 bool Lease::held() const {
@@ -60,6 +61,10 @@ bool Lease::held() const {
 // A sweep may have been under way for any time. But if the leader got this node's answer to the round before, it began
 // this round's fence after that answer.
 void Lease::hear(const News& news) {
+  if (!news.lost.empty() && !recent()) {
+    if (context_.env.loop.now() >= rescue_.until) rescue_.recorded = context_.catalog->lost;
+    rescue_.until = context_.env.loop.now() + kLongestRescue;
+  }
   if (!news.bulletin) return;
   const Bulletin& bulletin = *news.bulletin;
   const Answered now{bulletin.leader.term, bulletin.round, context_.env.loop.now()};

@@ -7,6 +7,9 @@
 
 namespace th::cluster {
 
+// From the last word of a declaration until the group that it has rescued commits an entry.
+inline constexpr Duration kLongestRescue = 10s;
+
 // Bounds how long a node that has missed a revocation honours the token. A node trusts the principals in its copy of
 // the catalog for the term that the copy itself names, or its own Limits::token_lease if that is less, after the copy
 // was last confirmed. So a revocation holds everywhere once every
@@ -48,6 +51,12 @@ class Lease {
     Instant at;
   };
 
+  // A declaration that was heard without a lease, and so may be what gives the catalog a leader.
+  struct Rescue {
+    std::vector<Member> recorded;  // Catalog::lost before it.
+    Instant until = Instant::min();
+  };
+
   Duration term() const;
   bool recent() const;
   std::vector<NodeId> lenders() const;
@@ -62,6 +71,7 @@ class Lease {
   std::string address_;
   std::optional<Answered> answered_;                    // The latest sweep of the catalog's leader.
   std::deque<std::pair<std::uint64_t, Instant>> seen_;  // When the copy reached each of its recent versions.
+  Rescue rescue_;
   Timer timer_;
 };
 

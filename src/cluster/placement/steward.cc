@@ -101,6 +101,8 @@ Beat Steward::hear(const News& news) {
   Loop& loop = context_.env.loop;
   for (const Member& member : news.lost) declared_lost_[member] = loop.now();
   if (!news.lost.empty()) declarations_[news.lost] = loop.now();
+  // Before the word ends the wait for the lost disks.
+  const auto keeper = news.lost.empty() ? std::nullopt : context_.replicas.status(kCatalogGroup);
   update_lost();
   Beat beat{.member = context_.replicas.self(),
             .version = context_.catalog->version,
@@ -111,6 +113,7 @@ Beat Steward::hear(const News& news) {
             .room = room_of(context_.replicas),
             .token_lease_us = context_.env.limits.token_lease.count()};
   if (!news.lost.empty()) beat.forgotten = forgotten_disks(context_);
+  beat.doubts_catalog.set(context_.env.level, keeper && (!keeper->awaited.empty() || keeper->awaits_seeds));
   if (!news.bulletin || !context_.catalog->includes(news.stamp)) {
     beat.stock.checked = false;
     return beat;

@@ -141,6 +141,7 @@ struct Beat {
   std::int64_t token_lease_us = 0;  // Its own limit.
   bool looping = false;             // See Restarts.
   std::vector<Member> forgotten;    // For News::lost: the members of its groups that its catalog has no record of.
+  Since<2, bool> doubts_catalog;  // For News::lost: until then, its replica of the catalog might have been an old copy.
 };
 
 struct Swept {

@@ -1,24 +1,15 @@
-"""Known faults of the archive."""
+"""The archive through stops, purges and loads."""
 
 import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
+from archives import now
 from conftest import StartCluster
+from harness import tallyhost
 from test_archive import archived, files_in, note
 
 
-@pytest.mark.xfail(reason="only the label says whose an archive is", raises=AssertionError, strict=True)
-def test_a_new_writer_mends_the_label(start_cluster: StartCluster, tmp_path: Path) -> None:
-    source = archived(start_cluster, folder := tmp_path / "archive")
-    source.stop(1)
-    (folder / "label").write_bytes(b"damaged")
-    source.start(1)
-    source.cli("archive", "start", folder)
-
-
-@pytest.mark.xfail(reason="a stopped archive never hears of a purge", raises=AssertionError, strict=True)
 def test_an_archive_that_is_started_again_drops_purged_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.insert("notes", [note(0, key=2, text="ZQXJ")])
@@ -26,11 +17,27 @@ def test_an_archive_that_is_started_again_drops_purged_rows(start_cluster: Start
     source.cli("archive", "stop")
     source.cli("table", "purge", "notes")
     source.cli("archive", "start", folder)
-    source.down()
+    source.stop(1)
     assert not [path for path in files_in(folder) if b"ZQXJ" in path.read_bytes()]
 
+    # It drops its past only once.
+    source.start(1)
+    source.cli("archive", "start", folder)
+    moment = now()
+    source.cli("archive", "stop")
+    source.cli("archive", "start", folder)
+    tallyhost("restore", "--check", folder, "--to", moment)
 
-@pytest.mark.xfail(reason="the logs are cut wherever the archive is", raises=AssertionError, strict=False)
+
+def test_a_running_purge_raises_no_alert(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, tmp_path / "archive")
+    for n in range(1, 4):
+        source.insert("notes", [note(n, key=2)])
+        source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
+        source.cli("table", "purge", "notes")
+    assert "the archive has lost" not in source.log(1)
+
+
 def test_a_burst_of_writes_leaves_no_gap(start_cluster: StartCluster, tmp_path: Path) -> None:
     limits = {"log_keep_bytes": "8MiB", "log_segment_bytes": "1MiB"}
     source, noise = archived(start_cluster, folder := tmp_path / "archive", limits=limits), random.Random(1)

@@ -1,8 +1,7 @@
-"""Known issues of the catalog. Each test states the right outcome, and is expected to fail."""
+"""What the catalog keeps its users from doing by mistake."""
 
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import tallyhost
 
@@ -26,7 +25,6 @@ TH_ROUTE("POST /last", Last);
 """
 
 
-@pytest.mark.xfail(reason="a service does not say in which order it needs its rows", raises=AssertionError)
 def test_a_table_made_again_in_another_order_changes_no_answer(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(nodes=1, replicas=1, partitions=1)
 
@@ -44,9 +42,18 @@ def test_a_table_made_again_in_another_order_changes_no_answer(start_cluster: St
     make_table("amount")
     answer = cluster.call("app/last", {})
     assert answer.status != 200 or answer.json() == 7
+    assert "deploy the service again" in answer.json()["detail"]
+
+    cluster.retrying("DELETE", "/v1/tables/balances").ok()
+    make_table("at")
+    assert cluster.call("app/last", {}).ok() == 7
+
+    cluster.retrying("DELETE", "/v1/tables/balances").ok()
+    make_table("amount")
+    cluster.deploy("app", tmp_path / "app.wasm")
+    assert cluster.call("app/last", {}).ok() == 500
 
 
-@pytest.mark.xfail(reason="nothing bounds the catalog, which is sent as one message", raises=AssertionError)
 def test_the_catalog_does_not_outgrow_a_message(start_cluster: StartCluster) -> None:
     most_bytes = 2**20
     cluster = start_cluster(
@@ -55,3 +62,7 @@ def test_the_catalog_does_not_outgrow_a_message(start_cluster: StartCluster) -> 
     names = [f"t{number:059}" for number in range(1000)]
     answers = [cluster.retrying("PUT", f"/v1/principals/p{number}", {"read": names}) for number in range(20)]
     assert sum(len("".join(names)) for answer in answers if answer.status == 200) < most_bytes
+    assert (answers[0].status, answers[-1].status) == (200, 409)
+    cluster.retrying("POST", "/v1/principals/p0/tokens", {}).ok()
+    cluster.retrying("PUT", "/v1/principals/p0", {"read": []}).ok()
+    cluster.retrying("PUT", "/v1/principals/p19", {"read": names}).ok()
