@@ -1,6 +1,6 @@
 # A follower misses the truncation of a partition that another statement hides
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** reading [the watch on the catalog](../postgres-proofs.md).
 
@@ -9,7 +9,9 @@ partition. Or a partition is truncated and put through `VACUUM FULL` between two
 
 **Cause:** PostgreSQL publishes no truncation of a partition through its root, and the catalog shows only the last new file.
 
-**Fix:** None yet. The counts of inserted and deleted rows catch only the usual case of the second kind. A publication of the partitions
-themselves has these truncations, but every existing publication would have to change.
+**Fix:** The note has the number of rows that the log accounts for. After a new file without an old row, the follower counts the source, and
+stops if the two differ.
 
-**Test:** `test_a_hidden_truncation_of_a_partition_stops_it` in `tests/follow/test_open_postgres_bugs.py`, expected to fail.
+**Test:** `hidden_by_a_truncation` and `hidden_by_a_vacuum` in `tests/follow/test_postgres_backlogs.py`.
+
+**Cost:** A `count(*)` of the source before each copy, after each such file, and at each start before `upgrade finish`.

@@ -16,6 +16,7 @@ PLAIN = "create table $ (id int, account int, step int, note text, other int, pr
 PARTITIONED = f"""{PLAIN} partition by range (id); create table $_old partition of $ for values from (0) to (5);
     create table $_new partition of $ for values from (5) to (50);
     create table $_next partition of $ for values from (50) to (100)"""
+TWO_ROWS = "insert into $ (id, account, step) values (1, 1, 1), (6, 1, 1)"
 NOTED = {**MOVING, "columns": [*MOVING["columns"], {"name": "note", "type": "string", "nullable": True}]}
 
 
@@ -74,3 +75,11 @@ class Pair:
             assert "--copy-again" in again.failure()
         with self.follow(*flags, "--copy-again") as mended:
             assert self.catches_up(mended), mended.said()
+
+
+def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str) -> Pair:
+    pair = Pair(cluster, server, definition=f"{definition}; {TWO_ROWS}")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(migration)
+    return pair

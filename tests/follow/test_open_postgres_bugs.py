@@ -4,26 +4,10 @@ import subprocess
 
 import pytest
 from harness import Cluster
-from pairs import PARTITIONED, PLAIN, Pair, server
+from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, following, needs_postgres_18
 
 __all__ = ["server"]
-
-HIDDEN = [
-    "begin; truncate $; insert into $ values (1, 1, 1); truncate $_old; commit",
-    "begin; insert into $ values (1, 1, 1); truncate $_old; commit; vacuum full $_old",
-]
-
-
-@pytest.mark.xfail(reason="the catalog shows only a partition's last new file", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("migration", HIDDEN, ids=["by_a_truncation", "by_a_vacuum"])
-def test_a_hidden_truncation_of_a_partition_stops_it(cluster: Cluster, server: Postgres, migration: str) -> None:
-    pair = Pair(cluster, server, definition=PARTITIONED)
-    with pair.follow() as follower:
-        follower.await_following()
-    pair.run(migration)
-    with pair.follow() as follower:
-        assert not pair.catches_up(follower)
 
 
 @pytest.mark.xfail(reason="a partition inherits no identity", raises=subprocess.CalledProcessError, strict=True)
@@ -57,12 +41,7 @@ def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, ser
     assert reply.status == 503 or reply.ok()["rows"] == [{"n": 20}]
 
 
-FILL = "insert into $ (id, account, step) values (1, 1, 1), (6, 1, 1)"
 UNSEEN = {
-    "unlogged_reload": (
-        PARTITIONED,
-        f"begin; truncate $; alter table $_old set unlogged; {FILL}; alter table $_old set logged; commit",
-    ),
     "added_filled_and_renamed": (
         PLAIN.replace("note text, other int, ", ""),
         "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
@@ -91,23 +70,9 @@ NEEDLESS = {
         "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
         ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
     ),
-    "attached_and_filled": (
-        PARTITIONED,
-        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
-    ),
-    "vacuum_and_analyze": (PARTITIONED, "vacuum (full, analyze) $"),
-    "truncated_in_a_savepoint": (PARTITIONED, "begin; savepoint s; truncate $; commit"),
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
     "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
 }
-
-
-def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str) -> Pair:
-    pair = Pair(cluster, server, definition=f"{definition}; {FILL}")
-    with pair.follow() as follower:
-        follower.await_following()
-    pair.run(migration)
-    return pair
 
 
 @pytest.mark.xfail(reason="neither look shows it", raises=AssertionError, strict=True)
@@ -123,16 +88,4 @@ def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres,
 def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
     with pair.follow() as follower:
-        assert pair.catches_up(follower), follower.said()
-
-
-@pytest.mark.xfail(reason="it may not read xmin", raises=AssertionError, strict=True)
-def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {FILL}")
-    pair.run("""create role $ login replication; grant select (id, account, step, note) on $ to $;
-        create publication $ for table $ with (publish_via_partition_root)""")
-    url = server.url.replace("admin", pair.name)
-    with following(cluster, pair.name, url, f"--publication={pair.name}") as follower:
-        follower.await_following()
-        pair.run("vacuum full $_old")
         assert pair.catches_up(follower), follower.said()

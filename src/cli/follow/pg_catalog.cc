@@ -40,20 +40,22 @@ Result<std::vector<PgCatalog::Attribute>> read_attributes(PgConnection& connecti
 // A role that may read only the whole table reads a partition through that.
 Result<> read_leaves(PgConnection& connection, PgCatalog& catalog) {
   const auto rows = TH_TRY(connection.run(
-      "WITH RECURSIVE tree(id, links, attached) AS (SELECT {}::oid, '', false UNION ALL SELECT inhrelid, links || ' ' "
+      "WITH RECURSIVE tree(id, links, attached) AS (SELECT {0}::oid, '', false UNION ALL SELECT inhrelid, links || ' ' "
       "|| i.xmin, attached OR NOT EXISTS (SELECT FROM pg_attribute a JOIN pg_attribute s USING (attrelid) WHERE "
       "attrelid = inhrelid AND a.attnum > 0 AND NOT a.attisdropped AND s.attnum = -1 AND a.xmin = s.xmin AND a.cmin = "
       "s.cmin) FROM tree JOIN pg_inherits i ON inhparent = id WHERE to_jsonb(i)->>'inhdetachpending' IS DISTINCT FROM "
       "'true') SELECT id, id::regclass, links, relfilenode, (SELECT xmin FROM pg_class WHERE oid = ANY(ARRAY[id, "
       "c.reltoastrelid] || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = id)) ORDER BY age(xmin) DESC LIMIT "
       "1), attached, has_table_privilege(id, 'SELECT') AND "
-      "has_schema_privilege(relnamespace, 'USAGE') FROM tree JOIN pg_class c ON oid = id WHERE relkind <> 'p' "
+      "has_schema_privilege(relnamespace, 'USAGE'), reltoastrelid, has_table_privilege({0}, 'SELECT') FROM tree JOIN "
+      "pg_class c ON oid = id WHERE relkind <> 'p' "
       "ORDER BY 1",
       catalog.table.id));
   for (const auto& row : rows) {
     const std::string from = row.at(6) == "t" ? row.at(1) : catalog.table.name;
     catalog.leaves.push_back({parse_id(row.at(0)), row.at(1), fmt::format("{} WHERE tableoid = {}", from, row.at(0)),
-                              row.at(2), parse_id(row.at(3)), parse_id(row.at(4)), row.at(5) == "t"});
+                              row.at(2), parse_id(row.at(3)), parse_id(row.at(4)), row.at(5) == "t",
+                              parse_id(row.at(7)), row.at(6) == "t" || row.at(8) == "t"});
   }
   // Only the partitions that hold rows know of such a default.
   const auto filled = TH_TRY(connection.run(
@@ -84,13 +86,21 @@ Result<std::string> read_publication(PgConnection& connection, const PgTable& ta
 
 }  // namespace
 
+// The text has ids of 64 bits, and the log their lower halves.
+PgSnapshot PgSnapshot::parse(const std::string& text) {
+  std::vector<std::uint32_t> ids;
+  for (const auto id : absl::StrSplit(text, absl::ByAnyChar(":,"), absl::SkipEmpty()))
+    ids.push_back(static_cast<std::uint32_t>(std::stoull(std::string(id))));
+  return {ids.at(0), ids.at(1), {ids.begin() + 2, ids.end()}};
+}
+
 Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table, const Schema& schema,
                                   const ReadOptions& options, const std::string& publication) {
   const auto rows = TH_TRY(connection.run(
       "{}; SELECT FROM ONLY {} LIMIT 0; "
       "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
-      "(extract(epoch FROM now()) * 1e6)::int8, pg_snapshot_xmin(pg_current_snapshot())::xid, relnatts, "
-      "to_regclass('pg_catalog.pg_publication_namespace'), reltoastrelid, EXISTS (SELECT FROM "
+      "(extract(epoch FROM now()) * 1e6)::int8, pg_current_snapshot(), relnatts, "
+      "to_regclass('pg_catalog.pg_publication_namespace'), EXISTS (SELECT FROM "
       "pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = c.oid AND pubname = {}) FROM "
       "pg_class c WHERE oid = {}",
       kYieldLocks, table.name, kWrittenLsn, TH_TRY(connection.literal(publication)), table.id));
@@ -100,10 +110,9 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
                     parse_lsn(row.at(0)),
                     parse_lsn(row.at(1)),
                     std::stoll(row.at(2)),
-                    parse_id(row.at(3)),
+                    PgSnapshot::parse(row.at(3)),
                     parse_id(row.at(4)),
-                    parse_id(row.at(6)),
-                    row.at(7) == "t"};
+                    row.at(6) == "t"};
   catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
   catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
   catalog.attributes = TH_TRY(read_attributes(connection, table));
@@ -123,6 +132,11 @@ Result<> PgCatalog::lock_rows(PgConnection& connection) const {
   };
   if (std::ranges::equal(now, leaves, is_same)) return {};
   return fail(Code::unavailable, "postgres", "{} was altered just as it was to be read", table.name);
+}
+
+Result<std::int64_t> PgCatalog::count_rows(PgConnection& connection) const {
+  TH_TRY(lock_rows(connection));
+  return std::stoll(TH_TRY(connection.run("SELECT count(*) FROM ({}) followed", select())).at(0).at(0));
 }
 
 std::string PgCatalog::spell_column(std::size_t position) const {

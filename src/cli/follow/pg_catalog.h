@@ -6,9 +6,14 @@
 
 namespace th::follow {
 
-// SQL for a place in the log that lies beyond every commit which the session sees.
+// SQL for a place in the log that lies beyond every commit which the session sees. It leaves out the header of an empty
+// page, which the stream of an idle server never passes.
 inline constexpr std::string_view kWrittenLsn =
-    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE (SELECT (to_hex(n >> 32) || '/' || to_hex(n & "
+    "4294967295))::pg_lsn FROM (SELECT n - CASE WHEN n % "
+    "pg_size_bytes(current_setting('wal_segment_size')) = 40 THEN 40 WHEN n % "
+    "current_setting('wal_block_size')::int = 24 THEN 24 ELSE 0 END FROM int8(pg_current_wal_insert_lsn() - '0/0') n) "
+    "ended(n)) END";
 
 // To hold one lock and wait long for another could make a migration the victim of a deadlock.
 inline constexpr std::string_view kYieldLocks = "SET LOCAL lock_timeout = '50ms'";
@@ -19,6 +24,20 @@ inline bool precedes(std::uint32_t one, std::uint32_t other) { return static_cas
 inline std::unexpected<Error> label_renamed(std::string_view column, const PgTable& table) {
   return broken_off("a label in the column {} of {} has been renamed", column, table.name);
 }
+
+inline std::unexpected<Error> truncated(const PgTable& table) {
+  return broken_off("{} or its partitions have been truncated or written anew", table.name);
+}
+
+// Which transactions had ended at one moment.
+struct PgSnapshot {
+  static PgSnapshot parse(const std::string& text);
+  bool sees(std::uint32_t transaction) const { return precedes(transaction, end) && !running.contains(transaction); }
+
+  std::uint32_t horizon = 0;  // All before this,
+  std::uint32_t end = 0;      // and none from this on.
+  std::set<std::uint32_t> running;
+};
 
 // What PostgreSQL's catalog said of a table at one moment. DDL changes rows without a word in the log, and two
 // fingerprints tell whether it may have. Its size does not depend on the number of partitions. See
@@ -40,6 +59,14 @@ struct PgFingerprint {
     std::uint32_t version = 0;
     Lsn filled = 0;  // The commit of its first value, once that has been read.
   };
+  // How many readings have seen DDL that may have removed or brought rows, since PgCensus last showed that none did.
+  struct Doubts {
+    std::uint32_t losses = 0;
+    std::uint32_t gains = 0;
+
+    bool any() const { return losses > 0 || gains > 0; }
+    bool operator==(const Doubts&) const = default;
+  };
 
   std::int64_t time_us = 0;
   std::uint32_t horizon = 0;  // Every earlier transaction had ended.
@@ -51,7 +78,8 @@ struct PgFingerprint {
   std::uint32_t last_leaf = 0;              // The greatest id of a partition that holds rows, or the table's own.
   std::uint64_t leaves_hash = 0;
   std::uint64_t files_hash = 0;
-  std::uint32_t toast = 0;
+  std::uint64_t toasts_hash = 0;
+  Doubts doubts;
   // Unless it is zero, one transaction before here gave all partitions new files. Its log must have a TRUNCATE.
   Lsn truncated_by = 0;
   std::uint32_t truncated_in = 0;
@@ -80,7 +108,9 @@ class PgCatalog {
     std::uint32_t file = 0;
     // The oldest xmin in pg_class of it and its indexes. What gives it a new file updates them all.
     std::uint32_t version = 0;
-    bool was_attached = false;  // It had been a table of its own.
+    bool was_attached = false;    // It had been a table of its own.
+    std::uint32_t toast = 0;      // The id of the table of its long values, if it has one.
+    bool shows_versions = false;  // The role may read the xmin of its rows.
   };
 
   // It fails if the table is unfit.
@@ -90,6 +120,7 @@ class PgCatalog {
   // Keeps DDL from the rows until the transaction ends. It fails for now if any has come since the snapshot: to that, a
   // table that has been written anew looks empty.
   Result<> lock_rows(PgConnection& connection) const;
+  Result<std::int64_t> count_rows(PgConnection& connection) const;
   // SQL for what fills this column here, and for all rows with all such columns.
   std::string spell_column(std::size_t position) const;
   std::string select() const;
@@ -105,9 +136,8 @@ class PgCatalog {
   Lsn flushed = 0;  // What was durably committed by `time_us` lies before this,
   Lsn written = 0;  // and all that this reading sees before this.
   std::int64_t time_us = 0;
-  std::uint32_t horizon = 0;
+  PgSnapshot snapshot;
   std::uint32_t last_column = 0;
-  std::uint32_t toast = 0;    // The id of the table of its long values, if it has one.
   bool stays_logged = false;  // A publication that names a table keeps SET UNLOGGED from it.
   std::string publication_versions;
   PgTable::Keys keys;
@@ -117,7 +147,6 @@ class PgCatalog {
 
  private:
   std::vector<Leaf> leaves_known_to(const PgFingerprint& before) const;
-  Result<> check_stayed_logged(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
   Result<> compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
   Result<> compare_partitions(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const;
 };

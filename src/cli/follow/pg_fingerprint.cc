@@ -24,11 +24,15 @@ std::uint32_t hash_of_labels(const PgCatalog::Attribute& attribute, std::size_t 
   return static_cast<std::uint32_t>(checksum(fmt::to_string(fmt::join(labels, " "))));
 }
 
-// Whether a partition with a new file has only been through VACUUM FULL, CLUSTER or SET TABLESPACE. Those keep the
-// xmin of each row, while no row is older than a TRUNCATE or a rewrite. If it is empty: from version 14 on, TRUNCATE
-// leaves its number of rows unknown until the next VACUUM or ANALYZE, and counts no row as deleted.
-Result<bool> has_kept_its_rows(PgConnection& connection, const PgCatalog::Leaf& leaf, const PgFingerprint& before) {
-  if (TH_TRY(connection.has_row("{} AND age(xmin) > age('{}'::xid)", leaf.rows, before.horizon))) return true;
+// Whether a partition with a new file has surely only been through VACUUM FULL, CLUSTER or SET TABLESPACE. Those keep
+// the xmin of each row, while no row is older than a TRUNCATE or a rewrite.
+Result<bool> has_old_rows(PgConnection& connection, const PgCatalog::Leaf& leaf, const PgFingerprint& before) {
+  if (!leaf.shows_versions) return false;
+  return connection.has_row("{} AND age(xmin) > age('{}'::xid)", leaf.rows, before.horizon);
+}
+
+// Whether it was empty when it got its new file. It may have been truncated before, as statistics can be late or reset.
+Result<bool> has_stayed_empty(PgConnection& connection, const PgCatalog::Leaf& leaf, const PgFingerprint& before) {
   return connection.has_row(
       "pg_class WHERE oid = {} AND reltuples = 0 AND pg_relation_size(oid) = 0 AND "
       "pg_stat_get_tuples_inserted(oid) = pg_stat_get_tuples_deleted(oid) AND "
@@ -38,24 +42,36 @@ Result<bool> has_kept_its_rows(PgConnection& connection, const PgCatalog::Leaf& 
       leaf.id, before.time_us);
 }
 
-Result<bool> have_kept_their_rows(PgConnection& connection, Leaves leaves, const PgFingerprint& before) {
+Result<bool> have_kept_their_values(PgConnection& connection, Leaves leaves, const PgFingerprint& before) {
   for (const PgCatalog::Leaf& leaf : leaves)
-    if (!TH_TRY(has_kept_its_rows(connection, leaf, before))) return false;
+    if (!TH_TRY(has_old_rows(connection, leaf, before)) && !TH_TRY(has_stayed_empty(connection, leaf, before)))
+      return false;
   return true;
+}
+
+// A rewrite fills the new file before it enters that in the catalog. After a TRUNCATE, later commands fill it. The
+// number of a command is lost where a row has an xmax.
+Result<bool> was_filled_first(PgConnection& connection, const PgCatalog::Leaf& leaf) {
+  if (!leaf.shows_versions) return false;
+  return connection.has_row(
+      "{0} AND xmin = '{1}' AND xmax = '0' AND cmin::text::int8 <= (SELECT min(cmin::text::int8) FROM pg_class WHERE "
+      "xmin = '{1}' AND xmax = '0' AND oid = ANY({2}::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = "
+      "{2})))",
+      leaf.rows, leaf.version, leaf.id);
 }
 
 }  // namespace
 
 PgFingerprint PgCatalog::fingerprint() const {
   PgFingerprint taken{.time_us = time_us,
-                      .horizon = horizon,
+                      .horizon = snapshot.horizon,
                       .publication_hash = checksum(publication_versions),
                       .key = keys.empty() ? 0 : keys.front(),
                       .last_column = last_column,
                       .last_leaf = leaves.empty() ? 0 : leaves.back().id,
                       .leaves_hash = hash_of(leaves, &Leaf::links),
                       .files_hash = hash_of(leaves, &Leaf::file),
-                      .toast = toast};
+                      .toasts_hash = hash_of(leaves, &Leaf::toast)};
   for (std::uint32_t position = 0; position < places.size(); ++position) {
     const std::optional<std::size_t> place = places[position];
     if (!place) continue;
@@ -72,6 +88,7 @@ PgFingerprint PgCatalog::fingerprint() const {
 
 Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, PgConnection& connection) const {
   PgFingerprint after = fingerprint();
+  after.doubts = before.doubts;
   after.truncated_by = before.truncated_by;
   after.truncated_in = before.truncated_in;
   if (after.publication_hash != before.publication_hash)
@@ -79,8 +96,7 @@ Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, 
   TH_TRY(compare_columns(before, after, connection));
   if (!contains(keys, before.key)) return broken_off("{} has lost its unique index", table.name);
   while (after.blanks.size() > kMostBlanks) after.blanks.erase(after.blanks.begin());
-  TH_TRY(table.partitioned ? compare_partitions(before, after, connection)
-                           : check_stayed_logged(before, after, connection));
+  if (table.partitioned || !stays_logged) TH_TRY(compare_partitions(before, after, connection));
   return after;
 }
 
@@ -111,15 +127,6 @@ std::vector<PgCatalog::Leaf> PgCatalog::leaves_known_to(const PgFingerprint& bef
   return known;
 }
 
-// SET LOGGED looks like any rewrite. That makes a new table for the long values, unlike TRUNCATE and VACUUM FULL.
-Result<> PgCatalog::check_stayed_logged(const PgFingerprint& before, PgFingerprint& after,
-                                        PgConnection& connection) const {
-  if (stays_logged) return {};
-  if (toast == 0 || before.toast == 0) return compare_partitions(before, after, connection);
-  if (toast == before.toast) return {};
-  return broken_off("{} has been written anew, and may have been unlogged", table.name);
-}
-
 // To give a column other values, ALTER TABLE must both update its row of the catalog and write a new file.
 Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const {
   const bool has_new_files = hash_of(leaves_known_to(before), &Leaf::file) != before.files_hash;
@@ -134,7 +141,7 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
     }
     if (now->second.number != old.number)
       return broken_off("another column of {} has taken the name of a followed one", table.name);
-    if (has_new_files && theirs->version != old.version && !TH_TRY(have_kept_their_rows(connection, leaves, before)))
+    if (has_new_files && theirs->version != old.version && !TH_TRY(have_kept_their_values(connection, leaves, before)))
       return broken_off("the column {} of {} has been altered, and its rows written anew", theirs->spelled, table.name);
     if (hash_of_labels(*theirs, old.labels) != old.labels_hash) return label_renamed(theirs->spelled, table);
     if (now->second.spelling_hash != old.spelling_hash)
@@ -168,19 +175,25 @@ Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprin
   if (hash_of(known, &Leaf::links) != before.leaves_hash)
     return broken_off("a partition of {} has been dropped, detached or attached", table.name);
   const auto is_new = [&known](const Leaf& leaf) { return !std::ranges::binary_search(known, leaf.id, {}, &Leaf::id); };
-  for (const Leaf& leaf : leaves) {
-    if (is_new(leaf) && leaf.was_attached && TH_TRY(connection.has_row("{}", leaf.rows)))
-      return broken_off("{} has been attached to {}, and has rows", leaf.name, table.name);
-  }
+  for (const Leaf& leaf : leaves)
+    if (is_new(leaf) && leaf.was_attached &&
+        TH_TRY(connection.has_row("pg_relation_size({}) size WHERE size > 0", leaf.id)))
+      ++after.doubts.gains;
+  // SET LOGGED looks like any rewrite. That makes a new table for the long values, unlike TRUNCATE and VACUUM FULL.
+  const bool has_new_toasts = hash_of(known, &Leaf::toast) != before.toasts_hash;
   const bool has_new_files = hash_of(known, &Leaf::file) != before.files_hash;
-  std::optional<std::uint32_t> together;  // The version of all that may have lost their rows.
+  std::optional<std::uint32_t> together;  // The version of all that may have been written anew.
   for (const Leaf& leaf : leaves) {
     // A table's first file has its id.
     const bool may_have_new_file =
         (has_new_files || is_new(leaf)) && leaf.file != leaf.id && !precedes(leaf.version, before.horizon);
-    if (!may_have_new_file || TH_TRY(has_kept_its_rows(connection, leaf, before))) continue;
+    if (!may_have_new_file || TH_TRY(has_old_rows(connection, leaf, before))) continue;
+    const bool keeps_toast = leaf.toast != 0 && !has_new_toasts && !is_new(leaf);
+    if (table.partitioned || !keeps_toast) ++after.doubts.losses;
+    if (keeps_toast || TH_TRY(has_stayed_empty(connection, leaf, before))) continue;
     if (std::exchange(together, leaf.version).value_or(leaf.version) != leaf.version ||
-        !std::ranges::all_of(known, [&leaf](const Leaf& other) { return other.version == leaf.version; }))
+        !std::ranges::all_of(known, [&leaf](const Leaf& other) { return other.version == leaf.version; }) ||
+        TH_TRY(was_filled_first(connection, leaf)))
       return broken_off("the partition {} has been truncated or written anew", leaf.name);
     after.truncated_in = leaf.version;
     after.truncated_by = written;

@@ -25,7 +25,9 @@ struct PgNote {
     std::string broken;       // The error of that break.
     PgWitness witness;
     std::optional<PgFingerprint> fingerprint;
-    Lsn read_ahead_to = 0;  // A stored row may be newer than the changes before here.
+    Lsn read_ahead_to = 0;             // A stored row may be newer than the changes before here.
+    std::optional<std::int64_t> rows;  // How many the source has by its log,
+    Lsn counted_to = 0;                // after the commits before here.
   };
 
   std::string system;       // The server's identifier. It is empty until a copy begins.

@@ -105,6 +105,7 @@ Result<> PgStream::take(const pg::Begin& begin) {
     awaits_witness_ = false;
   }
   begin_ = begin;
+  growth_ = {begin.transaction};
   position_ = {begin.commit, 0};
   return begin.commit >= copied_ ? erase_gone_rows() : Result<>();
 }
@@ -112,6 +113,7 @@ Result<> PgStream::take(const pg::Begin& begin) {
 Result<> PgStream::take(const pg::Commit& commit) {
   position_.reset();
   received_ = commit.end;
+  watch_.census().note_commit(begin_.commit, growth_);
   return pass(commit.end);
 }
 
@@ -122,8 +124,8 @@ Result<> PgStream::pass(Lsn lsn) {
   if (!is_within_copy()) sink_.reach(0, {lsn, 0});
   if (lsn < std::max(copied_, resumed_)) return {};
   const std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
-  if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by)
-    return broken_off("{} or its partitions have been truncated or written anew", table_.name);
+  if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by) return truncated(table_);
+  if (!TH_TRY(watch_.census().settle(lsn, table_))) return {};
   const std::optional<PgWatch::Look> look = watch_.reach(lsn);
   if (!look) return {};
   TH_TRY(stop_following(look->dropped));
@@ -237,6 +239,7 @@ Result<> PgStream::take(const pg::Change& change) {
   follows_relation_ = false;
   const std::optional<pg::Relation> partition = std::exchange(partition_, {});
   if (change.relation != table_.id) return {};
+  if (!change.is_update) growth_.rows += change.after ? 1 : -1;
   if (partition) {
     note_identity(*partition);
     new_partitions_.push_back(partition->id);
@@ -325,6 +328,7 @@ Result<> PgStream::take(const pg::Truncate& truncate) {
   follows_relation_ = false;
   partition_.reset();
   if (!contains(truncate.relations, table_.id)) return {};
+  growth_ = {begin_.transaction, /*empties=*/true};
   std::ignore = TH_TRY(next_position());
   const FeedPosition position = TH_TRY(next_position());
   if (sink_.has_passed(0, position)) return {};

@@ -93,6 +93,7 @@ class PgStream {
   PgRows rows_;
   PgCopiedRows present_rows_;
   pg::Begin begin_;
+  PgCensus::Growth growth_;
   pg::Relation relation_;
   bool is_relation_checked_ = false;
   bool follows_relation_ = false;                      // The last message described the table.

@@ -45,6 +45,7 @@ Result<> PgWatch::try_look() {
   if (!published && published.error().reason == kUnfitSource)
     return broken_off("the publication of {} no longer has all its changes", table_.name);
   TH_TRY(published);
+  TH_TRY(census_.look(catalog_, connection_, now.doubts));
   std::ignore = TH_TRY(connection_.run("COMMIT"));
   saved = now;
 
@@ -60,7 +61,7 @@ Result<> PgWatch::try_look() {
 }
 
 bool PgWatch::has_seen(const pg::Begin& begin) const {
-  return begin.commit < catalog_.written && precedes(begin.transaction, catalog_.horizon);
+  return begin.commit < catalog_.written && precedes(begin.transaction, catalog_.snapshot.horizon);
 }
 
 // The log has a commit a moment before other sessions see it.

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cli/follow/pg_note.h"
+#include "cli/follow/pg_census.h"
 
 namespace th::follow {
 
@@ -18,7 +18,14 @@ class PgWatch {
   // The other arguments outlive it.
   PgWatch(PgConnection connection, const PgTable& table, const Schema& schema, const ReadOptions& options,
           PgNotebook& notebook)
-      : connection_(std::move(connection)), table_(table), schema_(schema), options_(options), notebook_(notebook) {}
+      : connection_(std::move(connection)),
+        table_(table),
+        schema_(schema),
+        options_(options),
+        notebook_(notebook),
+        census_(notebook.proof) {}
+
+  PgCensus& census() { return census_; }
 
   bool is_due() const { return Clock::now() >= due_; }
   // Fails if the table may have changed in a way that its log does not show.
@@ -50,6 +57,7 @@ class PgWatch {
   const ReadOptions& options_;
   PgNotebook& notebook_;
   PgCatalog catalog_;
+  PgCensus census_;
   std::deque<Look> looks_;
   Lsn visible_ = 0;  // The last commit that was waited for.
   Clock::time_point due_;

@@ -125,6 +125,10 @@ class Postgres {
     std::optional<PgFingerprint>& fingerprint = proof_.fingerprint;
     fingerprint = fingerprint ? TH_TRY(catalog.fingerprint_after(*fingerprint, connection)) : catalog.fingerprint();
     fingerprint->blanks = TH_TRY(catalog.find_blanks(connection));
+    if (!earlier || !proof_.rows) {
+      proof_.rows = TH_TRY(catalog.count_rows(connection));
+      proof_.counted_to = moment;
+    }
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();

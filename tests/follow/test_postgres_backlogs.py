@@ -1,0 +1,89 @@
+"""Migrations that come and go while no follower looks at the catalog."""
+
+import pytest
+from harness import Cluster
+from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
+from servers import Postgres, following
+
+__all__ = ["server"]
+
+SHORT = PARTITIONED.replace("text", "varchar(5)")
+ATTACH = "create table $_3 (like $); insert into $_3 values (100, 1, 1); alter table $ attach partition $_3 default"
+UNSEEN = {
+    "unlogged_reload": (
+        PARTITIONED,
+        f"begin; truncate $; alter table $_old set unlogged; {TWO_ROWS}; alter table $_old set logged; commit",
+    ),
+    "unlogged_update": (
+        SHORT,
+        f"""begin; truncate $; {TWO_ROWS}; alter table $_old set unlogged; update $ set step = 2;
+        alter table $_old set logged; commit""",
+    ),
+    "hidden_by_a_truncation": (
+        PARTITIONED,
+        "begin; truncate $; insert into $ values (1, 1, 1); truncate $_old; commit",
+    ),
+    "hidden_by_a_vacuum": (
+        SHORT,
+        "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
+    ),
+    "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+}
+HARMLESS = {
+    "attached_and_filled": (
+        PARTITIONED,
+        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
+    ),
+    "vacuum_and_analyze": (PARTITIONED, "vacuum (full, analyze) $"),
+    "truncated_in_a_savepoint": (PARTITIONED, "begin; savepoint s; truncate $; commit"),
+    "reloaded": (
+        SHORT,
+        f"begin; truncate $; {TWO_ROWS}; update $ set step = 2 where id = 1; create index on $ (step); commit",
+    ),
+    "moved_and_packed": (PARTITIONED, "update $ set id = id + 10; delete from $ where id = 11; vacuum full $"),
+}
+
+
+@pytest.mark.parametrize("name", UNSEEN)
+def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *UNSEEN[name])
+    with pair.follow("--unknown-columns=ignore") as follower:
+        assert not pair.catches_up(follower)
+        assert "--copy-again" in follower.failure()
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_a_harmless_change_between_two_looks_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *HARMLESS[name])
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {TWO_ROWS}")
+    pair.run("""create role $ login replication; grant select (id, account, step, note) on $ to $;
+        create publication $ for table $ with (publish_via_partition_root)""")
+    url = server.url.replace("admin", pair.name)
+    with following(cluster, pair.name, url, f"--publication={pair.name}") as follower:
+        follower.await_following()
+        pair.run("vacuum full $_old")
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_rows_are_counted_rightly_beside_writes_and_kills(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {TWO_ROWS}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        for n in range(10, 13):
+            follower.kill()
+            pair.run("vacuum full $")
+            with server.transaction(f"insert into {pair.name} values ({n}, 1, 1)"):
+                pair.run(f"insert into $ values ({n}, 2, 1)")
+                follower.start()
+                assert pair.catches_up(follower), follower.said()
+        pair.run(
+            "".join(
+                f"insert into $ values (20, {n}, 1); vacuum full $_next; select pg_sleep(0.01);" for n in range(100)
+            )
+        )
+        assert pair.catches_up(follower), follower.said()
