@@ -1,6 +1,6 @@
 # A follower misses a new type that needs no rewrite
 
-**Status:** Open for a change that is undone between two looks. Otherwise fixed.
+**Status:** Fixed.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
@@ -8,10 +8,10 @@
 
 **Cause:** The fingerprint had no type.
 
-**Fix:** It has the function that spells the column's values. `varchar` and `text` count as one. A type that is changed and changed back
-between two looks is not seen.
+**Fix:** It has the function that spells the column's values. `varchar` and `text` count as one. The log names the type of each value, so a
+change that was undone shows too, unless that type has been dropped since.
 
-**Test:** `test_a_type_that_spells_the_same_bytes_otherwise_stops_it` in `tests/follow/test_postgres_migrations.py`. What is open is a case
-of `test_a_change_between_two_looks_stops_it`, expected to fail.
+**Test:** `test_a_type_that_spells_the_same_bytes_otherwise_stops_it` in `tests/follow/test_postgres_migrations.py`, and `type_and_back` in
+`tests/follow/test_postgres_backlogs.py`.
 
 **Cost:** Four bytes of the note for each column.

@@ -79,7 +79,7 @@ class Pair:
 
 def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str) -> Pair:
     pair = Pair(cluster, server, definition=f"{definition}; {TWO_ROWS}")
-    with pair.follow() as follower:
+    with pair.follow("--unknown-columns=ignore") as follower:
         follower.await_following()
     pair.run(migration)
     return pair

@@ -41,31 +41,7 @@ def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, ser
     assert reply.status == 503 or reply.ok()["rows"] == [{"n": 20}]
 
 
-UNSEEN = {
-    "added_filled_and_renamed": (
-        PLAIN.replace("note text, other int, ", ""),
-        "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
-    ),
-    "label_in_a_range": (
-        "create type $_label as enum ('a'); create type $_span as range (subtype = $_label);"
-        + PLAIN.replace("text", "$_span"),
-        "alter type $_label add value 'b'; update $ set note = '[a,b]'; alter type $_label rename value 'b' to 'c'",
-    ),
-    "type_and_back": (
-        PLAIN.replace("text", "int"),
-        "alter table $ alter note type oid; update $ set note = -1; alter table $ alter note type int",
-    ),
-    "drop_and_swap": (
-        PLAIN.replace("note text, other int", "gone int, note text, other text default 'other'"),
-        """alter table $ drop gone; alter table $ rename note to x; alter table $ rename other to note;
-        update $ set step = 2; alter table $ rename note to other; alter table $ rename x to note""",
-    ),
-}
 NEEDLESS = {
-    "dropped_expression": (
-        PLAIN.replace("note text", "twice int generated always as (2 * id) stored, note text"),
-        "update $ set step = 2; alter table $ alter twice drop expression",
-    ),
     "renumbered_labels": (
         "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
         ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
@@ -73,14 +49,6 @@ NEEDLESS = {
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
     "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
 }
-
-
-@pytest.mark.xfail(reason="neither look shows it", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("name", UNSEEN)
-def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
-    pair = migrated_unwatched(cluster, server, *UNSEEN[name])
-    with pair.follow("--unknown-columns=ignore") as follower:
-        assert not pair.catches_up(follower)
 
 
 @pytest.mark.xfail(reason="the catalog shows the same after a loss", raises=AssertionError, strict=True)

@@ -9,6 +9,10 @@ __all__ = ["server"]
 
 SHORT = PARTITIONED.replace("text", "varchar(5)")
 ATTACH = "create table $_3 (like $); insert into $_3 values (100, 1, 1); alter table $ attach partition $_3 default"
+ODD_LABELS = r"""'a', '', 'NULL', 'empty', '"', 'b\', '{c, d}', '[e)', '""f'"""
+LABELS = f"create type $_label as enum ({ODD_LABELS}); create type $_span as range (subtype = $_label);"
+NEW_LABELS = "alter type $_label add value 'x'; alter type $_label add value 'y';"
+RENAME = "alter type $_label rename value 'x' to 'z';"
 UNSEEN = {
     "unlogged_reload": (
         PARTITIONED,
@@ -28,8 +32,64 @@ UNSEEN = {
         "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
     ),
     "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+    "added_filled_and_renamed": (
+        PLAIN.replace("note text, other int, ", ""),
+        "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
+    ),
+    "label_in_a_range": (
+        "create type $_label as enum ('a'); create type $_span as range (subtype = $_label);"
+        + PLAIN.replace("text", "$_span"),
+        "alter type $_label add value 'b'; update $ set note = '[a,b]'; alter type $_label rename value 'b' to 'c'",
+    ),
+    "type_and_back": (
+        PLAIN.replace("text", "int"),
+        "alter table $ alter note type oid; update $ set note = -1; alter table $ alter note type int",
+    ),
+    "drop_and_swap": (
+        PLAIN.replace("note text, other int", "gone int, note text, other text default 'other'"),
+        """alter table $ drop gone; alter table $ rename note to x; alter table $ rename other to note;
+        update $ set step = 2; alter table $ rename note to other; alter table $ rename x to note""",
+    ),
+    "label_in_an_array": (
+        LABELS + PLAIN.replace("text", "$_label[]"),
+        f"{NEW_LABELS} update $ set note = '{{a,x}}'; {RENAME}",
+    ),
+    "name_of_another_label": (
+        LABELS + PLAIN.replace("text", "$_label"),
+        f"{NEW_LABELS} update $ set note = 'x'; {RENAME} alter type $_label rename value 'y' to 'x'",
+    ),
+    "dropped_added_and_renamed": (
+        PLAIN.replace("note text, ", ""),
+        "alter table $ drop other, add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
+    ),
 }
 HARMLESS = {
+    "odd_labels_in_arrays": (
+        f"{LABELS} create domain $_list as $_label[];" + PLAIN.replace("text", "$_list"),
+        f"""{NEW_LABELS} update $ set note = '[0:1][0:0]={{{{a}},{{null}}}}';
+        update $ set note = enum_range(null::$_label); update $ set note = null""",
+    ),
+    "odd_labels_in_ranges": (
+        LABELS + PLAIN.replace("text", "$_span_multirange[]"),
+        """update $ set note = array(select $_span_multirange($_span(null, 'a'), $_span(label, label, '[]'))
+        from unnest(enum_range(null::$_label)) label) || $_span_multirange(); update $ set note = null""",
+    ),
+    "last_column_replaced": (
+        PLAIN.replace("note text, ", ""),
+        "update $ set other = 1; alter table $ drop other, add note text; update $ set note = 'x'",
+    ),
+    "earlier_column_added_again": (
+        PLAIN.replace("note text", "gone int, note text"),
+        "update $ set gone = 1; alter table $ drop gone, add gone int; update $ set note = 'x'",
+    ),
+    "earlier_column_succeeded": (
+        PLAIN.replace("note text", "gone int, note text"),
+        "update $ set gone = 1; alter table $ drop gone; alter table $ rename other to gone",
+    ),
+    "dropped_expression": (
+        PLAIN.replace("note text", "twice int generated always as (2 * id) stored, note text"),
+        "update $ set step = 2; alter table $ alter twice drop expression",
+    ),
     "attached_and_filled": (
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",

@@ -7,33 +7,36 @@
 namespace th::follow {
 namespace {
 
+// SQL for the function that turns the values of a type into text.
+std::string spelling_of(std::string_view type) {
+  return fmt::format(
+      "(SELECT replace(prosrc, 'varcharout', 'textout') FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid "
+      "= {})",
+      type);
+}
+
 // An enum may lie within domains, arrays and ranges.
-Result<std::vector<PgCatalog::Attribute>> read_attributes(PgConnection& connection, const PgTable& table) {
+Result<> read_attributes(PgConnection& connection, PgCatalog& catalog) {
   const auto rows = TH_TRY(connection.run(
       "SELECT attname, quote_ident(attname), attnum, a.xmin, atthasmissing, (WITH RECURSIVE within(id) AS (SELECT "
-      "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range WHERE rngtypid = id)])"
+      "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range r WHERE typtype IN "
+      "('r', 'm') AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))])"
       " FROM within JOIN pg_type ON oid = id) SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM within JOIN "
-      "pg_enum e ON enumtypid = id), (SELECT replace(prosrc, 'varcharout', 'textout') FROM pg_type t JOIN pg_proc p ON "
-      "p.oid = typoutput WHERE t.oid = atttypid), row_number() OVER (ORDER BY attnum) - 1, attgenerated <> '', "
-      "has_column_privilege(attrelid, attnum, 'SELECT') FROM pg_attribute a WHERE attrelid = {} AND attnum > 0 AND NOT "
+      "pg_enum e ON enumtypid = id), {}, row_number() OVER (ORDER BY attnum) - 1, attgenerated <> '', "
+      "has_column_privilege(attrelid, attnum, 'SELECT'), atttypid FROM pg_attribute a WHERE attrelid = {} AND attnum > "
+      "0 AND NOT "
       "attisdropped ORDER BY attnum",
-      table.id));
-  std::vector<PgCatalog::Attribute> attributes;
-  attributes.reserve(rows.size());
+      spelling_of("atttypid"), catalog.table.id));
+  std::vector<PgCatalog::Attribute>& attributes = catalog.attributes;
   for (const auto& row : rows) {
+    catalog.names.push_back(row.at(0));
     if (row.at(8) == "t") continue;
     attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t",
                           absl::StrSplit(row.at(5), ' ', absl::SkipEmpty()), row.at(6), parse_id(row.at(7)),
-                          row.at(9) == "t"});
-    if (row.at(6) != "enum_out") continue;
-    const auto labels = TH_TRY(connection.run(
-        "WITH RECURSIVE base(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = {} AND attnum = {} UNION "
-        "SELECT typbasetype FROM base JOIN pg_type ON oid = id) SELECT enumlabel FROM base JOIN pg_enum ON "
-        "enumtypid = id",
-        table.id, row.at(2)));
-    for (const auto& label : labels) attributes.back().values.insert(label.at(0));
+                          row.at(9) == "t", parse_id(row.at(10))});
+    if (!row.at(5).empty()) attributes.back().values = TH_TRY(PgLabels::read(connection, attributes.back().type));
   }
-  return attributes;
+  return {};
 }
 
 // ATTACH PARTITION updates the rows of all columns but those of the system, with which CREATE TABLE has written them.
@@ -86,6 +89,12 @@ Result<std::string> read_publication(PgConnection& connection, const PgTable& ta
 
 }  // namespace
 
+Result<bool> PgCatalog::Attribute::is_spelled_otherwise(PgConnection& connection, std::uint32_t other_type) const {
+  if (other_type == type) return false;
+  const std::string other = TH_TRY(connection.run("SELECT {}", spelling_of(std::to_string(other_type)))).at(0).at(0);
+  return !other.empty() && other != spelling;
+}
+
 // The text has ids of 64 bits, and the log their lower halves.
 PgSnapshot PgSnapshot::parse(const std::string& text) {
   std::vector<std::uint32_t> ids;
@@ -115,7 +124,7 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
                     row.at(6) == "t"};
   catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
   catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
-  catalog.attributes = TH_TRY(read_attributes(connection, table));
+  TH_TRY(read_attributes(connection, catalog));
   catalog.places = match_columns(schema, catalog.attributes, &Attribute::name);
   TH_TRY(read_leaves(connection, catalog));
   return catalog;

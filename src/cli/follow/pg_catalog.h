@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/follow/pg_labels.h"
 #include "cli/follow/pg_table.h"
 
 namespace th::follow {
@@ -59,6 +60,14 @@ struct PgFingerprint {
     std::uint32_t version = 0;
     Lsn filled = 0;  // The commit of its first value, once that has been read.
   };
+  // The columns at a reading that the log has been read up to.
+  struct Layout {
+    Lsn since = 0;
+    std::uint32_t last_column = 0;
+    std::vector<std::uint32_t> last_names;  // Their hashes.
+
+    bool has_name(std::string_view name) const;
+  };
   // How many readings have seen DDL that may have removed or brought rows, since PgCensus last showed that none did.
   struct Doubts {
     std::uint32_t losses = 0;
@@ -79,6 +88,7 @@ struct PgFingerprint {
   std::uint64_t leaves_hash = 0;
   std::uint64_t files_hash = 0;
   std::uint64_t toasts_hash = 0;
+  Layout layout;
   Doubts doubts;
   // Unless it is zero, one transaction before here gave all partitions new files. Its log must have a TRUNCATE.
   Lsn truncated_by = 0;
@@ -98,7 +108,10 @@ class PgCatalog {
     std::string spelling;             // The function that turns its values into text.
     std::uint32_t place = 0;          // Among all columns but the dropped ones.
     bool is_readable = false;
-    std::set<std::string, std::less<>> values;  // All that it can have, if it is an enum or a domain of one.
+    std::uint32_t type = 0;
+    PgLabels values;
+
+    Result<bool> is_spelled_otherwise(PgConnection& connection, std::uint32_t other_type) const;
   };
   struct Leaf {
     std::uint32_t id = 0;
@@ -125,6 +138,7 @@ class PgCatalog {
   std::string spell_column(std::size_t position) const;
   std::string select() const;
 
+  PgFingerprint::Layout layout() const;
   PgFingerprint fingerprint() const;
   // The same, if the log has all that happened to the followed values since `before`. Otherwise it fails with
   // kSourceGap. A column that was dropped stays in the fingerprint, for the caller to judge.
@@ -141,6 +155,7 @@ class PgCatalog {
   bool stays_logged = false;  // A publication that names a table keeps SET UNLOGGED from it.
   std::string publication_versions;
   PgTable::Keys keys;
+  std::vector<std::string> names;                  // Of all columns but the dropped ones.
   std::vector<Attribute> attributes;               // By number, without the dropped and the generated ones.
   std::vector<std::optional<std::size_t>> places;  // In `attributes`, of each column here.
   std::vector<Leaf> leaves;                        // By id.

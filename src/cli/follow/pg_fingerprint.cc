@@ -10,8 +10,11 @@ namespace th::follow {
 namespace {
 
 constexpr std::size_t kMostBlanks = 32;
+constexpr std::size_t kMostNames = 32;
 
 using Leaves = std::span<const PgCatalog::Leaf>;
+
+std::uint32_t hash_of(std::string_view text) { return static_cast<std::uint32_t>(checksum(text)); }
 
 std::uint64_t hash_of(Leaves leaves, auto field) {
   std::uint64_t hash = 0;
@@ -21,7 +24,7 @@ std::uint64_t hash_of(Leaves leaves, auto field) {
 
 std::uint32_t hash_of_labels(const PgCatalog::Attribute& attribute, std::size_t count) {
   const auto labels = std::span(attribute.labels).first(std::min(count, attribute.labels.size()));
-  return static_cast<std::uint32_t>(checksum(fmt::to_string(fmt::join(labels, " "))));
+  return hash_of(fmt::to_string(fmt::join(labels, " ")));
 }
 
 // Whether a partition with a new file has surely only been through VACUUM FULL, CLUSTER or SET TABLESPACE. Those keep
@@ -62,6 +65,15 @@ Result<bool> was_filled_first(PgConnection& connection, const PgCatalog::Leaf& l
 
 }  // namespace
 
+bool PgFingerprint::Layout::has_name(std::string_view name) const { return contains(last_names, hash_of(name)); }
+
+PgFingerprint::Layout PgCatalog::layout() const {
+  PgFingerprint::Layout now{written, last_column};
+  for (const std::string& name : std::span(names).last(std::min(names.size(), kMostNames)))
+    now.last_names.push_back(hash_of(name));
+  return now;
+}
+
 PgFingerprint PgCatalog::fingerprint() const {
   PgFingerprint taken{.time_us = time_us,
                       .horizon = snapshot.horizon,
@@ -71,16 +83,15 @@ PgFingerprint PgCatalog::fingerprint() const {
                       .last_leaf = leaves.empty() ? 0 : leaves.back().id,
                       .leaves_hash = hash_of(leaves, &Leaf::links),
                       .files_hash = hash_of(leaves, &Leaf::file),
-                      .toasts_hash = hash_of(leaves, &Leaf::toast)};
+                      .toasts_hash = hash_of(leaves, &Leaf::toast),
+                      .layout = layout()};
   for (std::uint32_t position = 0; position < places.size(); ++position) {
     const std::optional<std::size_t> place = places[position];
     if (!place) continue;
     const Attribute& theirs = attributes[*place];
     const auto labels = static_cast<std::uint32_t>(theirs.labels.size());
-    taken.columns[position] = {theirs.number, theirs.version,
-                               labels,        hash_of_labels(theirs, labels),
-                               written,       static_cast<std::uint32_t>(checksum(theirs.spelling)),
-                               theirs.place,  written,
+    taken.columns[position] = {theirs.number, theirs.version,           labels,       hash_of_labels(theirs, labels),
+                               written,       hash_of(theirs.spelling), theirs.place, written,
                                theirs.place};
   }
   return taken;
@@ -88,6 +99,7 @@ PgFingerprint PgCatalog::fingerprint() const {
 
 Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, PgConnection& connection) const {
   PgFingerprint after = fingerprint();
+  after.layout = before.layout;
   after.doubts = before.doubts;
   after.truncated_by = before.truncated_by;
   after.truncated_in = before.truncated_in;

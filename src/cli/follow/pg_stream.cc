@@ -194,7 +194,14 @@ Result<> PgStream::check_relations() {
   TH_TRY(watch_.look_after(begin_));
   for (const std::uint32_t id : std::exchange(new_partitions_, {}))
     if (!watch_.has_partition(id)) return broken_off("a partition of {} has been dropped or detached", table_.name);
+  misread_ = TH_TRY(watch_.find_misread(relation_, begin_.commit));
   return stop_following(TH_TRY(watch_.check_names(relation_, begin_.commit)));
+}
+
+Result<> PgStream::check_values(const pg::Tuple& logged, const PgRows::Row& arranged) {
+  for (const auto& [place, error] : misread_)
+    if (logged.at(place).kind != pg::Field::Kind::null) return std::unexpected(error);
+  return watch_.check_labels(begin_, arranged.fields);
 }
 
 void PgStream::note_identity(const pg::Relation& relation) {
@@ -251,7 +258,8 @@ Result<> PgStream::take(const pg::Change& change) {
   if (change.before) TH_TRY(rows_.arrange(*change.before, std::nullopt, before_));
   if (change.after) TH_TRY(rows_.arrange(*change.after, change.before, after_));
   TH_TRY(check_identity(change));
-  if (change.after) TH_TRY(watch_.check_labels(begin_, after_.fields));
+  if (change.before) TH_TRY(check_values(*change.before, before_));
+  if (change.after) TH_TRY(check_values(*change.after, after_));
   if (change.after) watch_.note_values(relation_, *change.after, begin_.commit);
   return apply(change, first, second);
 }

@@ -65,6 +65,7 @@ class PgStream {
   // All that was committed before `lsn` has been read.
   Result<> pass(Lsn lsn);
   Result<> check_relations();
+  Result<> check_values(const pg::Tuple& logged, const PgRows::Row& arranged);
   Result<> check_identity(const pg::Change& change) const;
   Result<> stop_following(std::span<const std::uint32_t> dropped_columns);
   void note_identity(const pg::Relation& relation);
@@ -95,6 +96,7 @@ class PgStream {
   pg::Begin begin_;
   PgCensus::Growth growth_;
   pg::Relation relation_;
+  PgWatch::Misread misread_;
   bool is_relation_checked_ = false;
   bool follows_relation_ = false;                      // The last message described the table.
   std::optional<pg::Relation> partition_;              // Of the next change, if that is its first.

@@ -10,9 +10,17 @@ constexpr int kTimesIdle = 10;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kMostLooks = 100'000;
 
-std::size_t last_place(const PgFingerprint::Column& column, Lsn commit) {
-  if (commit < column.since) return column.number - 1;
-  return commit >= column.placed ? column.place : column.earlier_place;
+// For a name to pass from one label to another, both must have been written after the transaction that used it.
+bool keeps_its_labels(std::string_view value, const pg::Begin& begin, const PgLabels& labels, const PgSnapshot& now) {
+  if (labels.versions.empty()) return true;
+  const auto is_later = [&](const auto& label) {
+    return precedes(begin.transaction, label.second) && now.sees(label.second);
+  };
+  return std::ranges::all_of(labels.named_in(value), [&](const std::string& name) {
+    const auto label = labels.versions.find(name);
+    return label != labels.versions.end() &&
+           (!is_later(*label) || std::ranges::count_if(labels.versions, is_later) == 1);
+  });
 }
 
 // Repeats a transaction that begins with kYieldLocks until it has got its locks.
@@ -52,7 +60,10 @@ Result<> PgWatch::try_look() {
   Look look{std::max(catalog_.flushed, now.truncated_by), catalog_.time_us};
   for (const auto& [position, column] : now.columns)
     if (!catalog_.places.at(position)) look.dropped.push_back(position);
-  if (!look.dropped.empty()) look.end = catalog_.written;
+  if (PgFingerprint::Layout layout = catalog_.layout();
+      layout.last_column != now.layout.last_column || layout.last_names != now.layout.last_names)
+    look.layout = std::move(layout);
+  if (!look.dropped.empty() || look.layout) look.end = catalog_.written;
   if (looks_.size() == kMostLooks) looks_.pop_back();
   looks_.push_back(std::move(look));
   const auto took = std::chrono::duration_cast<Duration>(Clock::now() - began);
@@ -82,6 +93,8 @@ Result<> PgWatch::look_after(const pg::Begin& begin) {
 std::optional<PgWatch::Look> PgWatch::reach(Lsn lsn) {
   std::optional<Look> reached;
   for (; !looks_.empty() && looks_.front().end <= lsn; looks_.pop_front()) reached = std::move(looks_.front());
+  std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  if (fingerprint && reached && reached->layout) fingerprint->layout = *reached->layout;
   return reached;
 }
 
@@ -89,38 +102,16 @@ bool PgWatch::has_partition(std::uint32_t id) const {
   return std::ranges::binary_search(catalog_.leaves, id, {}, &PgCatalog::Leaf::id);
 }
 
-// The log has the columns in the order of their numbers, without those that had been dropped by then.
-Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& relation, Lsn commit) const {
-  const auto then = match_columns(schema_, relation.columns, &pg::Relation::Column::name);
-  const auto followed = notebook_.proof.fingerprint.value_or(PgFingerprint()).columns;
-  std::vector<std::uint32_t> dropped;
-  for (std::uint32_t position = 0; position < then.size(); ++position) {
-    const std::optional<std::size_t> place = then[position];
-    const std::optional<std::size_t> now = catalog_.places.at(position);
-    const auto column = followed.find(position);
-    const bool is_followed = column != followed.end();
-    if (!place && (!is_followed || commit < column->second.since)) continue;
-    if (!place && !now) {
-      dropped.push_back(position);
-    } else if (!place || !is_followed || *place > last_place(column->second, commit) || *place < now.value_or(0)) {
-      return broken_off("the name {} has not always meant the same column of {}", schema_.columns[position].name,
-                        table_.name);
-    }
-  }
-  return dropped;
-}
-
 Result<> PgWatch::check_labels(const pg::Begin& begin, const pg::Tuple& row) {
   for (std::size_t position = 0; position < row.size(); ++position) {
-    const auto is_possible = [&] {
+    const auto is_sure = [&] {
       const std::optional<std::size_t> place = catalog_.places.at(position);
-      if (!place || row[position].kind != pg::Field::Kind::text) return true;
-      const auto& values = catalog_.attributes[*place].values;
-      return values.empty() || values.contains(row[position].text);
+      return !place || row[position].kind != pg::Field::Kind::text ||
+             keeps_its_labels(row[position].text, begin, catalog_.attributes[*place].values, catalog_.snapshot);
     };
-    if (is_possible()) continue;
+    if (is_sure()) continue;
     TH_TRY(look_after(begin));
-    if (!is_possible()) return label_renamed(schema_.columns[position].name, table_);
+    if (!is_sure()) return label_renamed(schema_.columns[position].name, table_);
   }
   return {};
 }

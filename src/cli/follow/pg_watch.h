@@ -12,8 +12,11 @@ class PgWatch {
   struct Look {
     Lsn end = 0;  // Of the log, at that time.
     std::int64_t time_us = 0;
-    std::vector<std::uint32_t> dropped;  // The positions here of followed columns that the table has lost.
+    std::vector<std::uint32_t> dropped;           // The positions here of followed columns that the table has lost.
+    std::optional<PgFingerprint::Layout> layout;  // Unless the fingerprint has the same.
   };
+  // By place in the log, the break that a value there shows.
+  using Misread = std::map<std::size_t, Error>;
 
   // The other arguments outlive it.
   PgWatch(PgConnection connection, const PgTable& table, const Schema& schema, const ReadOptions& options,
@@ -41,6 +44,8 @@ class PgWatch {
   bool has_partition(std::uint32_t id) const;
   // Fails unless the followed names meant the followed columns at that commit. Gives those that had been dropped.
   Result<std::vector<std::uint32_t>> check_names(const pg::Relation& relation, Lsn commit) const;
+  // The followed columns that then had a type with another spelling, or may have had another name.
+  Result<Misread> find_misread(const pg::Relation& relation, Lsn commit);
   // The row, which has those columns, may have the first value of a blank one.
   void note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit);
   // The row as the table has it now, as a line of COPY. Both have the columns of the table here.

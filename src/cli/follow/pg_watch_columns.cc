@@ -1,0 +1,81 @@
+// Judges whether the columns that the log describes are those that the catalog has now.
+
+#include "base/contains.h"
+#include "cli/follow/pg_watch.h"
+
+namespace th::follow {
+namespace {
+
+std::size_t last_place(const PgFingerprint::Column& column, Lsn commit) {
+  if (commit < column.since) return column.number - 1;
+  return commit >= column.placed ? column.place : column.earlier_place;
+}
+
+// Whether the column that is `now` in the catalog's attributes can have stood at this place. It stood further on if
+// columns before it have been dropped since, and further back if they were generated. The layout is from before.
+bool can_have_stood_at(const PgCatalog& catalog, std::size_t now, const pg::Relation& relation, std::size_t place,
+                       const PgFingerprint::Layout& layout) {
+  const std::span old(catalog.attributes.begin(), std::ranges::upper_bound(catalog.attributes, layout.last_column, {},
+                                                                           &PgCatalog::Attribute::number));
+  if (place == now || now >= old.size()) return place >= now;
+  const std::size_t width = relation.columns.size();
+  if (place < now ? width + (now - place) > old.size() : width - place < old.size() - now) return false;
+  // Columns that were added meanwhile could make up for one that was dropped.
+  return std::ranges::none_of(
+      std::span(catalog.attributes).subspan(old.size()), [&](const PgCatalog::Attribute& added) {
+        const auto neighbours = std::span(relation.columns).subspan(place, std::min(width - place, old.size() - now));
+        return !layout.has_name(added.name) &&
+               std::ranges::count(neighbours, added.name, &pg::Relation::Column::name) > 0;
+      });
+}
+
+}  // namespace
+
+// The log has the columns in the order of their numbers, without those that had been dropped by then.
+Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& relation, Lsn commit) const {
+  const auto then = match_columns(schema_, relation.columns, &pg::Relation::Column::name);
+  const PgFingerprint known = notebook_.proof.fingerprint.value_or(PgFingerprint());
+  const auto& followed = known.columns;
+  const PgFingerprint::Layout layout = commit >= known.layout.since ? known.layout : PgFingerprint::Layout();
+  std::vector<std::uint32_t> dropped;
+  for (std::uint32_t position = 0; position < then.size(); ++position) {
+    const std::optional<std::size_t> place = then[position];
+    const std::optional<std::size_t> now = catalog_.places.at(position);
+    const auto column = followed.find(position);
+    const bool is_followed = column != followed.end();
+    if (!place && (!is_followed || commit < column->second.since)) continue;
+    if (!place && !now) {
+      dropped.push_back(position);
+    } else if (!place || !is_followed || *place > last_place(column->second, commit) ||
+               (now && !can_have_stood_at(catalog_, *now, relation, *place, layout))) {
+      return broken_off("the name {} has not always meant the same column of {}", schema_.columns[position].name,
+                        table_.name);
+    }
+  }
+  return dropped;
+}
+
+Result<PgWatch::Misread> PgWatch::find_misread(const pg::Relation& relation, Lsn commit) {
+  const auto then = match_columns(schema_, relation.columns, &pg::Relation::Column::name);
+  const PgFingerprint::Layout old = notebook_.proof.fingerprint.value_or(PgFingerprint()).layout;
+  Misread misread;
+  for (std::size_t position = 0; position < then.size(); ++position) {
+    const std::optional<std::size_t> place = then[position];
+    const std::optional<std::size_t> now = catalog_.places.at(position);
+    if (!now) continue;
+    const PgCatalog::Attribute& theirs = catalog_.attributes[*now];
+    const auto add = [&](std::size_t at, std::string_view what) {
+      misread.emplace(
+          at, broken_off("the column {} of {} got values under another {}", theirs.spelled, table_.name, what).error());
+    };
+    if (place && TH_TRY(theirs.is_spelled_otherwise(connection_, relation.columns[*place].type))) add(*place, "type");
+    if (place || commit < old.since || theirs.number <= old.last_column) continue;
+    for (std::size_t at = *now; at < std::min<std::size_t>(theirs.number, relation.columns.size()); ++at) {
+      const std::string& name = relation.columns[at].name;
+      if (!old.has_name(name) && !contains(std::span(catalog_.names).first(theirs.place), name)) add(at, "name");
+    }
+  }
+  return misread;
+}
+
+}  // namespace th::follow
