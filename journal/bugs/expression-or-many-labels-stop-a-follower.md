@@ -1,6 +1,6 @@
 # A dropped expression, or many new labels, stop a follower needlessly
 
-**Status:** Open.
+**Status:** Open for the labels. Fixed for the expression.
 
 **Found by:** the reviewer of the second fixes.
 
@@ -10,6 +10,8 @@ before the same one.
 **Cause:** `check_names` counts the column that the old log lacks. PostgreSQL renumbers labels when their order runs out of precision, which
 looks like a renaming.
 
-**Fix:** None yet.
+**Fix:** A column may have stood further back by as many columns as the log lacks. A renumbering writes the same rows of `pg_enum` as two
+labels that swap names and swap back, so to go by the names would trade a stop for a wrong table.
 
-**Test:** `dropped_expression` and `renumbered_labels` in `tests/follow/test_open_postgres_bugs.py`, expected to fail.
+**Test:** `dropped_expression` in `tests/follow/test_postgres_backlogs.py`. `renumbered_labels` in `tests/follow/test_open_postgres_bugs.py`
+is expected to fail.

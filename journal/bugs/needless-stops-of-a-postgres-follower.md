@@ -1,6 +1,6 @@
 # A follower of PostgreSQL stops where it cannot tell that nothing is missing
 
-**Status:** Open.
+**Status:** Open for rewrites, and for the vacuum, the savepoint and the role where no column can hold long values. Fixed otherwise.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
@@ -12,8 +12,10 @@ partition, until it gets `SELECT` on the table.
 **Cause:** In the catalog each looks like a change that the log lacks: rows from before the attachment, a truncation of partitions, or new
 values. The log does not name a subtransaction. Telling a vacuum from a truncation reads `xmin` and `tableoid`.
 
-**Fix:** None yet, and none was built. The order of transaction ids is not that of their commits, and statistics can be late or reset, so to
-go by those would trade a stop for a wrong table.
+**Fix:** [The census](../postgres-proofs.md) shows that no row came or went, and an unchanged table of long values that nothing was
+rewritten. A rewrite for another column leaves the same catalog and rows as one that changes a followed value or ends an unlogged spell.
+Only a comparison of all rows could tell them apart.
 
-**Test:** `test_a_change_that_only_looks_harmful_stops_nothing` and `test_a_role_with_some_columns_outlasts_a_vacuum` in
-`tests/follow/test_open_postgres_bugs.py`, expected to fail.
+**Test:** `test_a_harmless_change_between_two_looks_stops_nothing` and `test_a_role_with_some_columns_outlasts_a_vacuum` in
+`tests/follow/test_postgres_backlogs.py`. `test_a_change_that_only_looks_harmful_stops_nothing` in `tests/follow/test_open_postgres_bugs.py`
+is expected to fail.

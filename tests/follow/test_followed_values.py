@@ -81,7 +81,6 @@ def test_a_number_before_the_first_decimal_comma_is_not_misread(cluster: Cluster
     assert [0, 1.234] not in values(cluster, table)
 
 
-@pytest.mark.xfail(reason="the option is taken and ignored", raises=AssertionError, strict=True)
 def test_the_text_for_null_applies_to_postgres(cluster: Cluster, postgres: Postgres) -> None:
     pair = Pair(cluster, postgres, schema_of(a="string"), "create table $ (id int primary key, a text)")
     pair.run("insert into $ values (1, 'n/a')")
@@ -114,6 +113,45 @@ def test_a_large_float_fills_an_integer(cluster: Cluster, postgres: Postgres) ->
     pair.run("insert into $ values (1, 1e15)")
     with pair.follow() as follower:
         follower.until(lambda: values(cluster, pair.name) == [[10**15]])
+
+
+def test_a_float_keeps_the_digits_that_its_text_lacks(cluster: Cluster, postgres: Postgres) -> None:
+    schema = schema_of(a="int64", b="decimal(18,2)", c="decimal(18,2)", d="int64", e="float64")
+    pair = Pair(
+        cluster, postgres, schema, "create table $ (id int primary key, a real, b real, c real, d float8, e real)"
+    )
+    pair.run("insert into $ values (1, 123456792, 1048576.25, 0.1, 2 ^ 60, 2 ^ 31)")
+    with pair.follow() as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) == [[123456792, 1048576.25, 0.1, 2**60, 2**31]]
+
+
+@pytest.mark.parametrize(
+    ("kind", "plain", "other"),
+    [
+        ("int64", "7", "007"),
+        ("int32", "-8", " -8"),
+        ("decimal(9,2)", "-0.50", "-0.5"),
+        pytest.param(
+            "timestamp",
+            "2026-03-01T01:00:00Z",
+            "2026-03-01T02:00:00+01:00",
+            marks=pytest.mark.xfail(reason="a time has many usual spellings", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_two_texts_do_not_become_one_key(
+    cluster: Cluster, postgres: Postgres, kind: str, plain: str, other: str
+) -> None:
+    pair = Pair(cluster, postgres, schema_of("a", a=kind), "create table $ (id int, a text, primary key (id, a))")
+    pair.run(f"insert into $ values (1, '{plain}'), (1, '{other}')")
+    with pair.follow("--rejects=/dev/null") as follower:
+        follower.await_following()
+        pair.run(f"delete from $ where a = '{other}'; insert into $ values (2, '{plain}')")
+        follower.until(lambda: values(cluster, pair.name, 2))
+    assert values(cluster, pair.name) == values(cluster, pair.name, 2)
+    pair.run(f"insert into $ values (2, '{other}')")
+    assert "could give the same key" in pair.refusal()
 
 
 def test_stored_date_keys_outlast_their_record(cluster: Cluster, kafka: Kafka) -> None:

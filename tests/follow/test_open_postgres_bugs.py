@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import Cluster
 from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
-from servers import Postgres, following, needs_postgres_18
+from servers import Postgres, needs_postgres_18
 
 __all__ = ["server"]
 
@@ -46,6 +46,7 @@ NEEDLESS = {
         "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
         ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
     ),
+    "vacuum_of_short_values": (PARTITIONED.replace("text", "varchar(5)"), "vacuum (full, analyze) $"),
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
     "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
 }

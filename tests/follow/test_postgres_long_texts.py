@@ -38,12 +38,7 @@ def test_a_rejected_update_keeps_a_row_whose_key_is_long(cluster: Cluster, serve
         assert stored(cluster, pair.name) == [(1, 1, 1), (2, 1, 1)]
 
 
-LOST_BETWEEN = pytest.mark.xfail(reason="only the first move trusts a stored text", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("via", "rows"), [(1, 1), pytest.param(1, 2, marks=LOST_BETWEEN), pytest.param(2, 2, marks=LOST_BETWEEN)]
-)
+@pytest.mark.parametrize(("via", "rows"), [(1, 1), (1, 2), (2, 2)])
 def test_a_moved_row_outlasts_a_later_rejected_update(
     cluster: Cluster, server: Postgres, tmp_path: Path, via: int, rows: int
 ) -> None:
@@ -60,6 +55,18 @@ def test_a_moved_row_outlasts_a_later_rejected_update(
         assert sorted(table_rows(cluster, pair.name)) == [*moved, (3, 1, 1, "last")]
         pair.run("update $ set step = 3")
         assert pair.catches_up(follower)
+
+
+@pytest.mark.xfail(reason="after a reject no stored text is trusted", raises=AssertionError, strict=True)
+def test_a_moved_row_outlasts_rejects_before_and_after(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run("""insert into $ values (9, 9, null); update $ set account = 2; update $ set step = null;
+        insert into $ values (3, 1, 1)""")
+    with pair.follow("--rejects=/dev/null") as follower:
+        follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
+    assert (1, 2, 1) in stored(cluster, pair.name)
 
 
 def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, server: Postgres) -> None:

@@ -285,12 +285,13 @@ Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosit
   }
   const bool is_in_step = can_patch();  // To read the source, or to reject a row, ends that.
   const bool needs_source = puts && !after_.kept.empty() && (erases || !old_key || !is_in_step);
+  const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
       needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
-  if (erases && is_in_step && present && !present_rows_.is_good(*present)) {
-    TH_TRY(present_rows_.put(*present, sink_, second));
-    return move_stored_row(first, second);
-  }
+  // A later change of the row may be rejected, which would leave it under no key.
+  const bool may_vanish =
+      needs_source && erases && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
+  if (may_vanish && is_in_step && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (needs_source) {
     TH_TRY(put_present_row(present, second));
@@ -313,22 +314,20 @@ Result<> PgStream::put_present_row(const std::optional<std::string>& line, FeedP
   return present_rows_.put(*line, sink_, position);
 }
 
-// A row whose present values are set aside takes its stored long values along. A batch that is sent again must not be
-// cut short.
-Result<> PgStream::move_stored_row(FeedPosition first, FeedPosition second) {
-  std::vector<rows::ColumnValues> stored;
-  if (!sink_.is_resuming()) {
-    TH_TRY(sink_.flush());
-    stored = TH_TRY(read_stored_row(follower_, before_.values));
-  }
+// The row takes its stored long values along, so nothing has been read ahead after all. It is false if they cannot be
+// had: a batch that is sent again must not be cut short.
+Result<bool> PgStream::move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to) {
+  if (sink_.is_resuming()) return false;
+  TH_TRY(sink_.flush());
+  const std::vector<rows::ColumnValues> stored = TH_TRY(read_stored_row(follower_, before_.values));
+  if (stored.empty()) return false;
+  notebook_.proof.read_ahead_to = read_ahead_to;
+  for (const std::uint32_t position : after_.kept)
+    after_.values[position] = value_at(stored.at(position), sink_.schema().columns[position].type, 0);
   TH_TRY(sink_.add({leave, 0, first}, before_.values));
-  if (!stored.empty()) {
-    for (const std::uint32_t position : after_.kept)
-      after_.values[position] = value_at(stored.at(position), sink_.schema().columns[position].type, 0);
-    TH_TRY(sink_.add({put, 0, second}, after_.values));
-  }
+  TH_TRY(sink_.add({put, 0, second}, after_.values));
   sink_.reach(0, second);
-  return {};
+  return true;
 }
 
 // It also moves the position beyond the copy, as the log alone has every row from here on.

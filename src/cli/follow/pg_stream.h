@@ -72,7 +72,7 @@ class PgStream {
   Result<> apply(const pg::Change& change, FeedPosition first, FeedPosition second);
   bool can_patch();
   Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
-  Result<> move_stored_row(FeedPosition first, FeedPosition second);
+  Result<bool> move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to);
   void adopt_witness(Lsn reached);
   Result<FeedPosition> next_position();
   bool is_within_copy() const { return !sink_.has_passed(0, {1, 0}); }

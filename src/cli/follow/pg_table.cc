@@ -211,14 +211,18 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
   const Column& column = schema_.columns[position];
   if (const auto converted = row.converted.find(position); converted != row.converted.end() && !converted->second)
     return bad_value("column {}: its text has no form in UTF-8", column.name);
-  if (field.kind == pg::Field::Kind::unchanged && !contains(schema_.primary_key, column.id)) {
+  const bool is_key = contains(schema_.primary_key, column.id);
+  const bool means_null =
+      !is_key && field.text == options_.null_text && (column.type != ColumnType::string || !field.text.empty());
+  if (field.kind == pg::Field::Kind::unchanged && !is_key) {
     row.kept.push_back(position);
-  } else if (field.kind == pg::Field::Kind::text) {
+  } else if (field.kind == pg::Field::Kind::text && !means_null) {
     // Old releases read every type alike, and the stored keys must still be found.
-    const bool as_before = options_.old_feed && contains(schema_.primary_key, column.id);
-    const Result<Value> value =
-        read_value(cells_, column, field.text, as_before ? PgSpelling::literal : spellings_.at(position));
+    const PgSpelling spelling = options_.old_feed && is_key ? PgSpelling::literal : spellings_.at(position);
+    const Result<Value> value = read_value(cells_, column, field.text, spelling);
     if (!value) return bad_value("column {}: {}", column.name, value.error().detail);
+    if (is_key && spelling == PgSpelling::text && types_.tells_rows_apart.at(position))
+      TH_TRY(check_sole_spelling(column, field.text));
     row.values[position] = *value;
   } else if (!column.nullable) {
     return bad_value("column {}: there is no value, and the column is not nullable", column.name);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <cmath>
+
 #include "cli/follow/pg_table.h"
 #include "ingest/formats/bad_input.h"
 
@@ -16,13 +18,16 @@ Result<PgTypes> PgTypes::read(PgConnection& connection, std::uint32_t table, con
     const PgSpelling of_number = row.at(2) == "4" ? float4 : float8;
     types.by_id[parse_id(row.at(0))] = row.at(1) == "N" ? of_number : row.at(1) == "V" ? bits : text;
   }
-  const auto theirs =
-      TH_TRY(connection.run("SELECT attname, atttypid FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT "
-                            "attisdropped ORDER BY attnum",
-                            table));
+  const auto theirs = TH_TRY(
+      connection.run("SELECT attname, atttypid, EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique "
+                     "AND attnum = ANY(indkey)) FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT "
+                     "attisdropped ORDER BY attnum",
+                     table));
   for (const auto place :
-       match_columns(schema, theirs, [](const auto& row) -> const std::string& { return row.at(0); }))
+       match_columns(schema, theirs, [](const auto& row) -> const std::string& { return row.at(0); })) {
     types.by_column.push_back(place ? types.spelling_of(parse_id(theirs[*place].at(1))) : literal);
+    types.tells_rows_apart.push_back(place && theirs[*place].at(2) == "t");
+  }
   return types;
 }
 
@@ -34,15 +39,33 @@ Result<Value> read_value(CellReader& cells, const Column& column, std::string_vi
   if (spelling == PgSpelling::text) return cells.read(column, text);
   if (spelling == PgSpelling::bits && text.size() > 1 && column.type != ColumnType::string)
     return bad_value("{} is a string of bits, which only a column of strings can hold", quoted_text(text));
-  // A large float comes with an exponent, which in a file would show that digits have been lost.
-  const bool is_float = spelling == PgSpelling::float4 || spelling == PgSpelling::float8;
   double number = 0;
-  if (!is_float || column.type == ColumnType::string || column.type == ColumnType::float64 || !text.contains("e+") ||
-      !absl::SimpleAtod(std::string(text), &number))
+  const bool is_float =
+      spelling == PgSpelling::float4 || (spelling == PgSpelling::float8 && column.type != ColumnType::float64);
+  if (!is_float || column.type == ColumnType::string || !absl::SimpleAtod(std::string(text), &number) ||
+      !std::isfinite(number) || std::abs(number) > 0x1p63)
     return cells.read_number(column, text);
-  if (Result<Value> value = cells.read_number(column, text)) return value;
-  return cells.read_number(column,
-                           fmt::format("{:.3f}", spelling == PgSpelling::float4 ? static_cast<float>(number) : number));
+  if (spelling == PgSpelling::float4) number = std::strtof(std::string(text).c_str(), nullptr);
+  // The text has only the digits that tell the float from the next. A binary fraction has as many decimals as bits.
+  if (const double shifted = std::ldexp(number, column.scale); shifted == std::trunc(shifted))
+    return cells.read_number(column, fmt::format("{:.{}f}", number, int{column.scale}));
+  return cells.read_number(column, text);
+}
+
+Result<> check_sole_spelling(const Column& column, std::string_view text) {
+  using enum ColumnType;
+  if (column.type != int32 && column.type != int64 && column.type != decimal) return {};
+  std::string digits(text);
+  std::erase(digits, '.');
+  if (std::int64_t units = 0; absl::SimpleAtoi(digits, &units)) {
+    std::string plain = fmt::format("{:0{}}", units, column.scale + (units < 0 ? 2 : 1));
+    if (column.scale > 0) plain.insert(plain.size() - column.scale, ".");
+    if (plain == text) return {};
+  }
+  return bad_value(
+      "column {}: the key {} is no plain number with {} decimals, so another text could give the same key. Keep such "
+      "keys in a column of strings",
+      column.name, quoted_text(text), int{column.scale});
 }
 
 }  // namespace th::follow

@@ -14,8 +14,11 @@ struct PgTypes {
 
   std::map<std::uint32_t, PgSpelling> by_id;  // All but the literals.
   std::vector<PgSpelling> by_column;          // Here.
+  std::vector<bool> tells_rows_apart;         // By column here: a unique index there has it.
 };
 
 Result<Value> read_value(CellReader& cells, const Column& column, std::string_view text, PgSpelling spelling);
+// Refuses all texts of a number but one, since two keys such as 7 and 007 must not become one.
+Result<> check_sole_spelling(const Column& column, std::string_view text);
 
 }  // namespace th::follow
