@@ -8,6 +8,6 @@
 
 **Cause:** It has the shape of [a title above the real header](title-is-taken-for-the-header.md), such as `Account,HQ` above `Parent,Account`.
 
-**Fix:** None. The refusal stays, since the misread title erased another client's row.
+**Fix:** None is possible that keeps titles. `email,channel`, `a@x.org,phone`, `b@x.org,email` is a header and two rows. `Account,HQ`, `Period,Q1`, `Parent,Account` is two lines of a title and a header. In a table of one text column they differ only in words that mean nothing to the reader, so any rule reads both alike. To load the first is to store `Period` and `Parent` as keys of the second, or to delete those. So both are refused, and `--headers=keep` is named.
 
 **Test:** `test_a_value_may_be_the_name_of_a_column`, which is expected to fail.

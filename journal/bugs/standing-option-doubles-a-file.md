@@ -8,7 +8,7 @@
 
 **Cause:** A changed file was never compared with its predecessor's first row.
 
-**Fix:** Such a file is refused unless the predecessor has turned up under another name, or `--if-alike=other` is given.
+**Fix:** Under `--if-alike=copy`, such a file is refused unless the predecessor has turned up under another name. `rotated` alone adds all its rows.
 
 **Test:** `test_the_rotation_job_doubles_no_corrected_file`
 

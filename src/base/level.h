@@ -46,6 +46,10 @@ class Since {
   void set(Level now, T wanted) {
     if (now >= kLevel) value = std::move(wanted);
   }
+  template <class Field, class Struct>
+  void set(Level now, Field Struct::* field, std::type_identity_t<Field> wanted) {
+    if (now >= kLevel) value.*field = std::move(wanted);
+  }
   const T& operator*() const { return value; }
   const T* operator->() const { return &value; }
   bool is_left_out() const { return value == T(); }

@@ -80,7 +80,7 @@ Result<> run_load(const LoadOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   load::Reading reading = options.reading;
   if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
-  reading.takes_empty = options.choices.if_changed == load::IfChanged::rotated;
+  reading.takes_empty = reading.may_be_rotated = options.choices.if_changed == load::IfChanged::rotated;
   const auto check = [&](const std::string& path,
                          const std::optional<SourceRecord>& earlier) -> Result<std::optional<load::CheckedFile>> {
     if (earlier && !options.choices.resend)
@@ -95,8 +95,11 @@ Result<> run_load(const LoadOptions& options) {
       fmt::print(stderr, "{}: its last line has no line end, and is left out\n", load::title_of(named.file.path()));
   }
   load::Choices choices = options.choices;
-  choices.only_adds = !choices.resend && (options.on_conflict == "reject" || options.on_conflict == "skip");
-  const auto sources = TH_TRY(open_sources(client, table, files, choices));
+  choices.skips = options.on_conflict == "skip";
+  choices.replaces = options.on_conflict == "replace";
+  choices.only_adds = !choices.resend && (options.on_conflict == "reject" || choices.skips);
+  load::ReadOtherwise read_otherwise;
+  const auto sources = TH_TRY(open_sources(client, table, files, choices, read_otherwise));
   // With skip, replace and update, the order of the rows decides which values stay.
   const unsigned jobs = options.on_conflict == "reject" ? options.jobs : 1;
   const load::Sending sending{
@@ -107,7 +110,7 @@ Result<> run_load(const LoadOptions& options) {
                describe(totals));
   }
   TH_TRY(outcome);
-  TH_TRY(close_sources(client, table, sources));
+  TH_TRY(close_sources(client, table, files, sources, totals.files_with_skips));
   fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
              std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
   if (totals.counts.contains("stale")) {

@@ -62,12 +62,15 @@ Result<> forget(const SourceOptions& options) {
   return {};
 }
 
-Result<SourceRecord> adopted(const load::NamedFile& named, std::uint64_t rows) {
+Result<SourceRecord> adopted(const load::NamedFile& named, std::uint64_t rows, Level level) {
   SourceRecord record{named.name, named.file.numbered() ? load::new_ticket() : SourceTicket()};
-  named.file.describe(record);
+  named.file.describe(record, level);
   const std::optional<RowRun> start = TH_TRY(named.file.start(rows > 0 ? rows : record.rows, record.columns));
   if (!start) return fail(Code::bad_request, "usage", "{} has only {} rows", named.file.path(), record.rows);
-  if (start->rows < record.rows) record.bytes = {};
+  if (start->rows < record.rows) {
+    record.bytes = {};
+    record.facts = {};
+  }
   record.hash = start->hash;
   record.rows = record.position = record.adopted_rows = start->rows;
   return record;
@@ -110,7 +113,7 @@ Result<> adopt(const SourceOptions& options) {
       report += fmt::format("{}: {}\n", named.name, in_use ? "has a record already" : "has no rows");
       continue;
     }
-    const SourceRecord record = TH_TRY(adopted(named, options.rows));
+    const SourceRecord record = TH_TRY(adopted(named, options.rows, table.level()));
     changes.push_back({named.earlier, record});
     if (!record.numbers_rows() && !options.some_gone) keyed.push_back({&named.file, record.rows});
     report += fmt::format("{}: its first {} rows count as loaded\n", named.name, record.rows);

@@ -87,8 +87,22 @@ struct FileOrigin {
   std::int64_t modified_ns = 0;
   std::int64_t born_ns = 0;      // Of its inode.
   std::uint64_t first_name = 0;  // The hash of the name under which a follower first read it.
+  std::uint64_t inode = 0;       // If its rows have no key, like the next.
+  bool renamed = false;          // That very file has turned up under another name.
 
   bool operator==(const FileOrigin&) const = default;
+};
+
+// How a file's rows were read and stored, where the rest of its record does not show that.
+struct LoadFacts {
+  bool skipped = false;  // Rows before the position may have given way to stored ones with other values.
+  // What values that are not stored add to the record's hash. They are in columns that came after their rows.
+  std::uint64_t unstored_hash = 0;
+  bool notes_own_numbers = false;    // Otherwise `half_numbered` misses a row that brought both numbers.
+  std::uint64_t unpacked_bytes = 0;  // Of a packed text, like the next.
+  std::uint32_t unpacked_crc = 0;
+
+  bool operator==(const LoadFacts&) const = default;
 };
 
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
@@ -111,7 +125,8 @@ struct SourceRecord {
   std::uint64_t inode = 0;
   std::optional<FeedState> feed;  // If set, it has only a name, a ticket and options beside this.
   FileBytes bytes;
-  Since<2, FileOrigin> origin;  // Of a file whose rows have keys.
+  Since<2, FileOrigin> origin;
+  Since<2, LoadFacts> facts;
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }

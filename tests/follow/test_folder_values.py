@@ -227,3 +227,14 @@ def test_an_earlier_rescue_brings_no_erased_row_back(start_cluster: StartCluster
     cluster.cli("table", "delete", table, "--key", 1)
     cluster.cli("load", table, file)
     assert stored(cluster, table) == []
+
+
+def test_a_renamed_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, {**NUMBERED, "columns": [*NUMBERED["columns"], {"name": "at", "type": "timestamp"}]})
+    log = put(tmp_path / "a.csv", "id,account,step,at\n1,1,1,2026-03-24\n")
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    log.rename(f"{log}.1")
+    with following(cluster, table, tmp_path, *ROTATING, "--timezone=+02:00") as follower:
+        eventually(lambda: "other options" in follower.said() or len(stored(cluster, table)) > 1)
+    assert len(stored(cluster, table)) == 1

@@ -18,6 +18,7 @@ from tills import (
     TILL_B,
     TIMED,
     change,
+    count,
     delete,
     items,
     load,
@@ -54,13 +55,22 @@ def test_bodies_that_start_alike_share_no_row(cluster: Cluster, how: str) -> Non
 
 
 @pytest.mark.parametrize("partition_by", ["k", "_digest"])
-def test_bodies_that_start_alike_and_come_at_once_are_each_stored_once(cluster: Cluster, partition_by: str) -> None:
+@pytest.mark.parametrize("query", ["", "?source="])
+def test_bodies_that_start_alike_and_come_at_once_are_each_stored_once(
+    cluster: Cluster, partition_by: str, query: str
+) -> None:
     bodies = ["k,item\n1,coffee\n" + "".join(f"{k},{name}\n" for k in range(1, 21)) for name in "aba"]
     for _ in range(10):
         table = create(cluster, schema(partition_by=partition_by))
         with ThreadPoolExecutor(3) as pool:
-            answers = list(pool.map(functools.partial(post, cluster, table, query="?source="), bodies))
-        assert sum(answer.ok()["inserted"] for answer in answers) == 42
+            answers = list(pool.map(functools.partial(post, cluster, table, query=query), bodies))
+        if query:
+            assert sum(answer.ok()["inserted"] for answer in answers) == 42
+        else:
+            # Each twin may be the first in some partitions, and then both are told of the other.
+            taken = [answer.ok() for answer in answers[::2] if answer.json().get("reason") != "repeated_body"]
+            assert answers[1].ok() == {"inserted": 21, "duplicates": 0} and taken in ([], [answers[1].ok()])
+        assert count(cluster, table) == 42
         assert [delete(cluster, table, body).ok() for body in bodies[:2]] == [{"deleted": 21}] * 2
         assert delete(cluster, table, bodies[0], "?source=").ok() == {"deleted": 0, "missing": 21}
 
@@ -102,12 +112,14 @@ def test_rows_with_short_texts_in_neighbouring_columns_get_two_digests(
     assert EDITED in refusal(cluster, table, write(tmp_path / "a.csv", other))
 
 
-def test_a_body_keeps_its_numbers_under_other_options_and_columns(cluster: Cluster) -> None:
+@pytest.mark.parametrize("source", ["", "&source="])
+def test_a_body_keeps_its_numbers_under_other_options_and_columns(cluster: Cluster, source: str) -> None:
     table, body = create(cluster, schema()), "k,item,till\n1,coffee,\n1, tea,a\n"
     post(cluster, table, body, "?unknown_columns=ignore").ok()
     cluster.create_table(table, schema("till"))
     assert post(cluster, table, body).json()["reason"] == "row_conflict"
-    assert post(cluster, table, body, "?on_conflict=replace&spaces=trim&source=").ok()["replaced"] == 1
+    answer = post(cluster, table, body, f"?on_conflict=replace&spaces=trim{source}")
+    assert answer.ok()["replaced"] == 1 if source else answer.json()["reason"] == "repeated_body"
     assert items(cluster, table) == ["coffee", "tea"]
 
 
@@ -125,6 +137,9 @@ def test_a_body_as_large_as_a_message_is_stored_once(start_cluster: StartCluster
     for node in cluster.ids:
         answer = cluster.retrying("POST", f"/v1/tables/{table}/rows?source=", body, headers=CSV, node=node)
         assert answer.ok() == {"inserted": 0, "duplicates": rows}
+        answer = cluster.retrying("POST", f"/v1/tables/{table}/rows", body, headers=CSV, node=node)
+        assert (answer.status, answer.json()["reason"]) == (409, "repeated_body")
+    assert count(cluster, table) == rows
 
 
 def test_a_deletion_does_not_send_the_whole_body_to_every_partition(start_cluster: StartCluster) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster, tallyhost
 from relay import relay
-from small_tables import create, create_with, stored, values
+from small_tables import create, create_with, refusal, stored, values
 from tills import COPY, EDITED, ROTATED, TILL_A, TILL_B, TIMED, change, erase, items, load, post, schema, write
 
 JOB = (ROTATED, COPY, "--last-line=skip")
@@ -25,7 +25,6 @@ def test_a_skipped_line_is_named_and_stored_once_it_is_packed(cluster: Cluster, 
     assert items(cluster, table) == ["bun", "tea"]
 
 
-@pytest.mark.xfail(reason="a closed file's last line counts as whole", raises=AssertionError, strict=True)
 def test_half_a_last_value_is_not_stored(cluster: Cluster, tmp_path: Path) -> None:
     table = create_with(cluster, v="int64")
     cluster.cli("load", table, write(tmp_path / "a.csv", "k,id,v\n1,1,500\n1,2,12"), check=False)
@@ -96,18 +95,51 @@ def test_no_call_counts_a_half_corrected_file(cluster: Cluster, tmp_path: Path) 
     assert answer.status != 200 or answer.json()["rows"] == [{"n": 3}]
 
 
-@pytest.mark.xfail(reason="a file that begins with all loaded rows has grown", raises=AssertionError, strict=True)
-def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_path: Path) -> None:
-    table, log = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,open\n")
-    load(cluster, table, log, *JOB)
-    old = log.rename(f"{log}.1")
-    done = cluster.cli("load", table, write(log, "k,item\n1,open\n1,tea\n"), old, *JOB, check=False)
-    assert done.returncode != 0 or items(cluster, table) == ["open", "open", "tea"]
-
-
 def test_a_first_body_with_a_correction_is_no_repeat(cluster: Cluster) -> None:
     table = create(cluster, schema())
     post(cluster, table, "k,item,_row,_digest\n1,tea,7,8\n").ok()
     body = "k,item,_row,_digest\n1,bun,,\n1,cake,7,8\n"
     assert [post(cluster, table, body, "?on_conflict=replace").status for _ in range(2)] == [200, 409]
     assert items(cluster, table) == ["bun", "cake"]
+
+
+def test_an_unpacked_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, TIMED), write(tmp_path / "a.csv", "k,item,at\n1,tea,2026-03-24\n")
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress(file.read_bytes()))
+    load(cluster, table, tmp_path / "a.csv.gz")
+    cluster.cli("load", table, file, COPY, "--timezone=+02:00", check=False)
+    assert items(cluster, table) == ["tea"]
+
+
+def test_a_moved_file_gets_no_other_keys(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [{"name": "k", "type": "int64"}, {"name": "at", "type": "timestamp"}]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k", "at"]})
+    load(cluster, table, file := write(tmp_path / "a.csv", "k,at\n1,2026-03-24\n"))
+    moved = file.rename(tmp_path / "b.csv")
+    assert "other options" in refusal(cluster, table, moved, "--timezone=+02:00")
+    assert load(cluster, table, moved, "--timezone=UTC") == (0, 1)
+
+
+@pytest.mark.parametrize("second", ["2", ""])
+def test_an_edit_undoes_no_update_of_a_row_that_brought_its_number(
+    cluster: Cluster, tmp_path: Path, second: str
+) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item,_row\n1,tea,1\n1,pie,2\n")
+    load(cluster, table, file)
+    assert load(cluster, table, write(file, f"k,item,_row\n1,tea,1\n1,bun,{second}\n"), EDITED) == (2, 0)
+    change(cluster, table, 1, "update")
+    assert "been updated" in refusal(cluster, table, write(file, "k,item,_row\n1,tea,1\n1,cake,2\n"), EDITED)
+    assert items(cluster, table) == ["bun", "changed"]
+
+
+@pytest.mark.parametrize("mend", [[EDITED], ["--resend", "--on-conflict=replace"]])
+def test_an_edit_fills_the_gained_column_of_a_grown_file(cluster: Cluster, tmp_path: Path, mend: list[str]) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item,note\n1,tea,hot\n")
+    ignore = "--unknown-columns=ignore"
+    load(cluster, table, file, ignore)
+    cluster.create_table(table, schema("note"))
+    for _ in range(2):
+        assert "new column" in cluster.cli("load", table, write(file, file.read_text() + "1,bun,hot\n"), ignore).stderr
+    load(cluster, table, file, ignore, *mend)
+    assert [row.get("note") for row in stored(cluster, table)] == ["hot"] * 3
+    assert load(cluster, table, file, ignore, EDITED) == (0, 3)

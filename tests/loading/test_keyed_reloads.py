@@ -3,13 +3,13 @@
 from pathlib import Path
 from typing import Any
 
-import pytest
 from harness import Cluster, tallyhost
 from relay import relay
 from small_tables import create, create_with, refusal, stored, values
 from tills import erase, load, write
 
 IGNORE = "--unknown-columns=ignore"
+SKIP = "--on-conflict=skip"
 
 
 def keyed(*more: str) -> dict[str, Any]:
@@ -48,10 +48,21 @@ def test_a_load_stores_what_a_cut_deletion_took(cluster: Cluster, tmp_path: Path
     assert load(cluster, table, file) == (1, 0)
 
 
-@pytest.mark.xfail(reason="a position counts skipped rows", raises=AssertionError, strict=True)
 def test_a_skipped_row_is_not_called_stored(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", "k,id,v\n1,1,5\n")
     cluster.insert(table, [{"k": 1, "id": 1, "v": 4}])
-    load(cluster, table, file, "--on-conflict=skip")
+    load(cluster, table, file, SKIP)
     erase(cluster, table, 1)
-    assert cluster.cli("load", table, file, check=False).returncode != 0 or values(cluster, table) == [5]
+    assert "--resend" in refusal(cluster, table, file)
+    assert load(cluster, table, write(file, file.read_text() + "2,2,6\n"), SKIP) == (1, 1)
+    assert "--resend" in refusal(cluster, table, file)
+    assert load(cluster, table, file, "--resend") == (1, 1)
+    assert load(cluster, table, file) == (0, 2) and values(cluster, table) == [5]
+
+
+def test_a_file_of_which_nothing_was_skipped_needs_no_choice(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", "k,id,v\n1,1,5\n")
+    load(cluster, table, file, write(tmp_path / "b.csv", "k,id,v\n1,1,6\n"), SKIP)
+    load(cluster, table, write(file, file.read_text() + "2,2,6\n"), SKIP)
+    erase(cluster, table, 1)
+    assert load(cluster, table, file) == (0, 2) and stored(cluster, table) == []

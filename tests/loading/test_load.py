@@ -81,7 +81,7 @@ def table(cluster):
 
 
 def load(cluster, path, content, *flags, check=True):
-    path.write_bytes(content if isinstance(content, bytes) else "\n".join(content).encode())
+    path.write_bytes(content if isinstance(content, bytes) else "\n".join([*content, ""]).encode())
     return cluster.cli("load", "t", path, *flags, check=check)
 
 
@@ -176,7 +176,7 @@ def test_a_load_outlives_a_node_and_shows_its_progress(start_cluster):
     cluster = start_cluster()
     cluster.create_table("t", SCHEMA)
     terminal, stderr = pty.openpty()
-    command = [TALLYHOST, "load", "t", "-", "--dir", cluster.dir]
+    command = [TALLYHOST, "load", "t", "-", "--last-line=whole", "--dir", cluster.dir]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True) as loading:
         loading.stdin.write("\n".join(many_lines()))
         for node in (2, 3):  # So that no piece is stored before node 1 has gone.

@@ -91,7 +91,7 @@ def test_half_a_line_does_not_become_a_numbered_row(cluster, tmp_path):
     cluster.cli("load", table, write(file, "k,v\n1,1250\n1,1252"), "--last-line=whole")
     assert sorted(row["v"] for row in stored(cluster, table)) == [1250, 1252]
     os.utime(file, (0, 0))
-    assert "0 inserted, 2 already there" in cluster.cli("load", table, file).stdout
+    assert "0 inserted, 2 already there" in cluster.cli("load", table, file, "--last-line=whole").stdout
 
 
 def test_half_a_line_is_refused_while_its_writer_has_the_file_open(cluster, tmp_path):
@@ -99,7 +99,7 @@ def test_half_a_line_is_refused_while_its_writer_has_the_file_open(cluster, tmp_
     with (tmp_path / "a.csv").open("w") as writer:
         print("k,id,v\n1,0,12", end="", file=writer, flush=True)
         assert "no line end" in refusal(cluster, table, tmp_path / "a.csv")
-    cluster.cli("load", table, tmp_path / "a.csv")
+    cluster.cli("load", table, tmp_path / "a.csv", "--last-line=whole")
     assert values(cluster, table) == [12]
 
 

@@ -6,13 +6,9 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from small_tables import refusal
-from tills import load, schema, sources, write
+from tills import count, load, schema, sources, write
 
 ROWS = 200
-
-
-def count(cluster: Cluster, table: str) -> int:
-    return int(cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table}"}).ok()["rows"][0]["n"])
 
 
 def lose_rows(cluster: Cluster, file: Path) -> list[str]:

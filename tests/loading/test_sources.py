@@ -193,9 +193,7 @@ def test_names_that_shift_with_each_rotation_keep_one_record_of_each_file(cluste
 
 def test_a_rotated_file_may_start_like_the_last(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), tmp_path / "a.csv"
-    assert load(cluster, table, write(file, TILL_A), ROTATED) == (3, 0)
-    assert OTHER in refusal(cluster, table, write(file, TILL_B), ROTATED)
-    assert load(cluster, table, file, ROTATED, OTHER) == (3, 0)
+    assert [load(cluster, table, write(file, text), ROTATED) for text in (TILL_A, TILL_B)] == [(3, 0)] * 2
     assert COPY in refusal(cluster, table, write(file, TILL_A), ROTATED)
     assert load(cluster, table, file, ROTATED, OTHER) == (3, 0)
 

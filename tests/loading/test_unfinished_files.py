@@ -16,6 +16,7 @@ from tills import (
     write,
 )
 
+WHOLE = "--last-line=whole"
 FILE = 'k,id,v\n1,1,"{""a"":1,""b"":2}"\n'
 BETWEEN_QUOTES = FILE.index('""b') + 1
 
@@ -52,7 +53,7 @@ def test_a_finished_file_may_end_with_a_quote(cluster: Cluster, tmp_path: Path) 
     assert "--last-line=whole" in refusal(cluster, create(cluster, schema()), file)
     assert load(cluster, create(cluster, schema()), file, "--last-line=whole") == (3, 0)
     os.utime(file, (0, 0))
-    assert load(cluster, create(cluster, schema()), file) == (3, 0)
+    assert WHOLE in refusal(cluster, create(cluster, schema()), file)
 
 
 @pytest.mark.parametrize(("more", "flags"), [("", ["--last-line=skip"]), ("cake\n1,jam\n", [])])
@@ -60,8 +61,7 @@ def test_a_file_whose_last_line_reads_otherwise_is_not_taken_for_rotated(
     cluster: Cluster, tmp_path: Path, more: str, flags: list[str]
 ) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,bun\n1,tea")
-    os.utime(file, (0, 0))
-    load(cluster, table, file)
+    load(cluster, table, file, WHOLE)
     assert "the last line was taken" in refusal(
         cluster, table, write(file, file.read_text() + more), ROTATED, COPY, *flags
     )
@@ -72,10 +72,10 @@ def test_a_file_whose_last_line_reads_otherwise_is_not_taken_for_rotated(
 
 def test_half_a_key_is_named_once_its_line_is_finished(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create_with(cluster), write(tmp_path / "a.csv", "k,id\n1,7\n1,12")
-    load(cluster, table, file)
+    load(cluster, table, file, WHOLE)
     assert "its row 2 was loaded before" in refusal(cluster, table, write(file, "k,id\n1,7\n1,1252\n"))
-    assert load(cluster, table, write(file, "k,id\n1,7\n1,12\n1,13")) == (1, 2)
-    assert load(cluster, table, write(file, "k,id\n1,7\n1,12\n1,14")) == (1, 2)
+    assert load(cluster, table, write(file, "k,id\n1,7\n1,12\n1,13"), WHOLE) == (1, 2)
+    assert load(cluster, table, write(file, "k,id\n1,7\n1,12\n1,14"), WHOLE) == (1, 2)
 
 
 @pytest.mark.parametrize("finished", [True, False])

@@ -91,3 +91,7 @@ def change(cluster: Cluster, table: str, number: int, how: str, **values: object
 
 def erase(cluster: Cluster, table: str, key: int) -> None:
     cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key={key}").ok()
+
+
+def count(cluster: Cluster, table: str) -> int:
+    return int(cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table}"}).ok()["rows"][0]["n"])

@@ -2,13 +2,11 @@
 
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import tallyhost
 from test_old_keys import upgrade
 
 
-@pytest.mark.xfail(reason="0.7.0 did not record that rows brought both numbers", raises=AssertionError, strict=True)
 def test_a_deletion_of_an_old_source_leaves_no_row(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, token = upgrade(start_cluster, tmp_path, "own-numbers")
     access = ("--url", cluster.url(1), "--token", token)

@@ -246,7 +246,7 @@ class Folder {
       TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
     if (is_ordered()) TH_TRY(check_order(files));
-    const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, ends_));
+    const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, read_otherwise_, ends_));
     std::uint64_t new_rows = 0;
     for (std::size_t at = 0; at < files.size(); ++at) {
       const std::uint64_t passed = sources[at].value_or(SourceRecord()).position;
@@ -315,6 +315,7 @@ class Folder {
 
   Follower& follower_;
   load::TextEnds& ends_;
+  load::ReadOtherwise read_otherwise_;
   const std::string path_;
   load::Reading reading_;
   load::Choices choices_;

@@ -235,9 +235,12 @@ Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
   return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
 }
 
-Result<bool> CheckedFile::fills_new_columns_of(const SourceRecord& source) const {
-  return source.columns < schema_->columns.size() &&
-         TH_TRY(start(source.rows, kMaxColumns)) != RowRun{source.rows, source.hash};
+Result<std::uint64_t> CheckedFile::unstored_hash(const SourceRecord& source) const {
+  RowRun unstored{source.rows, source.facts->unstored_hash};
+  if (source.columns < schema_->columns.size())
+    unstored.merge(hash_difference(TH_TRY(start(source.rows, kMaxColumns)).value_or(RowRun()).hash, source.hash));
+  unstored.append({rows() - source.rows, 0});
+  return unstored.hash;
 }
 
 Result<bool> CheckedFile::needs_options_of(const SourceRecord& source) const {
@@ -285,7 +288,7 @@ std::set<std::uint64_t> CheckedFile::first_rows() const {
   return hashes;
 }
 
-void CheckedFile::describe(SourceRecord& source) const {
+void CheckedFile::describe(SourceRecord& source, Level level) const {
   source.options = reading_.file.recorded();
   source.columns = static_cast<std::uint32_t>(schema_->columns.size());
   source.first_row = first_row(source.columns);
@@ -294,13 +297,19 @@ void CheckedFile::describe(SourceRecord& source) const {
   source.half_numbered = whole_.half_numbered;
   source.bytes = bytes_;
   source.bytes.end = reading_end();
+  if (numbered() && !passed_) source.facts.set(level, &LoadFacts::notes_own_numbers, true);
+  source.facts.set(level, &LoadFacts::unpacked_bytes, end_.unpacked.size_bytes);
+  source.facts.set(level, &LoadFacts::unpacked_crc, end_.unpacked.crc);
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {
   const std::size_t size_bytes = reading_.piece_bytes();
   Cutter cutter(*schema_, format_, options_, passed_lines_);
   Bytes bytes = std::move(start);
-  for (; bytes.size() == size_bytes; bytes = TH_TRY(input.text->read(size_bytes))) {
+  for (;; bytes = TH_TRY(input.text->read(size_bytes))) {
+    if (packed_ && end != nullptr)
+      end->unpacked = {end->unpacked.size_bytes + bytes.size(), extend_crc(end->unpacked.crc, bytes)};
+    if (bytes.size() != size_bytes) break;
     if (std::optional<Piece> piece = TH_TRY(cutter.add(bytes))) TH_TRY(take(*std::move(piece)));
   }
   Piece last = cutter.finish(bytes);
@@ -308,10 +317,7 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, E
   const bool is_plain = !packed_ && !parquet_;
   // A packed text has an end of its own.
   if (is_plain && !reading_.follows) {
-    // Where rows are numbered, no key would let the whole row replace half of it.
-    const bool numbered = numbering_columns(*schema_) && reading_.purpose == Purpose::insert;
-    const bool may_be_cut = snapshot_->seems_unfinished() || (numbered && snapshot_->changed_lately());
-    TH_TRY(reading_.file.settle_last_line(format_, last.body, may_be_cut));
+    TH_TRY(reading_.file.settle_last_line(path(), format_, last.body));
   } else if (is_plain && (snapshot_->may_go_on() || reading_.file.last_line != "whole")) {
     last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
   }

@@ -38,6 +38,7 @@ struct Reading {
   bool follows = false;      // What a file's writer has not finished is left for later. If that is all: kBeingWritten.
   bool sifts = false;        // A bad row is left out, and does not count as a row.
   bool takes_empty = false;  // A file without any text has no rows, like the log of a quiet day.
+  bool may_be_rotated = false;  // A file that has replaced the loaded one may have to send all its rows.
 
   std::size_t piece_bytes() const;
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
@@ -78,18 +79,20 @@ class CheckedFile {
   Result<std::optional<RowRun>> start(std::uint64_t rows, std::size_t columns) const;
   // Whether it begins with all of the source's rows.
   Result<bool> begins_with(const SourceRecord& source) const;
-  // For a file that does: whether those rows have values in columns that the table has gained since.
-  Result<bool> fills_new_columns_of(const SourceRecord& source) const;
+  // For a file that does: LoadFacts::unstored_hash once its new rows are loaded. It is zero unless the loaded ones have
+  // values in columns that the table gained after them.
+  Result<std::uint64_t> unstored_hash(const SourceRecord& source) const;
   // Whether it begins with them only if it is read with the source's options.
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
   Result<bool> has_bytes_of(const SourceRecord& source) const;
-  // The beginnings of its unpacked text that have these sizes. This and the next two are in loaded_text.cc.
+  // The beginnings of its unpacked text that have these sizes. This and the next are in loaded_text.cc.
   Result<TextStarts> text_starts(std::set<std::uint64_t> sizes_bytes) const;
-  Result<TextSum> text_sum() const;
   // Whether the file of its name still begins with all bytes that were checked, of which check_rest() sees only a few.
   bool is_intact() const;
   const FileBytes& bytes() const { return bytes_; }
+  TextSum text_sum() const { return packed_ ? end_.unpacked : sum_of(bytes_); }
+  bool can_send_all() const { return !passed_; }
   // Those that check_rest() has passed over.
   TextSum passed_bytes() const { return passed_bytes_; }
   // The last of the others, if it is a followed text that has changed lately.
@@ -98,7 +101,7 @@ class CheckedFile {
   // Gives the rows after so many and up to so many again. They are ones that it can send.
   Result<> visit(std::uint64_t after, std::uint64_t through, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
-  void describe(SourceRecord& source) const;
+  void describe(SourceRecord& source, Level level) const;
 
   std::unexpected<Error> explain(Error error) const { return load::explain(path(), parquet_, std::move(error)); }
   const std::string& path() const { return snapshot_->path(); }
@@ -129,6 +132,7 @@ class CheckedFile {
     std::uint64_t lines = 0;  // Before the mark, without those of the opening.
     bool is_unfinished = false;
     bool may_split_a_line_end = false;  // It ends in a CR.
+    TextSum unpacked;                   // Of a packed text.
   };
   struct Surveyed {
     Piece piece;

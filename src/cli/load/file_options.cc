@@ -7,7 +7,9 @@
 #include "cli/commands.h"
 #include "cli/export/layout.h"
 #include "cli/load/lake_tables.h"
+#include "cli/load/places.h"
 #include "ingest/formats/column_names.h"
+#include "ingest/formats/encoding.h"
 #include "ingest/formats/records.h"
 
 namespace th::load {
@@ -81,7 +83,7 @@ Result<> FileOptions::allow_from_folders(const std::string& column) const {
 }
 
 // Half of 1252 is a number too, and a quote at the end may be the first of a pair.
-Result<> FileOptions::settle_last_line(Format format, Bytes& text, bool may_be_cut) const {
+Result<> FileOptions::settle_last_line(const std::string& path, Format format, Bytes& text) const {
   const std::size_t end = text.find_last_of("\r\n");
   if (format != Format::csv) {
     // Half an object shows itself. Without a finished one before it, the reader names the fault.
@@ -90,7 +92,8 @@ Result<> FileOptions::settle_last_line(Format format, Bytes& text, bool may_be_c
   }
   if (end == Bytes::npos || end + 1 == text.size()) return {};
   if (last_line == "skip") text.resize(end + 1);
-  if (!last_line.empty() || !may_be_cut) return {};
+  // An object appears only when it is whole. The reader names what is no text.
+  if (!last_line.empty() || is_s3(path) || !text_of(text)) return {};
   return fail(Code::bad_request, "ambiguous",
               "its last line has no line end, and its writer may not have finished it; set last_line=skip to leave it "
               "for later, or last_line=whole");

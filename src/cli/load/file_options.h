@@ -30,7 +30,7 @@ struct FileOptions {
   // Refuses to take the named column from a file's path unasked. An empty name passes.
   Result<> allow_from_folders(const std::string& column) const;
   // For the end of a plain text.
-  Result<> settle_last_line(Format format, Bytes& text, bool may_be_cut) const;
+  Result<> settle_last_line(const std::string& path, Format format, Bytes& text) const;
 };
 
 std::string flag_of(const std::string& option);

@@ -6,7 +6,6 @@
 namespace th::load {
 namespace {
 
-constexpr std::int64_t kSecondNs = 1'000'000'000;
 // For a record's reading, if its loaded rows were not all read as it says.
 constexpr ReadingEnd kMixedReading{.reading = 1};
 
@@ -44,7 +43,7 @@ bool is_same_file(const SourceRecord& record, const SourceRecord& other, bool wa
   const FileOrigin& now = *record.origin;
   const FileOrigin& then = *other.origin;
   if (!was_packed) return record.inode == other.inode && (then.born_ns == 0 || now.born_ns == then.born_ns);
-  return then.modified_ns != 0 && now.modified_ns / kSecondNs == then.modified_ns / kSecondNs;
+  return then.modified_ns != 0 && is_same_second(now.modified_ns, then.modified_ns);
 }
 
 // Prices may go back to those of an earlier day, but no rotation puts a copy where its original was written.
@@ -65,6 +64,16 @@ Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& be
                        before.ticket.has_seen(rescues_) &&
                        TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position &&
                        TH_TRY(reads_alike(named.file, record, before));
+  const bool has_skipped = resumes && before.facts->skipped;
+  if (has_skipped && !choices_.skips) {
+    return refuse(named,
+                  "it was loaded with --on-conflict=skip, so some of its first {} rows may never have been stored. To "
+                  "go on without those, give that again. To send all rows, with any that were deleted, give --resend",
+                  before.position);
+  }
+  // Set before any row is sent, as the load may be cut short.
+  const bool may_skip = choices_.skips && (!resumes || record.rows > record.position);
+  record.facts.set(level_, &LoadFacts::skipped, has_skipped || may_skip);
   if ((resumes && record.rows > record.position) || rescues_ != 0) draw_generation(record.ticket);
   if (!resumes && (record != before || (choices_.only_adds && before.position > 0))) {
     ++record.ticket.generation;
@@ -81,7 +90,8 @@ Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& be
   if (!sent) {
     if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
     record.position = record.ticket.generation = 0;
-    note_first_name(record, hash_of_source_name(record.name));
+    record.facts.set(level_, &LoadFacts::skipped, false);
+    record.origin.set(level_, &FileOrigin::first_name, hash_of_source_name(record.name));
     TH_TRY(resume_from_other_name(named, record));
     retire_keyed(before);
   } else if (*sent < before.position) {
@@ -121,7 +131,7 @@ Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord
     record.position = *sent;
     resumed = other;
     passed_ns_[named.name] = other->origin->modified_ns;
-    note_first_name(record, other->origin->first_name);
+    record.origin.set(level_, &FileOrigin::first_name, other->origin->first_name);
     if (is_same) record.ticket.generation = *sent == other->position ? other->ticket.generation : 0;
   }
   if (resumed != nullptr && record.position > 0 && !TH_TRY(reads_alike(file, record, *resumed)))
@@ -145,12 +155,6 @@ void SourcePlan::retire_keyed(SourceRecord before) {
   before.name = retired_name(before.name, before.ticket.generation);
   retired_.insert(before.name);
   want(before);
-}
-
-void SourcePlan::note_first_name(SourceRecord& record, std::uint64_t name_hash) const {
-  FileOrigin origin = *record.origin;
-  origin.first_name = name_hash;
-  record.origin.set(level_, origin);
 }
 
 }  // namespace th::load

@@ -33,10 +33,6 @@ Result<TextStarts> CheckedFile::text_starts(std::set<std::uint64_t> sizes_bytes)
   return found ? found : explain(found.error());
 }
 
-Result<TextSum> CheckedFile::text_sum() const {
-  return packed_ ? TH_TRY(text_starts({})).rbegin()->first : TextSum{bytes_.size_bytes, bytes_.crc};
-}
-
 bool CheckedFile::is_intact() const { return snapshot_->extend_crc(0, 0, bytes_.size_bytes) == bytes_.crc; }
 
 }  // namespace th::load

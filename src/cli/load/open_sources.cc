@@ -22,9 +22,9 @@ Result<> check_whole(Client& client, const RemoteTable& table, const SourceRecor
   if (stored >= source.rows) {
     if (!TH_TRY(table.has_changed_rows_of(client, source))) return {};
     return fail(Code::conflict, "ambiguous_source",
-                "rows of the source {0} have been updated, and the edited file may undo that. If it may, run "
+                "rows of the source {0} {2} been updated, and the edited file may undo that. If it may, run "
                 "`tallyhost table delete {1} --source={0}` and load it again. Nothing was stored",
-                shell_word(source.name), table.name());
+                shell_word(source.name), table.name(), source.half_numbered ? "may have" : "have");
   }
   return fail(Code::conflict, "ambiguous_source",
               "{} rows of the source {} have {}, and the edited file may bring them back. If it may, run `tallyhost "
@@ -64,13 +64,20 @@ Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePla
 
 // No index finds a record by its bytes. A follower meets new files too often to list all records for each.
 Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
-                                   Choices choices) {
+                                   Choices choices, ReadOtherwise& read_otherwise) {
   SourceRecords records = TH_TRY(find_related(client, table, files));
-  const auto is_new = [](const NamedFile& named) { return named.file.numbered() && !named.earlier; };
-  if (choices.follows || choices.if_alike == IfAlike::other || std::ranges::none_of(files, is_new)) return records;
-  SourceRecords others = TH_TRY(table.all_sources(client));
-  std::erase_if(others,
-                [options = files.front().file.options()](const auto& other) { return other.options == options; });
+  const auto is_new = [](const NamedFile& named) { return is_new_under_its_name(named).value_or(true); };
+  if (choices.if_alike == IfAlike::other || std::ranges::none_of(files, is_new)) return records;
+  SourceRecords others =
+      TH_TRY(read_otherwise ? table.find_sources(client, *read_otherwise) : table.all_sources(client));
+  std::erase_if(others, [options = files.front().file.options()](const auto& other) {
+    return other.feed || other.options == options;
+  });
+  read_otherwise.emplace();
+  for (const SourceRecord& other : others) {
+    const std::uint64_t suffix = other.numbers_rows() ? other.ticket.id : other.ticket.generation;
+    read_otherwise->insert(read_otherwise->end(), {other.name, retired_name(other.name, suffix)});
+  }
   records.insert(records.begin(), others.begin(), others.end());
   return records;
 }
@@ -79,10 +86,10 @@ Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std
 
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
                                                               std::span<const NamedFile> files, Choices choices,
-                                                              const TextEnds& ends) {
+                                                              ReadOtherwise& read_otherwise, const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {
-    SourcePlan plan(TH_TRY(find_records(client, table, files, choices)), choices, table, ends);
+    SourcePlan plan(TH_TRY(find_records(client, table, files, choices, read_otherwise)), choices, table, ends);
     TH_TRY(plan.add_all(files));
     if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
     TH_TRY(delete_replaced(client, table, plan));
@@ -92,12 +99,21 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
   }
 }
 
-Result<> close_sources(Client& client, const RemoteTable& table, std::span<const std::optional<SourceRecord>> sources) {
+Result<> close_sources(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                       std::span<const std::optional<SourceRecord>> sources,
+                       const std::set<std::string>& files_with_skips) {
   std::vector<SourceChange> changes;
-  for (std::optional<SourceRecord> source : sources) {
+  for (std::size_t at = 0; at < files.size(); ++at) {
+    const NamedFile& named = files[at];
+    const std::optional<SourceRecord>& source = sources[at];
     if (!source || source->numbers_rows() || source->position == source->rows) continue;
-    source->position = source->rows;
-    changes.push_back({source, source});
+    SourceRecord closed = *source;
+    closed.position = closed.rows;
+    const bool had_skipped = source->position > 0 && (!named.earlier || named.earlier->facts->skipped ||
+                                                      named.earlier->position != source->position);
+    if (!had_skipped && !files_with_skips.contains(named.file.path()))
+      closed.facts.set(table.level(), &LoadFacts::skipped, false);
+    changes.push_back({source, closed});
   }
   // Another load has taken a name over. These rows have keys, so none is doubled if the position stays behind.
   const Result<> changed = table.change_sources(client, changes);

@@ -127,9 +127,11 @@ Result<std::uint64_t> RemoteTable::delete_rows_of(Client& client, const SourceRe
 
 Result<bool> RemoteTable::has_changed_rows_of(Client& client, const SourceRecord& source) const {
   SweepSource request{source.ticket};
+  const std::uint64_t stored_hash = hash_difference(source.hash, source.facts->unstored_hash);
   request.hashed_rows.set(level_, source.rows);
-  if (request.hashed_rows.is_left_out() || source.half_numbered) return false;
-  return TH_TRY(sweep(client, request)).hash != source.hash;
+  if (request.hashed_rows.is_left_out() || TH_TRY(sweep(client, request)).hash == stored_hash) return false;
+  request.hashes_row.set(level_, true);
+  return !source.half_numbered || TH_TRY(sweep(client, request)).hash != stored_hash;
 }
 
 Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request) const {

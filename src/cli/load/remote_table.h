@@ -45,7 +45,7 @@ class RemoteTable {
   // These three scan the table. The first two give a number of rows.
   Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;
   Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const;
-  // Whether the stored rows are known to have other values than were loaded. Nodes can tell from level 2 on.
+  // Whether the stored rows may have other values than were loaded. It is false before level 2, when no node can tell.
   Result<bool> has_changed_rows_of(Client& client, const SourceRecord& source) const;
 
  private:

@@ -66,7 +66,7 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   struct stat status{};
   if (fstat(file.get(), &status) != 0) return system_failure("read", "it", errno);
   if (S_ISREG(status.st_mode) && lseek(file.get(), 0, SEEK_CUR) == 0) {
-    taken.unfinished_ = has_writer(file).value_or(has_changed_lately(status));
+    taken.may_go_on_ = has_writer(file).value_or(has_changed_lately(status));
     taken.kept_ = std::move(file);
     taken.has_path_ = path != "-";
   } else {
@@ -79,12 +79,21 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
   if (statx(taken.kept_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &birth) != 0) return system_failure("read", "it", errno);
   taken.born_ns_ = nanoseconds_of(birth.stx_btime);
   taken.size_bytes_ = status.st_size;
-  taken.may_go_on_ = taken.unfinished_ || std::time(nullptr) - status.st_mtime <= kJustNowS ||
+  taken.may_go_on_ = taken.may_go_on_ || std::time(nullptr) - status.st_mtime <= kJustNowS ||
                      (status.st_size % kWritersBlockBytes == 0 && has_changed_lately(status));
   // An object appears only when it is whole.
-  taken.unfinished_ = !is_s3(path) && (taken.unfinished_ || status.st_size % kWritersBlockBytes == 0);
   taken.changed_lately_ = !is_s3(path) && has_changed_lately(status);
   return taken;
+}
+
+FileOrigin Snapshot::origin() const {
+  if (!has_path_ || is_s3(path_)) return {};
+  return {.modified_ns = modified_ns_, .born_ns = born_ns_, .inode = inode_};
+}
+
+bool Snapshot::replaces(const FileOrigin& other, std::uint64_t other_bytes) const {
+  if (other.inode == 0 || origin().inode == 0) return false;
+  return !is(other) || (size_bytes() == other_bytes && modified_ns_ != other.modified_ns);
 }
 
 Result<Snapshot::Mark> Snapshot::mark(Bytes opening, std::size_t left_bytes) const {

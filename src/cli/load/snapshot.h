@@ -1,8 +1,13 @@
 #pragma once
 
 #include "cli/load/input.h"
+#include "partition/source_record.h"
 
 namespace th::load {
+
+inline bool is_same_second(std::int64_t one_ns, std::int64_t other_ns) {
+  return one_ns / std::nano::den == other_ns / std::nano::den;
+}
 
 // An input as it was at one moment, so that it can be read twice. Of a file that grows, it is the bytes that it had
 // then. What comes from a pipe is kept in a temporary file without a name.
@@ -40,11 +45,16 @@ class Snapshot {
   // Zero if the file system does not say.
   std::int64_t born_ns() const { return born_ns_; }
 
-  // Whether its writer seems not to have finished: it has the file open, may have it open, or has stopped at the end of
-  // a block.
-  bool seems_unfinished() const { return unfinished_; }
+  // What shows later that a file is this very one. It is empty for a pipe or an object.
+  FileOrigin origin() const;
+  bool is(const FileOrigin& other) const {
+    return other.inode != 0 && origin().inode == other.inode && born_ns_ == other.born_ns;
+  }
+  // Whether it is known not to be that file, of so many bytes, with at most something appended.
+  bool replaces(const FileOrigin& other, std::uint64_t other_bytes) const;
+
   bool changed_lately() const { return changed_lately_; }
-  // The same for a caller who can wait: it also allows for a writer that opens the file for each write.
+  // Whether its writer has it open, may have it open, has just written, or has lately stopped at the end of a block.
   bool may_go_on() const { return may_go_on_; }
 
  private:
@@ -58,7 +68,6 @@ class Snapshot {
   std::int64_t modified_ns_ = 0;
   std::int64_t born_ns_ = 0;
   std::int64_t size_bytes_ = 0;
-  bool unfinished_ = false;
   bool changed_lately_ = false;
   bool may_go_on_ = false;
   std::optional<Mark> start_;

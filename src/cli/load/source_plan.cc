@@ -6,12 +6,6 @@
 namespace th::load {
 namespace {
 
-template <class... Arguments>
-std::unexpected<Error> refuse(const NamedFile& named, fmt::format_string<Arguments...> why, Arguments&&... arguments) {
-  return fail(Code::conflict, "ambiguous_source", "{}: {}. Nothing was stored", title_of(named.file.path()),
-              fmt::format(why, std::forward<Arguments>(arguments)...));
-}
-
 std::unexpected<Error> orphaned(const NamedFile& named) {
   return refuse(named,
                 "it was a copy of a source that has been deleted, replaced or forgotten. To load it as a new one, "
@@ -29,7 +23,8 @@ SourceRecord as_copy(SourceRecord source, std::string name) {
           .hash = source.hash,
           .position = source.rows,
           .copy_of = std::move(source.name),
-          .bytes = source.bytes};
+          .bytes = source.bytes,
+          .origin = source.origin};
 }
 
 template <class Choice>
@@ -51,6 +46,10 @@ void Choices::add_flags(CLI::App& command) {
              "For a new file with the first row of a loaded one: send only what it has more, or all");
   command.add_flag("--some-gone", some_gone, "After declare-lost: go on although loaded rows are missing")
       ->group("Rows without a key");
+}
+
+Result<bool> is_new_under_its_name(const NamedFile& named) {
+  return named.file.rows() > 0 && !(named.earlier && TH_TRY(named.file.begins_with(*named.earlier)));
 }
 
 SourceTicket new_ticket() { return {strong_hash(make_secret()) | 1U, 1}; }
@@ -97,6 +96,7 @@ void SourcePlan::want(const SourceRecord& record) {
 
 Result<> SourcePlan::add_all(std::span<const NamedFile> files) {
   files_ = files;
+  if (choices_.if_changed == IfChanged::rotated) TH_TRY(find_next_logs());
   for (const NamedFile& named : files) TH_TRY(add(named));
   return {};
 }
@@ -110,16 +110,19 @@ Result<> SourcePlan::add(const NamedFile& named) {
   if (named.file.rows() == 0)
     return is_known && choices_.if_changed == IfChanged::edited ? add_changed(named, auto(known->second)) : Result<>();
   if (!named.file.numbered()) return add_keyed(named);
+  if (const auto before = predecessors_.find(named.name); !is_known && before != predecessors_.end())
+    return add_unknown(named, before->second, /*is_next_log=*/true);
   return is_known ? add_known(named, auto(known->second)) : add_unknown(named, std::nullopt, /*is_next_log=*/false);
 }
 
 Result<> SourcePlan::add_keyed(const NamedFile& named) {
+  if (TH_TRY(is_new_under_its_name(named))) TH_TRY(check_other_readings(named));
   if (named.made_up_name) return {};
   SourceRecord record{named.name};
   if (const auto known = wanted_.find(named.name); known != wanted_.end()) record = known->second;
   if (record.numbers_rows()) return {};  // The rows that it stands for still need it.
   const SourceRecord before = record;
-  named.file.describe(record);
+  named.file.describe(record, level_);
   if (const Snapshot& file = named.file.snapshot(); choices_.follows || record != before) {
     record.inode = file.inode();
     record.origin.set(level_, {file.modified_ns(), file.born_ns(), before.origin->first_name});
@@ -152,7 +155,7 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
   const std::optional<SourceRecord> source = source_of(known);
   if ((source && source->deleting) || !TH_TRY(named.file.begins_with(known))) return add_changed(named, known);
   if (!source) return orphaned(named);
-  if (!choices_.resend && TH_TRY(named.file.fills_new_columns_of(known))) {
+  if (!choices_.resend && (source->facts->unstored_hash != 0 || TH_TRY(named.file.unstored_hash(known)) != 0)) {
     if (choices_.if_changed == IfChanged::edited) return add_changed(named, known);
     print_note(
         fmt::format("{}: its loaded rows have values in a new column. To store those, load it with --resend "
@@ -171,8 +174,7 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
                   "their own. To correct a row, edit the file that has all of them, and give --if-changed=edited",
                   known.rows, shell_word(source->name), source->rows);
   }
-  go_on_with(named, *source);
-  return {};
+  return go_on_with(named, *source);
 }
 
 Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& known) {
@@ -182,6 +184,7 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
   std::optional<SourceRecord> source = source_of(known);
   if (choices_.if_changed == IfChanged::edited) {
     if (!source) return orphaned(named);
+    if (!file.can_send_all()) return overtaken(named);
     if (source->rows != known.rows || !stored_.contains(source->name) ||
         std::ranges::count(of_files_, source->name) > 0)
       return refuse(
@@ -232,17 +235,6 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
   return add_unknown(named, source, is_next_log);
 }
 
-Result<bool> SourcePlan::has_moved_away(const SourceRecord& known) const {
-  if (known.copy_of) return *known.copy_of == known.name;
-  if (known.inode != 0) return true;
-  for (const NamedFile& other : files_) {
-    if (other.file.rows() > 0 && other.file.first_row(known.columns) == known.first_row &&
-        !(other.earlier && TH_TRY(other.file.begins_with(*other.earlier))) && TH_TRY(other.file.begins_with(known)))
-      return true;
-  }
-  return false;
-}
-
 Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor,
                                  bool is_next_log) {
   const CheckedFile& file = named.file;
@@ -256,16 +248,15 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<Sou
     // No rotation puts a copy where its original was written.
     if (is_next_log && name == retired_name(named.name, other.ticket.id)) continue;
     alike = &other;
-    if (!other.deleting && (original == nullptr || other.rows > original->rows) && TH_TRY(file.begins_with(other)))
+    if (!other.deleting && (original == nullptr || likeness(other, file) > likeness(*original, file)) &&
+        TH_TRY(file.begins_with(other)))
       original = &other;
   }
-  if (original != nullptr && choices_.if_alike == IfAlike::copy) {
-    go_on_with(named, *original);
-    return {};
-  }
+  if (original != nullptr && choices_.if_alike == IfAlike::copy) return go_on_with(named, *original);
   if (original != nullptr) return may_be_a_copy(named, *original);
   if (alike != nullptr && choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, rivals))) return {};
-  if (predecessor && !is_next_log && choices_.if_alike != IfAlike::other &&
+  // One choice says that the file is new, and the other that a file with this first row is not.
+  if (predecessor && !is_next_log && choices_.if_alike == IfAlike::copy &&
       predecessor->first_row == file.first_row(predecessor->columns)) {
     return refuse(named,
                   "it has the first row of the file that had its name, and that has not turned up under another. If it "
@@ -280,31 +271,37 @@ Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<Sou
         "--if-changed=edited. An earlier copy needs no load, so move it away",
         shell_word(alike->name), alike->rows);
   }
-  if (choices_.if_alike != IfAlike::other) TH_TRY(check_other_readings(named));
+  TH_TRY(check_other_readings(named));
   if (choices_.if_alike != IfAlike::other && by_first_row_[file.first_row(kMaxColumns)].empty())
     unrivalled_.insert(named.name);
   add_new(named);
   return {};
 }
 
-// Other options may give a copy another first row.
+// Other options may give a copy another first row, and its rows other keys.
 Result<> SourcePlan::check_other_readings(const NamedFile& named) const {
-  std::map<TextSum, const SourceRecord*> others;
+  const CheckedFile& file = named.file;
+  if (choices_.if_alike == IfAlike::other) return {};
+  std::multimap<TextSum, const SourceRecord*> others;
   std::set<std::uint64_t> sizes_bytes;
-  for (const Query options = named.file.options(); const auto& [name, other] : stored_) {
-    if (!other.numbers_rows() || other.copy_of || other.bytes.size_bytes == 0 || other.options == options) continue;
-    others[sum_of(other.bytes)] = &other;
-    sizes_bytes.insert(other.bytes.size_bytes);
+  for (const Query options = file.options(); const auto& [name, other] : stored_) {
+    if (other.numbers_rows() != file.numbered() || other.copy_of || other.options == options || name == named.name)
+      continue;
+    for (const TextSum sum : {sum_of(other.bytes), TextSum{other.facts->unpacked_bytes, other.facts->unpacked_crc}}) {
+      if (sum.size_bytes == 0) continue;
+      others.emplace(sum, &other);
+      sizes_bytes.insert(sum.size_bytes);
+    }
   }
   if (others.empty()) return {};
-  TextStarts starts = TH_TRY(named.file.text_starts(std::move(sizes_bytes)));
-  starts[sum_of(named.file.bytes())] = LineThere::ends;
-  for (const auto& [start, line] : starts) {
-    if (!others.contains(start)) continue;
+  TextStarts starts = TH_TRY(file.text_starts(std::move(sizes_bytes)));
+  starts[sum_of(file.bytes())] = LineThere::ends;
+  for (const auto& [sum, other] : others) {
+    if (!starts.contains(sum) || (!file.numbered() && !TH_TRY(file.needs_options_of(*other)))) continue;
     return refuse(named,
                   "it begins with the bytes of the source {}, which was loaded under other options ({}). If it is a "
                   "copy of that, give those and --if-alike=copy. If its rows are others, give --if-alike=other",
-                  shell_word(others[start]->name), spell_options(others[start]->options));
+                  shell_word(other->name), spell_options(other->options));
   }
   return {};
 }
@@ -313,7 +310,7 @@ Result<> SourcePlan::check_other_readings(const NamedFile& named) const {
 // known under its later names.
 Result<bool> SourcePlan::add_short_copy(const NamedFile& named, const std::set<std::string>& rivals) {
   const CheckedFile& file = named.file;
-  const TextSum text = TH_TRY(file.text_sum());
+  const TextSum text = file.text_sum();
   for (const std::string& name : rivals) {
     const SourceRecord other = wanted_.at(name);
     const std::optional<SourceRecord> source = source_of(other);
@@ -322,11 +319,11 @@ Result<bool> SourcePlan::add_short_copy(const NamedFile& named, const std::set<s
                       : !ends_->is_start_of(text, other))
       continue;
     SourceRecord proof = *source;
-    file.describe(proof);
+    file.describe(proof, level_);
     proof = as_copy(proof, retired_name(retired_name(source->name, source->ticket.id), file.rows()));
     proof.first_row = file.first_row(proof.columns);
     want(proof);
-    go_on_with(named, *source);
+    TH_TRY(go_on_with(named, *source));
     return true;
   }
   return false;
@@ -342,13 +339,15 @@ void SourcePlan::add_new(const NamedFile& named) {
   if (named.file.rows() == 0) return forget(named.name);
   SourceRecord record{named.name, new_ticket()};
   record.ticket.see(rescues_);
-  named.file.describe(record);
+  note_origin(record, named);
+  named.file.describe(record, level_);
   want(record);
   of_files_.back() = named.name;
 }
 
-void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
+Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   const bool is_copy = named.name != source.name;
+  note_origin(source, named);
   if (is_copy && named.file.rows() > source.rows && source.name != retired_name(source.name, source.ticket.id)) {
     const SourceRecord left_behind = as_copy(source, source.name);
     retire(source);
@@ -356,12 +355,17 @@ void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   }
   if (is_copy && !named.made_up_name) {
     SourceRecord seen = source;
-    named.file.describe(seen);
+    named.file.describe(seen, level_);
+    seen.origin.set(level_, named.file.snapshot().origin());
     want(as_copy(std::move(seen), named.name));
   }
   if (is_copy && named.file.rows() == source.rows && source.inode == 0) source.inode = named.file.snapshot().inode();
   if (!is_copy && named.file.rows() > source.rows) source.inode = 0;
-  if (!is_copy || named.file.rows() > source.rows) named.file.describe(source);
+  if (!is_copy || named.file.rows() > source.rows) {
+    const bool fills = choices_.resend && choices_.replaces;
+    source.facts.set(level_, &LoadFacts::unstored_hash, fills ? 0 : TH_TRY(named.file.unstored_hash(source)));
+    named.file.describe(source, level_);
+  }
   if (choices_.resend) {
     ++source.ticket.generation;
     source.position = source.adopted_rows;
@@ -369,6 +373,7 @@ void SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   source.ticket.see(rescues_);
   want(source);
   of_files_.back() = source.name;
+  return {};
 }
 
 std::optional<SourceRecord> SourcePlan::source_of(const SourceRecord& record) const {

@@ -16,6 +16,8 @@ struct Choices {
   bool resend = false;
   bool some_gone = false;  // Rows that are missing after a rescue may stay so.
   bool only_adds = false;  // No stored row is replaced, so a loaded row with a key could only undo its erasure.
+  bool skips = false;      // A row gives way to a stored one with its key.
+  bool replaces = false;   // It takes that one's place.
   bool follows = false;    // Of a file whose rows have keys too, only the new ones are sent.
 
   // Those that `load` and `follow` share.
@@ -33,8 +35,9 @@ struct Choices {
 // A copy's name gets a record too, so that each file is compared with what that very name last held. A source that a
 // copy has outgrown leaves its name, where such a record stays.
 //
-// A file that begins with the loaded bytes is never rotated. All that is for rows without a key. A file whose rows have
-// one is refused only if its loaded rows would get other keys, by new options or as the last one was unfinished.
+// A file that begins with the loaded bytes is rotated only if the loaded one has turned up elsewhere. All that is for
+// rows without a key. A file whose rows have one is refused only if its loaded rows would get other keys, by new
+// options or as the last one was unfinished.
 class SourcePlan {
  public:
   // Takes what find_related() gave. The ends outlive it.
@@ -62,16 +65,22 @@ class SourcePlan {
 
   Result<> add(const NamedFile& named);
   Result<> add_keyed(const NamedFile& named);
-  // These five are in keyed_files.cc.
+  // These four are in keyed_files.cc.
   Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
   void retire_keyed(SourceRecord before);
-  void note_first_name(SourceRecord& record, std::uint64_t name_hash) const;
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
-  // Whether the file that this record was first made for has turned up under another name.
+  // Whether the file that this record was first made for has turned up under another name. This and the next four are
+  // in rotations.cc.
   Result<bool> has_moved_away(const SourceRecord& known) const;
+  // Whether a file that begins with the loaded rows of its name is nevertheless a new one.
+  Result<bool> is_next_log(const NamedFile& named, const SourceRecord& known) const;
+  Result<> find_next_logs();
+  // Of the sources that a file begins with, it is a copy of the greatest by this.
+  static std::pair<bool, std::uint64_t> likeness(const SourceRecord& source, const CheckedFile& file);
+  void note_origin(SourceRecord& source, const NamedFile& named) const;
   // `predecessor` is the source that had its name. It is the next log if that has moved away.
   Result<> add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor, bool is_next_log);
   Result<> check_other_readings(const NamedFile& named) const;
@@ -80,7 +89,7 @@ class SourcePlan {
   // Of the records with the file's first row.
   std::set<std::string> names_alike(const CheckedFile& file);
   void add_new(const NamedFile& named);
-  void go_on_with(const NamedFile& named, SourceRecord source);
+  Result<> go_on_with(const NamedFile& named, SourceRecord source);
   // Itself, or what it is a copy of, unless that has gone.
   std::optional<SourceRecord> source_of(const SourceRecord& record) const;
   void retire(SourceRecord& source);
@@ -96,12 +105,21 @@ class SourcePlan {
   std::map<std::string, SourceRecord> wanted_;
   std::map<std::uint64_t, std::set<std::string>> by_first_row_;  // Of `wanted_`.
   std::set<std::string> unrivalled_;                             // See SourceChange::starts_like_no_other.
+  std::map<std::string, SourceRecord> predecessors_;             // By the names of the next logs.
   std::set<std::string> retired_;
   std::set<std::string> replaced_;
   std::map<std::string, std::int64_t> passed_ns_;
   std::vector<std::optional<std::string>> of_files_;
 };
 
+template <class... Arguments>
+std::unexpected<Error> refuse(const NamedFile& named, fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return fail(Code::conflict, "ambiguous_source", "{}: {}. Nothing was stored", title_of(named.file.path()),
+              fmt::format(why, std::forward<Arguments>(arguments)...));
+}
+
+// Whether it does not begin with the rows that its name last had.
+Result<bool> is_new_under_its_name(const NamedFile& named);
 // The first ticket of a source whose rows have no key.
 SourceTicket new_ticket();
 // Such as "--timezone=UTC --null=NA", or "no options".

@@ -79,6 +79,7 @@ void Uploader::work(Client& client) {
     const Result<> outcome = !counts ? std::unexpected(counts.error()) : upload.then ? upload.then(client) : Result<>();
     lock.lock();
     for (const auto& [name, count] : counts.value_or(Counts())) totals_.counts[name] += count;
+    if (counts && counts->contains("skipped")) totals_.files_with_skips.insert(upload.file);
     if (outcome) totals_.share += upload.share;
     if (!outcome) failures_.emplace(number, Failure{upload.file, upload.parquet, outcome.error()});
     changed_.notify_all();

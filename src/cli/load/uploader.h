@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "cli/client.h"
@@ -26,6 +27,7 @@ struct Upload {
 
 struct Totals {
   Counts counts;
+  std::set<std::string> files_with_skips;
   double share = 0;
 };
 

@@ -17,7 +17,7 @@ Result<WholeFile> read_whole(const Schema& schema, const FileOptions& options, c
       return fail(Code::too_large, "usage", "it has more than {} MiB, which is the most here", most_bytes / 1_MiB);
     const Format format = input.parquet ? Format::json : guess_format(path, file.body);
     file.content_type = format == Format::csv ? "text/csv" : "application/json";
-    if (!input.packed) TH_TRY(options.settle_last_line(format, file.body, snapshot.seems_unfinished()));
+    if (!input.packed) TH_TRY(options.settle_last_line(path, format, file.body));
     file.query = TH_TRY(options.query_for(path, input, &schema));
     if (!file.query.contains("folders")) return {};
     const ReadOptions as_read = TH_TRY(parse_read_options(file.query, find_system_zone));

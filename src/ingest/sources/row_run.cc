@@ -46,6 +46,8 @@ void RowRun::put(std::uint64_t position, std::uint64_t row_hash) {
 
 void RowRun::merge(std::uint64_t other_hash) { hash = multiply_add(hash, 1, other_hash % kPrime); }
 
+std::uint64_t hash_difference(std::uint64_t whole, std::uint64_t part) { return (whole + kPrime - part) % kPrime; }
+
 RowHasher::RowHasher(const Schema& schema, std::size_t columns) {
   static_assert(kMaxColumns - 1 <= UINT8_MAX);
   for (std::size_t at = 0; at < std::min(columns, schema.columns.size()); ++at) {

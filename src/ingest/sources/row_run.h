@@ -17,6 +17,9 @@ struct RowRun {
   bool operator==(const RowRun&) const = default;
 };
 
+// What RowRun::merge() must add to `part` to give `whole`.
+std::uint64_t hash_difference(std::uint64_t whole, std::uint64_t part);
+
 // Hashes rows as they were read, so a file's format and spelling do not count. Of a row with a key only that counts,
 // since it alone decides whether the row is stored twice.
 class RowHasher {

@@ -35,7 +35,8 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
     if (std::get<std::int64_t>(row[numbers.digest]) != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;
     if (request.sweep.deletes) keys.append(row);
-    row[numbers.row] = row[numbers.digest] = Value();  // As in its file.
+    row[numbers.digest] = Value();  // As in its file.
+    if (!*request.sweep.hashes_row) row[numbers.row] = Value();
     if (run.rows > 0) run.put(position, hasher.hash_of({.numbered = true, .as_read = row}));
     found.more = keys.size_bytes() >= kMostKeyBytes;
     return !found.more;

@@ -26,6 +26,7 @@ struct SweepSource {
   PartitionId partition;
   bool deletes = false;
   Since<2, std::uint64_t> hashed_rows;  // Those of the source, if their values are to be hashed too.
+  Since<2, bool> hashes_row;            // Whether `_row` counts among those, as the file had it.
 };
 struct Swept {
   std::uint64_t rows = 0;
