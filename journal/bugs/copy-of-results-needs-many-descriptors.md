@@ -8,9 +8,8 @@
 
 **Cause:** A lender opens every file of an offer at once.
 
-**Fix:** A dump of more than four files keeps their names for as long as it is lent, and each read opens one.
+**Fix:** A dump of more than four files, or a partition of more than 32, keeps their names for as long as it is lent, and each read opens one.
 
-**Test:** `test_a_copy_of_many_files_needs_few_descriptors`.
+**Test:** `test_a_copy_of_many_files_needs_few_descriptors` and `test_a_copy_of_many_blocks_needs_few_descriptors`.
 
-**Cost:** A purge waits for such a copy to end, and the copy starts again if its lender restores or leaves. The copy of a partition still
-opens all of its blocks.
+**Cost:** A purge waits for such a copy to end, and the copy starts again if its lender restores or leaves.

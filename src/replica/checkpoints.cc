@@ -15,8 +15,9 @@ constexpr Duration kPauseAfterFailure = 1s;
 constexpr unsigned kLastingFailures = 3;
 constexpr std::size_t kMostLoggedReigns = 3;
 constexpr std::uint64_t kMostBacklogBytes = 8_GiB;  // A start reads all of it.
-// A dump may have thousands. Open files are better where they are few, since no purge need wait for them.
+// A copy may have thousands. Open files are better where they are few, since no purge need wait for them.
 constexpr std::size_t kMostOpenDumpFiles = 4;
+constexpr std::size_t kMostOpenBlocks = 32;
 
 std::uint64_t allowance(std::uint64_t keep_bytes, Member self, GroupId group) {
   const std::uint64_t half = keep_bytes / 2;
@@ -46,11 +47,13 @@ Result<Offer> write_out(FileSystem& disk, GroupId group, Fn<Result<Checkpoint>()
   Offer offer{std::move(base), holds_through};
   if (!open_files) return offer;
   const std::vector<CheckpointFile>& files = offer.base.checkpoint.files;
-  if (kind_of(group) == GroupKind::results && files.size() > kMostOpenDumpFiles)
+  if (files.size() > (kind_of(group) == GroupKind::results ? kMostOpenDumpFiles : kMostOpenBlocks))
     offer.kept = std::make_shared<const std::vector<CheckpointFile>>(files);
   for (const CheckpointFile& file : files) {
     const std::string path = fmt::format("{}/{}", folder_of(group), file.name);
-    offer.files.push_back(offer.kept ? lend_by_name(disk, path) : TH_TRY(disk.open(path, FileSystem::Mode::read)));
+    // One that is lent by name is opened too, so that a missing file counts as damage.
+    std::shared_ptr<File> opened = TH_TRY(disk.open(path, FileSystem::Mode::read));
+    offer.files.push_back(offer.kept ? lend_by_name(disk, path) : std::move(opened));
   }
   return offer;
 }
