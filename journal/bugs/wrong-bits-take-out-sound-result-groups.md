@@ -1,6 +1,6 @@
 # One wrong bit on each node takes out result groups that have sound replicas
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the tester of the gaps between the other parts.
 
@@ -8,9 +8,18 @@
 
 **Cause:** Nothing scrubs the result store, and a node sets all of it aside at the first wrong byte. The copies that follow read the peers' wrong bytes, so they do the same.
 
-**Fix:** One attempt, 4eca0492, was taken back. It scrubbed the files, stopped only the groups that met damage, and kept the store until the peers held every group. That ended this case, but the reviewer of the rankings' and results' fixes lost results with less: one wrong bit while a node was stopped, and then a replaced disk, in 9 runs of 10.
-The repaired group lay in the damaged database, so lending it read the bad block again. With two replicas, a node also gave up the last sound copy, trusting a twin that had not scrubbed yet. A next attempt must count a group as sound only once a scan of its range passes.
+**Fix:** The database still moves at once, so none that is damaged stays in service. Its files are as a crash would have left them. Each group starts again from its
+checkpoint, scans its range there, and copies it into the new database only if the whole scan passes. Any other group fetches a peer's copy.
+A scrub checks the files once in each `scrub_interval`, while every group has a sound replica elsewhere.
 
-With it went its fix of a lead: `read_dump_page` can wait for its own lock if a `get` inside its scan meets damage.
+`read_dump_page` looked up the owners of pieces inside its scan, and would have waited for its own lock on damage. It now does so after the scan, and the fake store asserts that.
 
-**Test:** `test_a_wrong_bit_in_a_stored_result_is_found_unasked` and `test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result`, expected to fail.
+**What failed:** 4eca0492 kept the damaged database until the peers held every group. A group that was repaired in it read the bad block again when it was lent,
+which lost results in 9 runs of 10. With two replicas, a node also gave up the last sound copy. That reviewer's scripts pass now.
+
+**Test:** `test_a_wrong_bit_in_a_stored_result_is_found_unasked`, `test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result`,
+`test_an_only_node_keeps_the_result_groups_that_a_wrong_bit_missed`, `Rocks.WhatWasSetAsideGivesTheRangesThatAreWholeAndNoPartOfAnother` and
+`Dump.APageLooksUpTheOwnersOfPiecesOutsideItsScan`.
+
+**Cost:** The scrub's reads. After damage, a node's result replicas are away while they copy, and need room for a second copy, as they did for a peer's. Damage to a file's
+footer costs every group in that file. A second fault before the groups are back replaces what was set aside.

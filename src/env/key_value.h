@@ -8,6 +8,9 @@
 
 namespace th {
 
+// The reason of a Code::corrupt after which the store is empty, and scan_set_aside() may still have the caller's keys.
+inline constexpr const char* kSetAside = "results_set_aside";
+
 // An ordered map on disk, one a node. Calls block and are safe from any thread.
 // A crash keeps some prefix of the batches, and at least those written before the last flush().
 class KeyValueStore {
@@ -29,7 +32,8 @@ class KeyValueStore {
   // Atomic.
   virtual Result<> write(const std::vector<Change>& batch) = 0;
   // Visits one range after another, each in order and all from one snapshot, until `visit` returns false. A range is
-  // asked for when the last has been visited, so it may depend on what was found.
+  // asked for when the last has been visited, so it may depend on what was found. Neither may read or write the store:
+  // on damage, it would wait for this scan to end.
   virtual Result<> scan_ranges(NextRange next, Visit visit) = 0;
   Result<> scan(std::string_view from, std::string_view to, Visit visit) {
     auto once = [range = std::optional(Range{Bytes(from), Bytes(to)})]() mutable { return std::exchange(range, {}); };
@@ -50,8 +54,17 @@ class KeyValueStore {
   virtual bool is_suspect() const { return false; }
   // Reads those files again, and says whether the disk still refuses.
   virtual bool has_bad_sector() { return false; }
+  struct CheckedFile {
+    std::uint64_t number = 0;
+    std::uint64_t size_bytes = 0;
+  };
+  // Checks the newest file whose number is below this one, past its own cache. A fault has the effect that it has on
+  // any read.
+  virtual std::optional<CheckedFile> check_file_before(std::uint64_t /*number*/) { return std::nullopt; }
   // Moves all files out of the way. The store is then empty, and its users must notice.
   virtual Result<> set_aside() { return {}; }
+  // Visits a range of the files that were moved last, which hold what a crash at that moment would have kept.
+  virtual Result<> scan_set_aside(const Range& /*range*/, Visit /*visit*/) { return {}; }
 
   struct Size {
     std::uint64_t stored_bytes = 0;

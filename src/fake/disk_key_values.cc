@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
 #include "fake/disk.h"
 
 namespace th::fake {
@@ -7,6 +10,7 @@ class DiskKeyValues final : public KeyValueStore {
   DiskKeyValues(Disk& disk, MayChange may_change) : disk_(disk), may_change_(std::move(may_change)) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override {
+    TH_CHECK(!scanning_);
     TH_TRY(check(key));
     const auto found = disk_.pairs_.find(key);
     return found == disk_.pairs_.end() ? std::nullopt : std::optional(found->second);
@@ -30,6 +34,8 @@ class DiskKeyValues final : public KeyValueStore {
 
   // Nothing else runs meanwhile, so the ranges are of one instant.
   Result<> scan_ranges(NextRange next, Visit visit) override {
+    TH_CHECK(!std::exchange(scanning_, true));
+    const absl::Cleanup end = [this] { scanning_ = false; };
     while (const std::optional<Range> range = next()) {
       if (range->from >= range->to) continue;
       const std::vector<std::pair<Bytes, Bytes>> snapshot(disk_.pairs_.lower_bound(range->from),
@@ -67,6 +73,7 @@ class DiskKeyValues final : public KeyValueStore {
 
   Disk& disk_;
   MayChange may_change_;
+  bool scanning_ = false;  // The real store would hang if a read inside a scan met damage.
   std::uint64_t removals_ = 0;
 };
 

@@ -59,6 +59,9 @@ Caretaker::Caretaker(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
 }
 
 void Caretaker::watch_results() {
+  // The store may have been set aside, which an idle group would not notice.
+  if (const std::uint64_t removals = env_.key_values.removals(); std::exchange(removals_, removals) != removals)
+    offload(env_, Pool::storage, roll_call(), [] {});
   if (!env_.key_values.is_suspect()) return judge_results(/*unreadable=*/false);
   offload(
       env_, Pool::storage, [&store = env_.key_values] { return store.has_bad_sector(); },

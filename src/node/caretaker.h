@@ -48,7 +48,8 @@ class Caretaker {
   Cluster& cluster_;
   Timer results_timer_;
   Timer set_aside_timer_;
-  unsigned failed_reads_ = 0;  // In a row.
+  unsigned failed_reads_ = 0;   // In a row.
+  std::uint64_t removals_ = 0;  // KeyValueStore::removals() at the last look.
   bool giving_up_ = false;
   Leftovers needless_;  // At the last look.
 };

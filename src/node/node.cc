@@ -9,6 +9,7 @@
 #include "ingest/sources/feeds.h"
 #include "node/caretaker.h"
 #include "node/door.h"
+#include "node/result_scrubber.h"
 #include "node/table_keeper.h"
 #include "partition/write_ager.h"
 #include "results/earlier_ranges.h"
@@ -70,6 +71,7 @@ struct Node::Parts {
   Cluster& cluster = *store->cluster;
   ResultClock result_clock{env, replicas, [this](GroupId group) { return coordinator.oldest_running(group); }};
   ResultEraser result_eraser{env};
+  ResultScrubber result_scrubber{env, cluster};
   WriteAger write_ager{env, replicas};
   TableKeeper table_keeper{env, replicas, cluster};
   Caretaker caretaker{env, bus, replicas, cluster};

@@ -122,9 +122,10 @@ void Machines::restore(Replica& replica) {
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);
   store_.after_sync([this, replica = replica.shared_from_this()] {
-    const bool loads_dump = kind_of(replica->id) == GroupKind::results && !replica->base.checkpoint.files.empty();
+    const bool may_copy_results =
+        kind_of(replica->id) == GroupKind::results && (replica->recovering || !replica->base.checkpoint.files.empty());
     offload(
-        env_, loads_dump ? Pool::spare : Pool::storage,
+        env_, may_copy_results ? Pool::spare : Pool::storage,
         [&disk = env_.disk, id = replica->id, machine = replica->machine, checkpoint = replica->base.checkpoint] {
           return restore_machine(disk, id, *machine, checkpoint);
         },
@@ -149,6 +150,10 @@ void Machines::recover(Replica& replica, const Error& cause) {
                        (fault == DiskFault::doubtful && ++replica.local_faults <= kLocalFaultsBeforeRepair);
   if (!passing) return report_damage(replica, cause);
   TH_PROBE("replica.local_fault");
+  start_again(replica, cause);
+}
+
+void Machines::start_again(Replica& replica, const Error& cause) {
   log::warn("group {} starts again from its checkpoint: {}", replica.id, cause.detail);
   replica.health = Health::restoring;
   replica.recovering = true;
@@ -167,6 +172,8 @@ void Machines::retry_restore(const std::shared_ptr<Replica>& replica) {
 
 void Machines::report_damage(Replica& replica, const Error& cause) {
   if (replica.health == Health::leaving || replica.health == Health::damaged) return;
+  // The wrong bytes may be another group's. The restore finds out.
+  if (cause.reason == kSetAside) return start_again(replica, cause);
   TH_PROBE("replica.damaged");
   log::error("group {} is damaged here and will be copied from a peer: {}", replica.id, cause.detail);
   replica.health = Health::damaged;

@@ -66,6 +66,7 @@ class Machines {
 
   std::shared_ptr<StateMachine> make(GroupId group, std::weak_ptr<Replica> replica);
   void finish_restore(Replica& replica, const Result<>& restored);
+  void start_again(Replica& replica, const Error& cause);
   void retry_restore(const std::shared_ptr<Replica>& replica);
   void recheck(const std::shared_ptr<Replica>& replica, std::uint64_t restores, Duration pause);
   void discard_if_absent(GroupId group);

@@ -181,6 +181,11 @@ void Purger::cut_log(const std::shared_ptr<Purge>& purge, std::uint64_t segment)
     if (!waited) return purge->done(std::move(waited));
     // The files go with the batch that records the drop.
     store_.after_sync([this, purge] {
+      // The result store may have been set aside since the checkpoints, and the groups still read from it.
+      for (const auto& [id, replica] : groups_.all()) {
+        if (kind_of(id) == GroupKind::results && replica->recovering && replica->health == Health::restoring)
+          return purge->done(interrupted(id));
+      }
       offload(env_, Pool::storage, [&env = env_] { return remove_leftovers(env); }, std::move(purge->done));
     });
   });

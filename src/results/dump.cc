@@ -117,7 +117,7 @@ Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view fro
     writer.put(key);
     writer.put(value);
   };
-  Result<bool> wanted;
+  std::vector<std::pair<Bytes, Bytes>> seen;
   std::uint64_t seen_bytes = 0;
   const auto visit = [&](std::string_view key, std::string_view value) {
     if (seen_bytes >= env.limits.transfer_chunk_bytes) {
@@ -125,12 +125,13 @@ Result<DumpPage> read_dump_page(Env& env, const Keys& keys, std::string_view fro
       return false;
     }
     seen_bytes += key.size() + value.size();
-    wanted = is_published_by(env.key_values, keys, key, value, through);
-    if (wanted.value_or(false)) add(key, value);
-    return wanted.has_value();
+    seen.emplace_back(key, value);
+    return true;
   };
   TH_TRY(env.key_values.scan(std::clamp(Bytes(from), keys.begin(), keys.end()), keys.end(), visit));
-  std::ignore = TH_TRY(wanted);
+  for (const auto& [key, value] : seen) {
+    if (TH_TRY(is_published_by(env.key_values, keys, key, value, through))) add(key, value);
+  }
   if (!page.next.empty()) return page;
   // Last, so that they account for every key whose result has expired since it was read.
   for (const Bytes& key : {keys.retention(), keys.progress()}) {

@@ -36,6 +36,18 @@ TEST(Dump, TheKeysOfPastDaysAreInTheSameFilesAsBefore) {
   EXPECT_EQ(stored_anew, kKeysADay);
 }
 
+TEST(Dump, APageLooksUpTheOwnersOfPiecesOutsideItsScan) {
+  fake::World world;
+  Env& env = world.boot(NodeId(1));
+  const Keys keys(result_group(0));
+  ASSERT_TRUE(env.key_values.write({{keys.result({Term(1), 1}), encode(StoredResult())},
+                                    {keys.piece({Term(1), 1}, 0), "owned"},
+                                    {keys.piece({Term(1), 2}, 0), "loose"}}));
+  const Bytes page = read_dump_page(env, keys, "", Epoch(1)).value().bytes;
+  EXPECT_TRUE(page.contains("owned"));
+  EXPECT_FALSE(page.contains("loose"));
+}
+
 TEST(Dump, ALaterOneHasLittleMoreInNewFilesThanTheNewResults) {
   constexpr std::uint64_t kResultBytes = 500;
   constexpr std::uint64_t kOld = 6000;

@@ -13,6 +13,7 @@
 #include "results/catch_up.h"
 #include "results/erasures.h"
 #include "results/restore.h"
+#include "results/salvage.h"
 
 namespace th {
 namespace {
@@ -411,7 +412,8 @@ std::uint64_t ResultStore::catalog_floor() const { return view().catalog_floor; 
 Result<> ResultStore::check_present(LogIndex written) const {
   const std::uint64_t removals = env_.key_values.removals();
   if (!written || present_at_ == removals) return {};
-  if (!TH_TRY(env_.key_values.get(keys_.origin()))) return lost(group_, "has vanished");
+  if (!TH_TRY(env_.key_values.get(keys_.origin())))
+    return fail(Code::corrupt, kSetAside, "the result store of group {} has vanished", group_);
   present_at_ = removals;
   return {};
 }
@@ -506,6 +508,8 @@ Result<> ResultStore::load(const Checkpoint& checkpoint) {
   const auto format = get_record<std::uint32_t>(env_.key_values, keys_.origin());
   if (format && *format) TH_TRY(check_format(**format, results::kFormat, "the result store"));
   if (!meta.written) return clear();
+  if (meta.extends || checkpoint.files.empty())
+    TH_TRY(salvage_if_absent(meta.extends ? meta.extends->written : meta.written));
   if (meta.extends) {
     TH_TRY(extend(meta, *meta.extends, checkpoint.files));
   } else if (!checkpoint.files.empty()) {
@@ -517,6 +521,14 @@ Result<> ResultStore::load(const Checkpoint& checkpoint) {
   if (progress_.index < meta.written) return lost(group_, "is missing or older than its checkpoint");
   if (meta.extends) TH_TRY(erase_old_forwardings());
   return check_present(progress_.index);
+}
+
+Result<> ResultStore::salvage_if_absent(LogIndex needed) {
+  if (TH_TRY(env_.key_values.get(keys_.progress())) && TH_TRY(env_.key_values.get(keys_.origin()))) return {};
+  TH_TRY(clear());
+  if (!TH_TRY(results::salvage(env_, keys_, needed))) return lost(group_, "is missing or older than its checkpoint");
+  log::info("the results of group {} were whole in the store that was set aside, and are back", group_);
+  return {};
 }
 
 // The replica that made the files needs none of them, nor does one that loaded them before it restarted.

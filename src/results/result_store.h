@@ -84,6 +84,7 @@ class ResultStore final : public StateMachine {
   };
 
   Result<> load(const Checkpoint& checkpoint);
+  Result<> salvage_if_absent(LogIndex needed);
   Result<> extend(const results::CheckpointMeta& meta, const results::Holding& from,
                   const std::vector<CheckpointFile>& files);
   bool may_hold_keys(std::string_view from, std::string_view to) const;

@@ -6,6 +6,7 @@ import resource
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -82,7 +83,6 @@ def test_a_leader_that_can_make_no_checkpoint_gives_way(calls: FailingCalls, sta
         assert gives_way(cluster, leader)
 
 
-@pytest.mark.xfail(reason="nothing scrubs the result store", raises=AssertionError, strict=False)
 def test_a_wrong_bit_in_a_stored_result_is_found_unasked(start_cluster):
     cluster = start_cluster(partitions=1, limits={"scrub_interval": "1s"})
     store_notes(cluster, 50)
@@ -106,18 +106,20 @@ def flip_a_bit_of(note: str, folder: Path) -> None:
     raise AssertionError("the result is in no file")
 
 
-@pytest.mark.xfail(
-    reason="a node gives up its whole store at the first wrong byte", raises=AssertionError, strict=False
-)
-def test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result(start_cluster):
-    cluster = start_cluster(partitions=1)
+def ask_for_note(cluster: Cluster, key: int) -> tuple[object, str]:
+    """The rows and the call's id."""
+    query = {"sql": f"select note, count(*) from notes where key = {key} group by note"}
+    answer = cluster.retrying("POST", "/v1/query", query, headers={"Idempotency-Key": f"k{key}"})
+    return answer.ok()["rows"], answer.headers["tallyhost-call-id"]
+
+
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result(
+    start_cluster: StartCluster, nodes: int
+) -> None:
+    cluster = start_cluster(nodes=nodes, replicas=nodes, partitions=1)
     notes = store_notes(cluster, 240)
-
-    def ask(key: int):
-        query = {"sql": f"select note, count(*) from notes where key = {key} group by note"}
-        answer = cluster.retrying("POST", "/v1/query", query, headers={"Idempotency-Key": f"k{key}"})
-        return answer.ok()["rows"], answer.headers["tallyhost-call-id"]
-
+    ask = partial(ask_for_note, cluster)
     first = [ask(key) for key in range(len(notes))]
     groups: dict[int, list[int]] = {}
     for key, (_, call) in enumerate(first):
@@ -137,15 +139,50 @@ def test_wrong_bits_in_other_groups_on_all_nodes_at_once_lose_no_result(start_cl
     assert [ask(key) for key in range(len(notes))] == first
 
 
+def test_an_only_node_keeps_the_result_groups_that_a_wrong_bit_missed(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1)
+    notes = store_notes(cluster, 240)
+    first = [ask_for_note(cluster, key) for key in range(len(notes))]
+    groups = [call.split("-")[0] for _, call in first]
+    struck = [key for key, group in enumerate(groups) if group == max(groups, key=groups.count)]
+    cluster.retrying("POST", "/v1/tables/notes/purge").ok()
+    middle = struck[len(struck) // 2]
+    flip_a_bit_of(notes[middle], cluster.data_dir(1) / "results")
+    assert cluster.request("GET", f"/v1/calls/{first[middle][1]}", headers={"Tallyhost-Deadline-Ms": "300"}).retryable
+    eventually((cluster.data_dir(1) / "results.damaged").exists)
+    cluster.kill(1)  # Mostly before the groups are back.
+    cluster.start(1)
+    for key in set(range(len(notes))) - set(struck):
+        assert ask_for_note(cluster, key) == first[key]
+
+
+def leave_few_descriptors(cluster: Cluster, *nodes: int) -> None:
+    for node in nodes:
+        most = len(list(Path(f"/proc/{cluster.pid(node)}/fd").iterdir())) + 60
+        resource.prlimit(cluster.pid(node), resource.RLIMIT_NOFILE, (most, most))
+
+
+def test_a_copy_of_many_blocks_needs_few_descriptors(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    for table in range(100):
+        cluster.create_table(f"t{table}", NOTES)
+        cluster.insert(f"t{table}", [{"key": 1, "note": "one"}])
+    cluster.retrying("POST", "/v1/tables/t0/purge").ok()
+    leave_few_descriptors(cluster, 1, 2)
+    cluster.stop(3)
+    shutil.rmtree(cluster.data_dir(3))
+    cluster.start(3)
+    cluster.await_healthy()
+    assert "Too many open files" not in cluster.log(1) + cluster.log(2)
+
+
 def test_a_copy_of_many_files_needs_few_descriptors(start_cluster):
     cluster = start_cluster(partitions=1, limits={"result_dump_file_bytes": 1})
     store_notes(cluster, 1)
     for _ in range(3000):
         cluster.retrying("POST", "/v1/query", ALL_NOTES, node=1).ok()
     cluster.retrying("POST", "/v1/tables/notes/purge").ok()
-    for node in (1, 2):
-        most = len(list(Path(f"/proc/{cluster.pid(node)}/fd").iterdir())) + 60
-        resource.prlimit(cluster.pid(node), resource.RLIMIT_NOFILE, (most, most))
+    leave_few_descriptors(cluster, 1, 2)
     cluster.stop(3)
     shutil.rmtree(cluster.data_dir(3) / "results")
     with ThreadPoolExecutor(1) as pool:

@@ -117,6 +117,14 @@ std::uint64_t file_bytes(rocksdb::DB& database) {
   return property(database, rocksdb::DB::Properties::kLiveSstFilesSize);
 }
 
+std::optional<rocksdb::LiveFileMetaData> newest_file_before(rocksdb::DB& database, std::uint64_t number) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::erase_if(files, [&](const auto& file) { return file.file_number >= number; });
+  if (files.empty()) return std::nullopt;
+  return *std::ranges::max_element(files, {}, &rocksdb::LiveFileMetaData::file_number);
+}
+
 rocksdb::BlockBasedTableOptions table_options(const Limits& limits) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(limits.result_cache_bytes);
@@ -303,7 +311,7 @@ Result<> RocksStore::with_database(IfAbsent if_absent, Action action) {
   reading.unlock();
   const std::lock_guard writing(mutex_);
   if (database_ && opened_count_ == damaged) TH_TRY(move_away(status.ToString()));
-  return to_result(status);
+  return fail(Code::corrupt, kSetAside, "the result store failed: {}", status.ToString());
 }
 
 Result<> RocksStore::open(IfAbsent if_absent) {
@@ -336,9 +344,40 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   return std::unexpected(*refusal_);
 }
 
+std::optional<KeyValueStore::CheckedFile> RocksStore::check_file_before(std::uint64_t number) {
+  std::optional<CheckedFile> checked;
+  std::ignore = with_database(IfAbsent::skip, [&](rocksdb::DB& database) {
+    const auto file = newest_file_before(database, number);
+    if (!file) return rocksdb::Status();
+    checked = CheckedFile{file->file_number, file->size};
+    const rocksdb::Status status =
+        rocksdb::VerifySstFileChecksum(database.GetOptions(), rocksdb::EnvOptions(), folder_ / file->relative_filename);
+    // A compaction may have deleted it meanwhile.
+    const auto still = newest_file_before(database, file->file_number + 1);
+    return still && still->file_number == file->file_number ? status : rocksdb::Status();
+  });
+  return checked;
+}
+
 Result<> RocksStore::set_aside() {
   const std::lock_guard writing(mutex_);
   return refused_.any() ? move_away("a file cannot be read, and the other nodes hold every group") : Result<>();
+}
+
+Result<> RocksStore::scan_set_aside(const Range& range, Visit visit) {
+  const std::string folder = folder_.string() + ".damaged";
+  if (std::error_code error; !std::filesystem::exists(folder, error) && !error) return {};
+  RefusedFiles refused(folder);
+  rocksdb::Options options;
+  options.paranoid_checks = false;  // A missing or cut file then fails only the scans that need it.
+  options.max_open_files = 32;
+  options.max_file_opening_threads = 1;
+  options.info_log = std::make_shared<NodeLogger>();
+  handle_disk_faults(options, refused);
+  rocksdb::DB* opened = nullptr;
+  TH_TRY(to_result(rocksdb::DB::OpenForReadOnly(options, folder, &opened)));
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  return to_result(scan_range(*database, /*snapshot=*/nullptr, range.from, range.to, visit));
 }
 
 Result<> RocksStore::move_away(std::string_view cause) {

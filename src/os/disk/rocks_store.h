@@ -43,7 +43,9 @@ class RocksStore final : public KeyValueStore {
   Result<> forget_history(const std::vector<Bytes>& prefixes) override;
   bool is_suspect() const override { return refused_.any(); }
   bool has_bad_sector() override { return refused_.reread(); }
+  std::optional<CheckedFile> check_file_before(std::uint64_t number) override;
   Result<> set_aside() override;
+  Result<> scan_set_aside(const Range& range, Visit visit) override;
   Size size() override;
 
   // For a node that stops. Ends the rewriting of files, which may take minutes, and fails every later one.

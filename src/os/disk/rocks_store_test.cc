@@ -154,6 +154,24 @@ TEST_F(Rocks, R4_AScanNeverPassesOverDamage) {
   }
 }
 
+TEST_F(Rocks, WhatWasSetAsideGivesTheRangesThatAreWholeAndNoPartOfAnother) {
+  const std::array<void (*)(const fs::path&), 3> faults{
+      [](const fs::path& file) { std::fstream(file, std::ios::in | std::ios::out).seekp(20'000).put('\xff'); },
+      [](const fs::path& file) { fs::resize_file(file, 20'000); }, [](const fs::path& file) { fs::remove(file); }};
+  for (const auto strike : faults) {
+    store.reset();
+    fs::remove_all(folder / "results");
+    strike(write_level(folder / "results").at(1));
+    reopen();
+    std::ignore = store->scan("a", "z", [](auto /*key*/, auto /*value*/) { return true; });
+    int count = 0;
+    const auto visit = [&](auto /*key*/, auto /*value*/) { return ++count > 0; };
+    EXPECT_TRUE(store->scan_set_aside({"k2000", "z"}, visit));
+    EXPECT_EQ(count, 1000);
+    EXPECT_FALSE(store->scan_set_aside({"k0500", "z"}, visit));
+  }
+}
+
 TEST_F(Rocks, AScanGivesWhatWasWrittenAgainInsideAnErasedRange) {
   write_level(folder / "results");
   ASSERT_TRUE(store->erase_range("k0001", "k2999") && store->write({{"k1000", "again"}, {"k2999", std::nullopt}}));
