@@ -1,6 +1,6 @@
 # A few calls with several windows take a node to three times its `memory`
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the stress tester.
 
@@ -8,6 +8,12 @@
 
 **Cause:** The tallies of finished windows have no lease, nor have the copies that join them.
 
-**Fix:** One attempt failed. Leasing three times each window's bytes as it finished still peaked at 2,117 MiB, and all eight calls were refused, one of them for good. A call must get the room for all its windows before it scans any, and others must wait.
+**Fix:** An order with more than two windows scans one after another. After each, it leases room for all of them and their join, going by the size of those that it has.
+If that is refused, it drops its windows and waits for that room until its deadline. An order that has no other to wait for needs only what it holds, so no estimate refuses a call for good.
 
-**Test:** `test_calls_with_many_windows_stay_within_memory`, expected to fail.
+**What failed:** Leasing three times each window's bytes as it finished, with all scanned at once, still peaked at 2,117 MiB, and all eight calls were refused.
+
+**Test:** `test_calls_with_many_windows_stay_within_memory`.
+
+**Cost:** Three or more windows are no longer scanned side by side (not measured), and an order that waits scans its first window twice. Windows that together pass
+nine sixteenths of `memory` get `422`. The join of an order that runs alone without its full room has no lease.

@@ -66,15 +66,15 @@ def test_a_stage_needs_no_more_memory_for_more_partitions(start_cluster: StartCl
     assert answer.ok()[0]["count"] == 400
 
 
-@pytest.mark.xfail(reason="the tallies of finished windows have no lease", raises=AssertionError, strict=False)
 def test_calls_with_many_windows_stay_within_memory(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=150_000)
 
-    def call(least: int) -> None:
+    def call(least: int) -> int:
         answer = cluster.request("POST", "/services/app/growth", {"least": least}, headers=PATIENT)
         if answer.status != 200 and not answer.retryable:
             pytest.fail(answer.body.decode())
+        return answer.status
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(call, range(8)))
+        assert 200 in list(pool.map(call, range(8)))
     assert cluster.peak_mib(1) <= MEMORY_MIB

@@ -23,6 +23,8 @@ constexpr Duration kPatienceOfAScan = 10s;
 constexpr std::size_t kMostPatientScans = 16;
 // An order that has waited this often for others, whose partials were then of no use to it, makes its own.
 constexpr int kMostWaits = 2;
+// More windows than these are scanned one after another, within a WindowRoom.
+constexpr std::size_t kMostWindowsAtOnce = 2;
 
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
@@ -213,15 +215,33 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void run_windows() {
-    outcomes_.assign(windows_.size(), {});
-    running_ += windows_.size();
-    for (std::size_t window = 0; window < windows_.size(); ++window) {
+    outcomes_.clear();
+    run_next_windows();
+  }
+
+  void run_next_windows() {
+    const std::size_t first = outcomes_.size();
+    outcomes_.resize(windows_.size() > kMostWindowsAtOnce ? first + 1 : windows_.size());
+    running_ += outcomes_.size() - first;
+    for (std::size_t window = first; window < outcomes_.size(); ++window) {
       if (following_ && !following_->is_for_slices(window)) {
         scan(window);
       } else {
         run(order_of(window), std::bind_front(&Run::on_outcome, shared_from_this(), window));
       }
     }
+  }
+
+  void go_on_within_room() {
+    std::uint64_t held_bytes = 0;
+    for (const Outcome& outcome : outcomes_) held_bytes += outcome.disclosure->kept->size_bytes();
+    Result<> room = room_.reserve(held_bytes, outcomes_.size(), windows_.size());
+    if (room) return outcomes_.size() < windows_.size() ? run_next_windows() : on_all_windows();
+    outcomes_.clear();
+    if (room.error().reason != kNoMemory || part_.is_withdrawn() ||
+        loop_.now() + Scheduler::kLongTask >= part_.deadline)
+      return finish(failure(std::move(room).error()));
+    loop_.start_timer(Scheduler::kLongTask, [self = shared_from_this()] { self->go_on_within_room(); });
   }
 
   void on_outcome(std::size_t window, Outcome outcome) {
@@ -234,6 +254,10 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     for (Outcome& outcome : outcomes_) {
       if (!outcome.disclosure) return finish(std::move(outcome));
     }
+    windows_.size() > kMostWindowsAtOnce && !outcomes_.empty() ? go_on_within_room() : on_all_windows();
+  }
+
+  void on_all_windows() {
     TH_CHECK(!part_.exact_versions || std::ranges::none_of(outcomes_, &Outcome::newer));
     if (const double share = reach_ ? share_found() : 1; share < 1) {
       TH_PROBE("latest_rows.looked_further_back");
@@ -246,6 +270,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void finish(Outcome outcome) {
+    room_.release();
     for (const Reading& reading : readings_) {
       if (const auto& piece = labellings_[reading.labelling].own) owner_.pieces_.add(reading.setup, piece);
     }
@@ -332,7 +357,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   std::optional<slices::Following::Name> making_;  // If others wait for this order.
   int waits_ = 0;
 
-  std::vector<Outcome> outcomes_;  // By window.
+  std::vector<Outcome> outcomes_;  // By window, of those that have started.
+  WindowRoom room_{owner_.holders_};
   std::vector<Labelling> labellings_;
   std::vector<Reading> readings_;
   std::size_t running_ = 0;

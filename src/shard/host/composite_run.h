@@ -2,6 +2,7 @@
 
 #include "shard/host/order_runner.h"
 #include "shard/host/own_pieces.h"
+#include "shard/host/window_room.h"
 #include "shard/run/reuse_comparison.h"
 
 namespace th {
@@ -31,6 +32,7 @@ class CompositeRunner {
   OrderRunner& runner_;
   ReuseComparison& comparison_;
   OwnPieces pieces_;
+  const WindowRoom::Holders holders_ = std::make_shared<std::monostate>();
   // The running partials that are being made, and what waits for each.
   std::map<slices::Following::Name, std::vector<Task>> making_;
 };

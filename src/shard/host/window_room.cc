@@ -1,0 +1,33 @@
+#include "shard/host/window_room.h"
+
+namespace th {
+namespace {
+
+constexpr std::uint64_t kUnleasedBytes = 1_MiB;
+
+}  // namespace
+
+Result<> WindowRoom::reserve(std::uint64_t held_bytes, std::size_t finished, std::size_t all) {
+  if (finished > 0) expected_bytes_ = held_bytes * all / finished;
+  if (expected_bytes_ <= kUnleasedBytes) return {};
+  // One part is for the windows and one for their join. The third stays free for the scans, which lease their own.
+  Result<> room = lease_.adopt(3 * expected_bytes_);
+  lease_.shrink_to(2 * expected_bytes_);
+  held_.reset();
+  // The estimate may be too high, so an order that has no other to wait for needs only what it holds.
+  if (!room && holders_.use_count() == 1) {
+    lease_.shrink_to(held_bytes);
+    room = lease_.adopt(held_bytes);
+  } else if (!room) {
+    room = fail(Code::unavailable, kNoMemory, "the windows of other calls hold the node's memory");
+  }
+  room ? void(held_ = holders_) : release();
+  return room;
+}
+
+void WindowRoom::release() {
+  lease_.shrink_to(0);
+  held_.reset();
+}
+
+}  // namespace th
