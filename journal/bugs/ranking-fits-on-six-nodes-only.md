@@ -1,6 +1,6 @@
 # Under lowered caps, a ranking fits on six nodes and not on one
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the reviewer of the rankings' and results' fixes.
 
@@ -8,6 +8,9 @@
 
 **Cause:** The caps apply to a host's merge of all its partitions, and only a relay asks a host for a shorter first reply.
 
-**Fix:** None has been tried.
+**Fix:** A ranking that passes a cap on a host runs again with brief replies. If it still does, each host's partitions are split into several orders, as on more hosts:
+`memory_bytes` / `partial_bytes` of them, from 2 to 16, since the host keeps all their partials. Tallies that one node has no memory for still need more nodes.
 
-**Test:** `test_a_ranking_fits_on_any_number_of_nodes[1]`, expected to fail.
+**Test:** `test_a_ranking_fits_on_any_number_of_nodes`.
+
+**Cost:** A ranking that cannot fit is scanned up to twice more before its `422`.

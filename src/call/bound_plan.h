@@ -27,6 +27,7 @@ struct BoundPlan {
   Bytes job;        // An encoded Job.
   Targets targets;  // Ascending.
   Bytes state;
+  bool is_ranking = false;                             // Only its best keys need to reach the coordinator.
   Bytes forecast;                                      // As in the job.
   std::optional<std::array<std::uint64_t, 4>> topics;  // Of its forecasts, if a worker has found them for the loop.
 };

@@ -209,8 +209,8 @@ void Execution::on_plan_failed(Error error) {
     set_forecast(plan_, {});
     return scatter(grouping_);
   }
-  const bool replies_are_too_large =
-      scatter_->failed_on_host() ? scatter_->failed_through_relay() : !gather_ || !gather_->took_replies();
+  const bool replies_are_too_large = scatter_->failed_on_host() ? plan_.is_ranking || scatter_->failed_through_relay()
+                                                                : !gather_ || !gather_->took_replies();
   if (replies_are_too_large && replies_ == Scatter::Replies::usual) {
     replies_ = Scatter::Replies::brief;
     return scatter(grouping_);
@@ -225,9 +225,11 @@ void Execution::on_plan_failed(Error error) {
       TH_PROBE("plan_grouped_as_planned");
       return scatter(as_planned);
     }
-    if (grouping_ == in_small_shares || !scatter_->has_large_shares()) return refuse(std::move(error));
-    TH_PROBE("plan_grouped_in_small_shares");
-    return scatter(in_small_shares);
+    if (grouping_ < in_small_shares && scatter_->has_large_shares()) {
+      TH_PROBE("plan_grouped_in_small_shares");
+      return scatter(in_small_shares);
+    }
+    return plan_.is_ranking && grouping_ != as_on_more_hosts ? scatter(as_on_more_hosts) : refuse(std::move(error));
   }
   if (scatter_->asked_again()) {
     TH_PROBE("plan_started_again_whole");
@@ -235,7 +237,7 @@ void Execution::on_plan_failed(Error error) {
   }
   const bool may_fit = grouping_ != by_leader ||
                        (scatter_->is_disturbed() && scatter_->least_bytes_as_planned() <= scope_.budget.call_bytes);
-  if (!may_fit || error.reason == "keys") return refuse(std::move(error));
+  if (!may_fit || grouping_ == as_on_more_hosts || error.reason == "keys") return refuse(std::move(error));
   refuse({Code::unavailable, "no_leader", "while other nodes stand in for its leaders, " + error.detail});
 }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRetryStep = 4ms;  // Each retry of a call waits this much longer than the last: its budget.
 constexpr std::size_t kNamedPartitions = 16;
+constexpr std::size_t kMostPartsOfAShare = 16;
 // A host that is told of so many others finds no room for a key in its share of the caps.
 constexpr std::uint32_t kCountlessSources = 1U << 24;
 
@@ -66,7 +67,7 @@ NodeId Scatter::preferred_leader(PartitionId partition) const {
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
   if (grouping_ == Grouping::stand_ins_apart || grouping_ == Grouping::by_leader)
     return ask_together(positions, prefer);
-  if (grouping_ == Grouping::in_small_shares) return ask_in_small_shares(positions, prefer);
+  if (grouping_ != Grouping::as_planned) return ask_in_small_shares(positions, prefer);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
   for (const std::uint32_t position : positions) shares[preferred_leader(partitions()[position])].push_back(position);
   sources_ = std::max(sources_, static_cast<std::uint32_t>(shares.size()));
@@ -75,7 +76,13 @@ void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer
 
 // Each order has half of a share as it was with all data nodes, since the partitions need not be alike.
 void Scatter::ask_in_small_shares(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
-  const std::size_t most = std::max<std::size_t>(partitions().size() / std::max<std::size_t>(2 * data_nodes(), 1), 1);
+  std::size_t parts = 2;
+  // A host keeps the partials of all its orders, so together they must still fit the cap on memory.
+  if (grouping_ == Grouping::as_on_more_hosts)
+    parts = std::clamp(scope_.budget.memory_bytes / std::max<std::uint64_t>(scope_.budget.partial_bytes, 1), parts,
+                       kMostPartsOfAShare);
+  const std::size_t most =
+      std::max<std::size_t>(partitions().size() / std::max<std::size_t>(parts * data_nodes(), 1), 1);
   std::map<NodeId, std::vector<std::uint32_t>> shares;
   for (const std::uint32_t position : positions)
     shares[router_.leader(group_of(partitions()[position]))].push_back(position);

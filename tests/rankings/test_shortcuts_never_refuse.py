@@ -65,10 +65,7 @@ def test_slices_answer_a_local_top_of_more_keys_than_its_cap(visits: Cluster) ->
     assert sum(visits.metric("slice_orders_total", node) for node in visits.ids) > 0
 
 
-ONE_HOST = pytest.mark.xfail(reason="one host's first reply must fit as it is", raises=AssertionError, strict=False)
-
-
-@pytest.mark.parametrize("nodes", [pytest.param(1, marks=ONE_HOST), 6])
+@pytest.mark.parametrize("nodes", [1, 6])
 def test_a_ranking_fits_on_any_number_of_nodes(start_cluster: StartCluster, nodes: int) -> None:
     cluster = start_cluster(nodes=nodes, replicas=1, partitions=12, limits={"default_budget.partial_bytes": "56KiB"})
     columns = [{"name": name, "type": "int64"} for name in ("id", "shop")]
