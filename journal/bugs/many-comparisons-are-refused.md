@@ -1,6 +1,6 @@
 # 400 comparisons in a statement of 4 KB are refused
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** the sql tester.
 
@@ -8,9 +8,9 @@
 
 **Cause:** Each comparison makes three terms, and each term takes 18 KiB while rows are read.
 
-**Fix:** None was tried. A higher `kMostTerms` needs a level, since hosts check it too. The planner could instead turn equalities of one
-column into a list.
+**Fix:** In an `OR` of over 100 links, the equalities of one expression with constants become lists, and so do the inequalities in an `AND`. Other statements
+can still meet the documented limit of 1,024 terms.
 
-**Test:** `test_comparisons_may_fill_the_statement` in `tests/query/test_long_statements.py` is expected to fail.
+**Test:** `test_comparisons_may_fill_the_statement`.
 
 **Cost:** None.

@@ -28,6 +28,10 @@ def test_a_list_may_fill_the_body(orders: Cluster) -> None:
     assert count_where(orders, f"shop + 0 not in ({numbers})") == 1
 
 
-@pytest.mark.xfail(reason="a query may have 1,024 terms", raises=AssertionError, strict=True)
 def test_comparisons_may_fill_the_statement(orders: Cluster) -> None:
     assert count_where(orders, " or ".join(f"id={n}" for n in range(400))) == 1
+    assert count_where(orders, " and ".join(f"{n}<>shop" for n in range(-200, 200))) == 3
+    mixed = " or ".join(f"ref='{uuid.UUID(int=n)}' or shop={n + 23_900}.0" for n in range(200))
+    assert count_where(orders, f"{mixed} or id>139000") == 3
+    assert count_where(orders, f"not ({mixed})") == 2
+    assert count_where(orders, f"not ({mixed} or id=null)") == 0

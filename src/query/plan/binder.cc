@@ -246,6 +246,44 @@ class Binder {
     return any;
   }
 
+  // That of a literal, or of an exact number after a minus. It takes no term.
+  std::optional<Constant> spelled_constant(const Syntax& value) {
+    const bool negated = value.kind == Form::sign && value.name == "-" && value.args.size() == 1;
+    const Syntax& literal = negated ? value.args[0] : value;
+    if (literal.kind != Form::literal) return std::nullopt;
+    Result<Constant> constant = literal_at(literal);
+    if (!constant || (negated && constant->type.kind != Kind::exact)) return std::nullopt;
+    if (negated) constant->value = constant->value.transform(std::negate());
+    return *std::move(constant);
+  }
+
+  // `x = 1 or x = 2` becomes a list, and so does `x <> 1 and x <> 2`. Each comparison would take three terms or four.
+  Result<TermId> bind_long_chain(const Syntax& chain, Place place) {
+    const bool any = chain.kind == Form::any;
+    std::vector<TermId> links;
+    std::map<TermId, std::vector<std::vector<Constant>>> lists;  // By subject.
+    for (const Syntax& link : chain.args) {
+      const bool compares = link.kind == Form::sign && link.name == (any ? "=" : "<>") && link.args.size() == 2;
+      const std::size_t side = compares && spelled_constant(link.args[0]) ? 0 : 1;
+      std::optional<Constant> item = compares ? spelled_constant(link.args[side]) : std::nullopt;
+      const TermId subject = item ? TH_TRY(bind(link.args[1 - side], place)) : 0;
+      if (!item || terms_.constant_at(subject)) {
+        links.push_back(TH_TRY(bind(link, place)));
+        continue;
+      }
+      auto& own = lists[subject];
+      if (own.empty() || own.back().size() == Terms::kMostOddItems) own.emplace_back();
+      own.back().push_back(*std::move(item));
+    }
+    for (auto& [subject, own] : lists) {
+      for (std::vector<Constant>& items : own) {
+        const TermId list = TH_TRY(terms_.listed(subject, std::move(items)));
+        links.push_back(any ? list : TH_TRY(terms_.negate(list)));
+      }
+    }
+    return join(any ? Op::any : Op::all, links);
+  }
+
   Result<TermId> bind_function(const Syntax& call, Place place) {
     if (contains(Names{"count", "sum", "avg", "min", "max"}, call.name)) return bind_aggregate(call, place);
     if (call.name == "coalesce" && call.args.size() == 2 && call.args[0].kind == Form::function &&
@@ -311,6 +349,8 @@ class Binder {
   Result<TermId> bind_other(const Syntax& value, Place place) {
     if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
     if (value.kind == Form::word) return bind_word(value.name);
+    if ((value.kind == Form::all || value.kind == Form::any) && value.args.size() > Terms::kMostOddItems)
+      return bind_long_chain(value, place);
     const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
     switch (value.kind) {
       case Form::cast:

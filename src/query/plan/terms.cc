@@ -12,7 +12,6 @@ using abi::Wide;
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
 constexpr Level kLevelOfSignedZeros = 2;
-constexpr std::size_t kMostOddItems = 100;  // Each is looked up among all terms.
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
 

@@ -12,6 +12,9 @@ namespace th::query {
 // side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
 class Terms {
  public:
+  // Of a list, those that do not have its subject's type. Each is looked up among all terms.
+  static constexpr std::size_t kMostOddItems = 100;
+
   explicit Terms(Level level) : level_(level) {}
 
   // Until the next is made.
