@@ -1,6 +1,6 @@
 # Writes for a partition that is down get the others refused
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the gaps tester.
 
@@ -9,8 +9,8 @@
 **Cause:** Waiting writes may hold all of `write_bodies_bytes`.
 
 **Fix:** Once a body is read, a write for an overdue partition is refused if its kind, large or small, holds half of its room. Writes that
-come before the partition counts as overdue, which takes 0.25 to 2 s, can still fill all the room until their deadline.
+came before the partition counted as overdue, which takes 0.25 to 2 s, give up their room by the same rule while it has no leader. Their `503` waits until nothing that they sent can enter a log.
 
-**Test:** `test_writes_that_wait_for_a_lost_partition_shut_out_no_others`. Its case of a burst is expected to fail.
+**Test:** `test_writes_that_wait_for_a_lost_partition_shut_out_no_others`.
 
-**Cost:** Writes for a partition that is only slow are refused sooner.
+**Cost:** Writes for a partition that is only slow are refused sooner. While over half of the room is held, some writes get `503` in a failover that they would have waited out.

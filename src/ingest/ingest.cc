@@ -47,6 +47,7 @@ struct Ingest::Job {
   std::size_t held_bytes = 0;
   bool large = false;
   bool finished = false;
+  std::optional<Instant> lapse;  // If it gave way: until when what it has sent can still enter a log.
   std::shared_ptr<const Catalog> catalog;
   bool confirmed = false;          // The catalog's leader has vouched for the node's copy since the write arrived.
   std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
@@ -161,13 +162,15 @@ Result<> Ingest::admit(std::span<const Proposal> proposals) const {
   return fail(Code::unavailable, "overloaded", "this node is still waiting for {} parts of earlier writes", open);
 }
 
-Result<> Ingest::leave_room(const Job& job) const {
+bool Ingest::is_crowded(const Job& job) const {
   const std::uint64_t room = env_.limits.write_bodies_bytes;
-  // Half of what hold() grants each kind.
-  const bool crowded = job.large ? large_held_bytes_ > std::max<std::uint64_t>(room / 8 * 3, job.held_bytes)
-                                 : held_bytes_ > room / 2 && held_bytes_ - large_held_bytes_ > room / 8;
+  return job.large ? large_held_bytes_ > std::max<std::uint64_t>(room / 8 * 3, job.held_bytes)
+                   : held_bytes_ > room / 2 && held_bytes_ - large_held_bytes_ > room / 8;
+}
+
+Result<> Ingest::leave_room(const Job& job) const {
   const auto is_overdue = [this](const Proposal& one) { return cluster_.proposer().is_overdue(one.group); };
-  if (!crowded || std::ranges::none_of(*job.proposals, is_overdue)) return {};
+  if (!is_crowded(job) || std::ranges::none_of(*job.proposals, is_overdue)) return {};
   return partition_is_behind();
 }
 
@@ -177,7 +180,15 @@ void Ingest::promise(Job& job, std::size_t shares) {
 }
 
 void Ingest::submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(std::vector<Result<Bytes>>)> done) {
-  cluster_.proposer().submit(std::move(proposals), job->deadline, std::move(done), job->write.request().given_up);
+  // It was let in before its partition was known to be down.
+  const auto gives_way = [this, job](Instant lapse) {
+    if (!is_crowded(*job)) return false;
+    release(*job);
+    job->lapse = std::max(job->lapse.value_or(lapse), lapse);
+    return true;
+  };
+  cluster_.proposer().submit(std::move(proposals), job->deadline, std::move(done), job->write.request().given_up,
+                             gives_way);
 }
 
 void Ingest::look_up(const JobPtr& job) {
@@ -320,7 +331,11 @@ void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
   promise(*job, 0);
   count(env_.metrics, outcome, env_.loop.now() - job->start);
   if (outcome) written_rows_.Increment(outcome->inserted + outcome->replaced + outcome->updated);
-  job->done(std::move(outcome));
+  if (!job->lapse || *job->lapse <= env_.loop.now()) return job->done(std::move(outcome));
+  // Only the answer waits, so that no later write of its client can be overtaken. The body goes now.
+  env_.loop.start_timer(
+      *job->lapse - env_.loop.now(),
+      [done = std::move(job->done), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 
 // Gives an answer that may rest on this node's copy of the table only once that is confirmed. Starts again if a fresh

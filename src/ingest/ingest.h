@@ -40,6 +40,8 @@ class Ingest {
   void parse(const JobPtr& job);
   // Whether the partitions have time for these commands too. With none, whether they have time for any.
   Result<> admit(std::span<const Proposal> proposals) const;
+  // Whether writes of its kind, large or small, hold over half of what hold() grants them.
+  bool is_crowded(const Job& job) const;
   // Refuses a write for an overdue partition that would take the room which is left to the other partitions.
   Result<> leave_room(const Job& job) const;
   void ask_for_old_claim(const JobPtr& job);

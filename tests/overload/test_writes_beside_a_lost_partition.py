@@ -14,10 +14,7 @@ SCHEMA = {
 }
 
 
-BURST = pytest.mark.xfail(reason="a burst is let in before it is overdue", raises=AssertionError, strict=False)
-
-
-@pytest.mark.parametrize("burst", [False, pytest.param(True, marks=BURST)])
+@pytest.mark.parametrize("burst", [False, True])
 def test_writes_that_wait_for_a_lost_partition_shut_out_no_others(start_cluster: StartCluster, burst: bool) -> None:
     cluster = start_cluster(nodes=5, partitions=20, limits={"write_bodies_bytes": "4MiB"})
     cluster.create_table("t", SCHEMA)

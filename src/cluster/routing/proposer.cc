@@ -61,11 +61,12 @@ void Proposer::submit(std::vector<Proposal> proposals, Duration timeout, Fn<void
 }
 
 void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done,
-                      std::shared_ptr<const std::atomic<bool>> given_up) {
+                      std::shared_ptr<const std::atomic<bool>> given_up, Fn<bool(Instant lapse)> gives_way) {
   const Limits& limits = context_.env.limits;
   const Instant now = context_.env.loop.now();
   const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now, deadline,
-                                             patience_for(proposals, limits), std::move(done), std::move(given_up));
+                                             patience_for(proposals, limits), std::move(done), std::move(given_up),
+                                             std::move(gives_way));
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
     const std::size_t size = proposals[slot].command.size();
@@ -94,6 +95,12 @@ Instant Proposer::lapse_of(const Item& item, Instant now) {
   const Batch& batch = *item.batch;
   if (!batch.given_up) return batch.deadline;
   return std::min(batch.deadline, now + batch.patience * (kPatiencesToLapse << std::min(item.lapses, 8U)));
+}
+
+// Unlike one whose leader is only slow or busy.
+bool Proposer::finds_no_leader(const Item& item) const {
+  return item.stage == Stage::resting ? !item.overloaded
+                                      : item.stage == Stage::queued && !readings_.contains(item.way.to);
 }
 
 void Proposer::schedule_flush() {
@@ -133,6 +140,7 @@ void Proposer::flush() {
     message.run = reading.shown.run;
     message.entries.push_back(
         {attempt, item.proposal.group, command, item.proposal.from_reserve, reading.at(lapse_of(item, now))});
+    item.batch->last_lapse = std::max(item.batch->last_lapse, lapse_of(item, now));
     size_bytes += command.size() + sizeof(cluster::Propose::Entry);
     unanswered_bytes_[host] += command.size();
     item.stage = Stage::sent;
@@ -242,6 +250,9 @@ void Proposer::tick() {
     Item& item = position->second;
     if (now >= item.batch->submitted + item.batch->patience && !std::exchange(item.overdue, true))
       ++overdue_by_group_[item.proposal.group];
+    if (Batch& batch = *item.batch; item.overdue && batch.gives_way && !batch.is_over(now) && finds_no_leader(item) &&
+                                    batch.gives_way(batch.last_lapse))
+      batch.deadline = now;
     if (item.batch->is_over(now)) {
       finish(position, timed_out(item.proposal.group, item.overloaded));
     } else if (now >= item.due && item.stage == Stage::resting) {

@@ -37,8 +37,10 @@ class Proposer {
   void submit(std::vector<Proposal> proposals, Duration timeout, Fn<void(std::vector<Result<Bytes>>)> done);
   // The same for a deadline that a client knows of, which a pause of the process just here must not put off.
   // Once `given_up` is set, nothing more is sent, and what has been sent soon lapses.
+  // `gives_way` is asked while an overdue command finds no leader, and true ends the submission. It is told until when
+  // what has been sent can still enter a log.
   void submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done,
-              std::shared_ptr<const std::atomic<bool>> given_up = {});
+              std::shared_ptr<const std::atomic<bool>> given_up = {}, Fn<bool(Instant lapse)> gives_way = {});
 
   // Commands without an outcome yet, and the groups that they are for.
   std::size_t open_commands() const { return items_.size(); }
@@ -58,6 +60,8 @@ class Proposer {
     Duration patience;  // With a host, before it is suspected.
     Fn<void(std::vector<Result<Bytes>>)> done;
     std::shared_ptr<const std::atomic<bool>> given_up;
+    Fn<bool(Instant lapse)> gives_way;
+    Instant last_lapse{};  // Of all its attempts.
 
     bool is_over(Instant now) const { return now >= deadline || (given_up && *given_up); }
   };
@@ -88,6 +92,7 @@ class Proposer {
   };
 
   static Instant lapse_of(const Item& item, Instant now);
+  bool finds_no_leader(const Item& item) const;
   void schedule_flush();
   void flush();
   void ask_time(Way way);
