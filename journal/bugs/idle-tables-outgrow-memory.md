@@ -12,6 +12,10 @@
 [held to their budget](small-entries-outgrow-memory.md). A table that has a row in a partition still takes about 4 KB there. Caches shrink
 to make room for that, but only to their floor. The rest needs a refusal of a table for which a node has no room.
 
+**What failed:** Making the state smaller. In a heap profile of the test, memory tables took 13 MB, the tables' state 8 and the write ids 4. Allocating a journal's
+queue only for its first reader took the growth from 30 MiB to 25, where the test allows 15, and was not kept. No smaller size is a bound. That needs
+a node's memory in the catalog, to refuse a table, or the state of cold tables on disk.
+
 **Test:** `test_idle_tables_take_little_memory_in_each_partition`. `test_tables_with_a_row_in_each_partition_take_little_memory` is expected to fail.
 
 **Cost:** A partition's first row in a table looks like a restore to slices and table copies, which are made again for it (not measured).
