@@ -184,7 +184,8 @@ void Checkpoints::delete_old_files(const std::shared_ptr<Replica>& replica) {
       [this, replica](const Result<>& removed) {
         replica->busy = false;
         groups_.touch(*replica);
-        if (!removed) try_again(*replica, removed.error());
+        if (!removed) return try_again(*replica, removed.error());
+        ++finished_[replica->id];
       });
 }
 

@@ -28,6 +28,8 @@ class Checkpoints {
   void request_offer(Replica& replica, Bytes holding, Done<Offer> done);
   // Whether a checkpoint of the replica has yet to start, or its entries are being copied.
   bool is_due(const Replica& replica) const;
+  // How many of its checkpoints are stored, and rid of older files.
+  std::uint64_t finished(const Replica& replica) { return finished_[replica.id]; }
   // Whether an offer keeps files of an earlier checkpoint in the replica's folder.
   bool is_lending(const Replica& replica) const { return kept_.contains(replica.id); }
   // Whether the log has outgrown its limit by far, so that writes must wait.
@@ -71,6 +73,7 @@ class Checkpoints {
   unsigned running_ = 0;
   bool dumping_ = false;  // Not counted in running_, as it may take long.
   std::set<GroupId> carrying_;
+  std::map<GroupId, std::uint64_t> finished_;
   std::map<GroupId, unsigned> failures_;  // In a row, of the groups that are being tried again.
   std::uint64_t reviewed_weight_ = 0;
   Instant next_review_;

@@ -87,8 +87,9 @@ void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> don
 // Checkpoints get their turn between the steps, and take what was rewritten out of memory.
 void Purger::step(const std::shared_ptr<Shedding>& shedding) {
   Replica& replica = *shedding->replica;
-  const auto idle = [this, &replica, first = !std::exchange(shedding->begun, true)] {
-    return !replica.busy && (first || !checkpoints_.is_due(replica));
+  const auto idle = [this, &replica, first = !std::exchange(shedding->begun, true),
+                     seen = checkpoints_.finished(replica)] {
+    return !replica.busy && (first || !checkpoints_.is_due(replica) || checkpoints_.finished(replica) > seen);
   };
   await(fmt::format("a checkpoint of group {}", replica.id), idle, [this, shedding, &replica](Result<> waited) {
     if (!waited || replica.health == Health::leaving) return shedding->done(std::move(waited));
@@ -139,8 +140,13 @@ void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
 void Purger::await_checkpoints(const std::shared_ptr<Purge>& purge) {
   if (purge->shed.empty()) return await_copies(purge);
   Replica& replica = *purge->shed.front().first;
-  const auto saved = [this, &replica] {
-    return !replica.busy && !checkpoints_.is_due(replica) && !checkpoints_.is_lending(replica);
+  // Under steady writes the next checkpoint is always due. The second to finish from now on began after now.
+  auto saved = [this, &replica, seen = checkpoints_.finished(replica)]() mutable {
+    if (checkpoints_.is_lending(replica)) {
+      seen = checkpoints_.finished(replica);
+      return false;
+    }
+    return (!replica.busy && !checkpoints_.is_due(replica)) || checkpoints_.finished(replica) >= seen + 2;
   };
   await(fmt::format("a checkpoint or a copy of group {}", replica.id), saved, [this, purge, &replica](Result<> waited) {
     if (!waited) return purge->done(std::move(waited));
