@@ -1,6 +1,6 @@
 # A followed truncation keeps the versions of earlier deletes
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the reviewer of the Kafka fixes, at 119b36a8.
 
@@ -8,6 +8,9 @@
 
 **Cause:** A truncation erases the rows, but not their entries in `DeletedVersions`.
 
-**Fix:** None has been tried. Those entries are hashes that do not name their table, so the hash should include a count of the table's truncations, which changes a stored format.
+**Fix:** Those entries are hashes that do not name their table. From level 2 on, the hash also covers the place of the table's last truncation in its feed, so earlier entries match nothing, and expire.
+A count of truncations could differ between partitions, and a restore into another number of them would then lose versions.
 
-**Test:** `test_a_truncation_forgets_the_versions_of_deletes`, which is expected to fail.
+**Test:** `test_a_truncation_forgets_the_versions_of_deletes`.
+
+**Cost:** A field in the manifest. At level 1 the versions stay, as replicas of 0.7.0 keep them.

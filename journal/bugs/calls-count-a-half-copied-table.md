@@ -1,6 +1,6 @@
 # Calls count a table that `--copy-again` has emptied
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the known-issues tester, at 3032c238.
 
@@ -8,6 +8,9 @@
 
 **Cause:** The copy erases first, and only `status` and the console read `FeedState::copying`.
 
-**Fix:** None has been tried. That state lies in one partition, which every call would then need. So each partition should get a mark with the erasure, and refuse scans until the copy ends or its source is forgotten. Backups must pass.
+**Fix:** That state lies in one partition, which every call would then need. So from level 2 on, the entry that empties a partition also marks the table there with the feed's id, and calls, exports and reads by key get `503`.
+The follower takes the marks away before it saves that the copy has ended, and so do `--end` and `source forget`, after they have fenced it. Checkpoints, backups and restores carry the marks.
 
-**Test:** `test_no_call_counts_a_table_that_is_being_copied_again`, which is expected to fail.
+**Test:** `tests/follow/test_half_copies.py`.
+
+**Cost:** The table cannot be read for as long as the copy takes. New fields in `ApplyChanges`, `FeedRequest`, the manifest, a restore's first step and the requests for pages. A first copy, which empties nothing, is seen as it grows, like a load.

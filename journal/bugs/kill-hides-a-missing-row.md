@@ -1,6 +1,6 @@
 # A kill hides a flattened row that was lost
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** the reviewer of the second fixes.
 
@@ -9,6 +9,9 @@ was current without the row. At level 1 a clean stop hides it too.
 
 **Cause:** By the code, an unmatched patch reaches the note only with the next save, and a repeated batch does not report it again.
 
-**Fix:** None yet. To save at once would only narrow it.
+**Fix:** From level 2 on, a partition keeps the positions of its unmatched patches until a batch begins beyond them, and reports them again to a repeat. The follower saves its missing rows with the positions that pass them, and not one save later.
+That also keeps a kill from losing their lines in `--rejects`.
 
-**Test:** `test_a_kill_hides_no_missing_row` in `tests/follow/test_open_kafka_bugs.py`, expected to fail.
+**Test:** `test_a_kill_hides_no_missing_row`, and `ApplyChanges.ReportsAPatchWithoutARowWheneverItIsRepeated`.
+
+**Cost:** A field in a partition's note of a feed. Level 1 has no place for either.

@@ -44,12 +44,22 @@ Result<> list(const SourceOptions& options) {
   return {};
 }
 
+// Its follower is fenced first, or it could empty the table once more.
+Result<> give_up_copy(Client& client, const load::RemoteTable& table, SourceRecord& source) {
+  const SourceTicket next{source.ticket.id, source.ticket.generation + 1};
+  const SourceRecords taken = TH_TRY(table.use(client, TakeFeed{source.name, next}));
+  if (taken.size() != 1) return not_from_a_node();
+  source = taken.front();
+  return table.end_copy(client, source.name, next, source.feed.value_or(FeedState()).era);
+}
+
 Result<> forget(const SourceOptions& options) {
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
   SourceRecords sources;
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
-  for (const SourceRecord& source : sources) {
+  for (SourceRecord& source : sources) {
+    if (source.feed && source.feed->copying && source.feed->era > 0) TH_TRY(give_up_copy(client, table, source));
     TH_TRY(table.change_sources(client, std::array{SourceChange{.expected = source}}));
     fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
                source.numbers_rows() && !source.copy_of

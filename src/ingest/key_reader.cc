@@ -57,6 +57,7 @@ class FirstRows {
 };
 
 Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, LeaderHint leader) {
+  TH_TRY(version.check_whole(request.table));
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   ScanSpec spec{.table = request.table};

@@ -13,10 +13,16 @@ namespace {
 
 using enum RowChange::Kind;
 
+using ChangePlace = std::pair<std::uint32_t, FeedPosition>;  // With its lane.
+// More patches than that fill a follower's batch.
+constexpr std::size_t kMostUnmatched = 2100;
+
 struct Note {
   std::uint64_t generation = 0;
   std::uint64_t era = 0;
   std::vector<FeedPosition> applied;  // By lane.
+  // The latest patches that found no row. A follower may die before it has saved that, so a repeat reports them again.
+  Since<2, std::vector<ChangePlace>> unmatched;
 };
 
 // Replicas rest on it, so it is fixed for ever.
@@ -27,6 +33,26 @@ WriteId id_of(TableId table, std::uint64_t feed) {
 }
 
 Note note_in(const std::optional<Bytes>& stored) { return decode<Note>(stored.value_or(Bytes())).value_or(Note()); }
+
+// Adds the batch's patches that found no row when they first came, and gives what the note is to keep. A batch begins
+// at the positions of its record, so the changes before it do not come again.
+std::vector<ChangePlace> recall_unmatched(const Note& note, const ChangeBatch& batch,
+                                          std::vector<RowChange>& unmatched) {
+  std::vector<ChangePlace> kept;
+  for (const RowChange& change : unmatched) kept.emplace_back(change.lane, change.position);
+  std::set<ChangePlace> earlier(note.unmatched->begin(), note.unmatched->end());
+  std::set<std::uint32_t> lanes;
+  for (const RowChange& change : batch.changes) {
+    if (earlier.empty()) break;
+    const ChangePlace place{change.lane, change.position};
+    if (lanes.insert(change.lane).second)
+      earlier.erase(earlier.lower_bound({change.lane, {}}), earlier.lower_bound(place));
+    if (change.kind == patch && earlier.contains(place)) unmatched.push_back(change);
+  }
+  kept.insert(kept.end(), earlier.begin(), earlier.end());
+  kept.resize(std::min(kept.size(), kMostUnmatched));
+  return kept;
+}
 
 // One block at a time, which bounds the list of places.
 std::uint64_t erase_all(rows::Table& table) {
@@ -52,18 +78,15 @@ class Applier {
  public:
   Applier(Contents& contents, rows::Table& table, const ApplyChanges& command)
       : contents_(contents),
+        command_(command),
+        user_(contents.tables.at(command.table)),
         table_(table),
         schema_(table.shape().schema),
-        by_version_(command.batch.by_version && schema_.version_by),
-        keep_us_(command.keep_us) {}
+        by_version_(command.batch.by_version && schema_.version_by) {}
 
   // The row's strings outlive it.
   Result<> add(const RowChange& change, std::span<const Value> row) {
-    if (change.kind == clear) {
-      TH_TRY(settle());
-      outcome_.counts.deleted += erase_all(table_);
-      return {};
-    }
+    if (change.kind == clear) return empty_table(change.position);
     Key key;
     for (const std::uint32_t at : table_.shape().primary_key) key.push_back(row[at]);
     if (pending_.size() * row.size() >= kMostPendingCells || (by_version_ && places_.contains(key))) TH_TRY(settle());
@@ -87,6 +110,8 @@ class Applier {
 
   Result<ChangesOutcome> finish() && {
     TH_TRY(settle());
+    if (*command_.copy_step == CopyStep::end && user_.emptied->copying_feed == command_.ticket.id)
+      user_.emptied.set(2, {.truncation = user_.emptied->truncation});
     return std::move(outcome_);
   }
 
@@ -102,6 +127,18 @@ class Applier {
 
     bool erases() const { return change->kind > patch; }
   };
+
+  Result<> empty_table(FeedPosition position) {
+    TH_TRY(settle());
+    outcome_.counts.deleted += erase_all(table_);
+    user_.has_plain_rows = {};
+    Emptied emptied = *user_.emptied;
+    if (*command_.copy_step == CopyStep::begin) emptied.copying_feed = command_.ticket.id;
+    if (by_version_ && command_.is_past_first_level())
+      emptied.truncation = checksum(encode(std::array{command_.ticket.id, command_.era, position.major})) | 1U;
+    user_.emptied.set(2, emptied);
+    return {};
+  }
 
   // Fills in the stored values, which lie in `texts`. A patch without a stored row stays as it is.
   Result<> complete_patches(std::deque<std::string>& texts) {
@@ -160,9 +197,10 @@ class Applier {
     const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
     const bool by_text = table_.shape().type(table_.shape().partition) == ColumnType::string;
     const abi::Values none = by_text ? abi::Values(std::vector<std::string>()) : std::vector<std::int64_t>();
-    const WriteOutcome counts =
-        by_version ? TH_TRY(contents_.deleted.erase(table_, none, keys, contents_.writes.surely_after(keep_us_)))
-                   : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
+    const WriteOutcome counts = by_version
+                                    ? TH_TRY(contents_.deleted.erase(table_, user_.emptied->truncation, none, keys,
+                                                                     contents_.writes.surely_after(command_.keep_us)))
+                                    : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
     outcome_.counts.deleted += counts.deleted;
     outcome_.counts.stale += counts.stale;
     return {};
@@ -171,7 +209,8 @@ class Applier {
   Result<> write_rows(const Bytes& encoded) {
     const EncodedRows batch = TH_TRY(table_.open_rows(encoded));
     const rows::RowSet outdated =
-        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), batch)) : rows::RowSet();
+        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), user_.emptied->truncation, batch))
+                    : rows::RowSet();
     const WriteOutcome counts = TH_TRY(table_.write(batch, OnConflict::replace, /*today_us=*/0, outdated));
     outcome_.counts.inserted += counts.inserted;
     outcome_.counts.replaced += counts.replaced;
@@ -180,10 +219,11 @@ class Applier {
   }
 
   Contents& contents_;
+  const ApplyChanges& command_;
+  Contents::UserTable& user_;
   rows::Table& table_;
   const Schema& schema_;
   const bool by_version_;
-  const std::int64_t keep_us_;
   std::vector<Pending> pending_;
   absl::flat_hash_map<Key, std::size_t> places_;  // In `pending_`.
   ChangesOutcome outcome_;
@@ -208,7 +248,8 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
   const WriteId id = id_of(command.table, command.ticket.id);
   Note note = note_in(TH_TRY(contents.writes.recall(id)));
   if (note.generation > command.ticket.generation || note.era > command.era) return Outcome(feed_fenced());
-  if (note.era < command.era) note.applied.clear();
+  if (note.era < command.era) note = {.era = command.era};
+  note.generation = command.ticket.generation;
 
   Applier applier(contents, table, command);
   std::vector<Value> scratch;
@@ -217,12 +258,13 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
     if (change.lane >= note.applied.size()) note.applied.resize(change.lane + 1);
     if (change.position <= note.applied[change.lane]) continue;
     if (!command.leaves_only) note.applied[change.lane] = change.position;
-    if (change.kind == clear) contents.tables.at(command.table).has_plain_rows = {};
     TH_TRY(applier.add(change, rows->row(at, scratch)));
   }
   Outcome outcome = TH_TRY(std::move(applier).finish());
-  const Bytes noted = encode(Note{command.ticket.generation, command.era, std::move(note.applied)});
-  TH_TRY(contents.writes.put(id, noted, contents.writes.end_of_resends({.resend_us = command.resend_us}), place));
+  if (command.is_past_first_level() && !command.leaves_only)
+    note.unmatched.set(2, recall_unmatched(note, command.batch, outcome->unmatched));
+  TH_TRY(
+      contents.writes.put(id, encode(note), contents.writes.end_of_resends({.resend_us = command.resend_us}), place));
   return outcome;
 }
 

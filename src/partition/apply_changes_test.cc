@@ -106,6 +106,22 @@ TEST(ApplyChanges, HoldsTheLongestStartOfTheLogHoweverThatIsCutAndRepeated) {
   }
 }
 
+TEST(ApplyChanges, ReportsAPatchWithoutARowWheneverItIsRepeated) {
+  Followed table(/*has_versions=*/false);
+  const std::vector<Logged> log{
+      {{put, 0, {1, 1}}, {1}}, {{patch, 0, {2, 1}, {1}}, {1}}, {{patch, 0, {3, 1}, {1}}, {2}}, {{put, 0, {4, 1}}, {3}}};
+  ApplyChanges command{kTable, {1, 1}, 1};
+  command.version_by.set(2, ColumnId());
+  const auto unmatched = [&](std::span<const Logged> some) {
+    return table.send(some, command).value().unmatched.size();
+  };
+  EXPECT_EQ(unmatched(log), 1);
+  table.restart();
+  EXPECT_EQ(unmatched(std::span(log).first(2)), 0);
+  EXPECT_EQ(unmatched(std::span(log).last(2)), 1);
+  EXPECT_EQ(unmatched(std::span(log).last(1)), 0);
+}
+
 TEST(ApplyChanges, FencesEarlierGenerationsAndEras) {
   Followed table(/*has_versions=*/false);
   const auto put_at = [](std::uint64_t position, std::int64_t value) {

@@ -29,6 +29,21 @@ struct ChangeBatch {
   bool by_version = false;
 };
 
+// A follower that copies its source anew empties the table first. No one reads it until the copy ends.
+enum class CopyStep : std::uint8_t {
+  none,
+  begin,  // With the batch's clear.
+  end,    // The table is whole again, or the copy has been given up. It goes to every partition.
+};
+
+// What a partition keeps of the times that a follower has emptied a table. All partitions come to the same.
+struct Emptied {
+  std::uint64_t copying_feed = 0;  // The id of the feed whose copy has begun and not ended, or zero.
+  std::uint64_t truncation = 0;    // A hash of the last one's place in its feed, or zero. See DeletedVersions.
+
+  auto operator<=>(const Emptied&) const = default;
+};
+
 // With its patches made whole, a batch may have up to this much.
 inline constexpr std::size_t kMostChangeBytes = 16_MiB;
 inline constexpr std::size_t kMostChanges = 100'000;

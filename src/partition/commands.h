@@ -84,6 +84,10 @@ struct ApplyChanges {
   std::int64_t resend_us = kForEver;  // As in WriteId. The next follower sends it again, however late that starts.
   Since<2, std::optional<ColumnId>> version_by;  // As in WriteRows.
   Since<2, bool> asks_for_writers;               // See FeedRequest. Then it changes nothing.
+  Since<2, CopyStep> copy_step;
+
+  // Otherwise it must leave the same state as it does in release 0.7.0.
+  bool is_past_first_level() const { return version_by->has_value(); }
 };
 
 // Keeps a note under an id, for as long as a write's outcome would be kept. Its outcome is an encoded Result<Bytes>:

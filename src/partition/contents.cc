@@ -84,7 +84,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
   }
   if (user.old_claims && write.on_conflict == OnConflict::replace)
     TH_TRY(user.old_claims->prolong(table.shape(), *batch));
-  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
   WriteOutcome outcome = TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated));
   if (*write.has_no_source && outcome.inserted > 0) user.has_plain_rows = write.has_no_source;
   return Outcome(std::move(outcome));
@@ -104,7 +104,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.old_claims) TH_TRY(user.old_claims->prolong(table.shape(), *batch));
-  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), *batch));
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
   return table.update(*batch, update.given, update.most_bytes, update.today_us, outdated);
 }
 
@@ -121,7 +121,8 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   if (!schema.version_by || erase.keep_us == 0)
     return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
   const std::int64_t until_us = contents.writes.surely_after(erase.keep_us);
-  return Outcome(TH_TRY(contents.deleted.erase(table, erase.partition_keys, *batch, until_us)));
+  return Outcome(
+      TH_TRY(contents.deleted.erase(table, user.emptied->truncation, erase.partition_keys, *batch, until_us)));
 }
 
 // Leaves out the rows that are not in `fresh`, and counts them as duplicates.

@@ -38,6 +38,7 @@ struct Contents {
     std::unique_ptr<SourceTable> sources;
     // Since a follower last emptied it, a write that no source's record tells of has added a row.
     Since<2, bool> has_plain_rows;
+    Since<2, Emptied> emptied;
   };
 
   // Returns the encoded outcome. An error is a local fault.

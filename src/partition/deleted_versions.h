@@ -9,6 +9,7 @@ namespace th {
 //
 // They are the rows of one table of the partition's own: a hash of the primary key, the version, and the time on the
 // clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
+// The hash covers Emptied::truncation, so no version outlasts a truncation of its table.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
@@ -18,10 +19,10 @@ class DeletedVersions {
 
   // As Table::erase(), for a table with a version_by. A row of `primary_keys` that has a version spares a stored row
   // with a greater one, and counts as stale. Without one, the stored row's version is kept.
-  Result<WriteOutcome> erase(rows::Table& table, const abi::Values& partition_keys, const EncodedRows& primary_keys,
-                             std::int64_t until_us);
+  Result<WriteOutcome> erase(rows::Table& table, std::uint64_t truncation, const abi::Values& partition_keys,
+                             const EncodedRows& primary_keys, std::int64_t until_us);
   // Those of a write's rows that are no newer than a delete of their key.
-  Result<rows::RowSet> outdated(const rows::Shape& shape, const EncodedRows& rows);
+  Result<rows::RowSet> outdated(const rows::Shape& shape, std::uint64_t truncation, const EncodedRows& rows);
   Result<> expire(std::int64_t clock_us);
 
   bool empty() const { return versions_.version().live_rows() == 0; }

@@ -24,6 +24,7 @@ struct TableRecord {
   std::vector<BlockRecord> old_claims;
   std::vector<BlockRecord> sources;  // See SourceTable.
   Since<2, bool> has_plain_rows;
+  Since<2, Emptied> emptied;
 };
 
 struct Manifest {
@@ -47,6 +48,7 @@ struct FrozenContents {
     std::shared_ptr<const rows::Layout> old_claims;  // May be null.
     std::shared_ptr<const rows::Layout> sources;     // May be null.
     Since<2, bool> has_plain_rows;
+    Since<2, Emptied> emptied;
   };
 
   // Seals the memory tables.

@@ -104,6 +104,7 @@ void Partition::publish() {
   next->index_ = applied_;
   for (const auto& [id, table] : contents_->tables) {
     next->table_versions_.emplace_back(id, table.version);
+    if (table.emptied->copying_feed != 0) next->half_copied_.push_back(id);
     if (auto feeds = table.sources ? table.sources->feeds() : nullptr; feeds && !feeds->empty())
       next->feeds_[id] = std::move(feeds);
     if (table.rows.unused()) {

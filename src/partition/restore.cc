@@ -21,6 +21,7 @@ struct ReplayStart {
   std::vector<RaiseTableFloor> floors;
   std::vector<TableId> dropped;
   Since<2, std::vector<TableId>> with_plain_rows;
+  Since<2, std::map<TableId, Emptied>> emptied;
 };
 
 struct MovedRows {
@@ -156,6 +157,10 @@ void start_replay(Contents& contents, const ReplayStart& start) {
     if (const auto table = contents.tables.find(id); table != contents.tables.end()) table->second.floor = floor;
   }
   for (auto& [id, table] : contents.tables) table.has_plain_rows.set(2, contains(*start.with_plain_rows, id));
+  for (const auto& [id, emptied] : *start.emptied) {
+    if (const auto table = contents.tables.find(id); table != contents.tables.end())
+      table->second.emptied.set(2, emptied);
+  }
 }
 
 // The old cluster's restore and backups are none of this one's.
@@ -212,13 +217,16 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   Step first{.write_clock_us = manifest.write_clock_us,
              .place_offset = manifest.restored.place_of(checkpoint.index),
              .start = ReplayStart{.dropped = manifest.dropped}};
-  std::vector<TableId> with_plain_rows;  // Only a manifest of level 2 has any.
+  std::vector<TableId> with_plain_rows;  // Only a manifest of level 2 has any, like the next.
+  std::map<TableId, Emptied> emptied;
   for (const TableRecord& table : manifest.tables) {
     first.tables.push_back({table.id, table.version, table.schema});
     first.start->floors.push_back({table.id, table.floor});
     if (*table.has_plain_rows) with_plain_rows.push_back(table.id);
+    if (!table.emptied.is_left_out()) emptied[table.id] = *table.emptied;
   }
   first.start->with_plain_rows.set(2, std::move(with_plain_rows));
+  first.start->emptied.set(2, std::move(emptied));
   Cutter cutter(store, folder, std::move(first), sink);
   for (const TableRecord& table : manifest.tables) {
     for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
@@ -234,11 +242,11 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   return cutter.flush();
 }
 
-Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::int64_t write_clock_us,
-                     StepSink& sink) {
-  return sink(encode(Step{.write_clock_us = write_clock_us,
-                          .tables = std::move(tables),
-                          .start = ReplayStart{.dropped = std::move(dropped)}}));
+Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::map<TableId, Emptied> emptied,
+                     std::int64_t write_clock_us, StepSink& sink) {
+  ReplayStart start{.dropped = std::move(dropped)};
+  start.emptied.set(2, std::move(emptied));
+  return sink(encode(Step{.write_clock_us = write_clock_us, .tables = std::move(tables), .start = std::move(start)}));
 }
 
 Result<> cut_rows(Owner owner, TableId table, Bytes rows, StepSink& sink) {

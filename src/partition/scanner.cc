@@ -1,3 +1,4 @@
+#include "base/contains.h"
 #include "base/limits.h"
 #include "partition/contents.h"
 #include "partition/partition.h"
@@ -16,6 +17,13 @@ const rows::TableVersion* PartitionVersion::find(TableId table) const {
 Result<const rows::TableVersion*> PartitionVersion::require(TableId table) const {
   if (const rows::TableVersion* const found = find(table)) return found;
   return missing_table(*dropped_, table);
+}
+
+Result<> PartitionVersion::check_whole(TableId table) const {
+  if (!contains(half_copied_, table)) return {};
+  return fail(Code::unavailable, "table_copying",
+              "a follower has emptied the table, and its new copy is not whole; see tallyhost status. Let it finish, "
+              "or end its source to use the rows that are there");
 }
 
 std::uint64_t PartitionVersion::stored_rows() const {

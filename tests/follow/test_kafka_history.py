@@ -1,17 +1,21 @@
 """What happens to a topic behind its follower's back: it is made again, cut back, compacted or held up."""
 
 import contextlib
+import math
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 import pytest
 from broker import IN_TRANSACTION, Broker, Log
 from feeds import MOVING, NUMBERED, as_object, stored
-from harness import Cluster
+from harness import Cluster, eventually
 from servers import following, report_of
 from small_tables import create
-from test_debezium_events import KEY, with_columns
+from test_debezium_events import KEY, LAST, noted, with_columns
 from test_follow_kafka import FULL, UNCHANGED
+
+VERSIONED = {**with_columns(note="string"), "version_by": "step"}
 
 
 @pytest.fixture(scope="module")
@@ -224,3 +228,37 @@ def test_a_lane_without_a_witness_gets_one(cluster: Cluster, broker: Broker) -> 
         follower.await_following()
     with following(cluster, table, make_topic(20)) as follower:
         assert "no longer has the message" in follower.failure()
+
+
+def test_a_truncation_forgets_the_versions_of_deletes(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    for value in [change("c", 5), change("d", 5), {"op": "t", "source": {}}, change("c", 1)]:
+        log.add(value, KEY)
+    add_rows(log, [9])
+    with following(cluster, table, url, "--replica-identity=full") as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 1), LAST]
+
+
+def test_a_kill_hides_no_missing_row(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    log.add(noted(1, 1, "long"), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        with broker.lock:
+            log.add(None, KEY)
+            log.add(noted(2, 1, UNCHANGED), {**KEY, "id": 2})
+        follower.until(lambda: not stored(cluster, table))
+        follower.kill()
+        follower.start()
+        then = time.time() + 4
+
+        def is_current() -> bool:
+            return bool(time.time() - report_of(cluster, table).get("lag_us", math.inf) / 1e6 > then)
+
+        eventually(lambda: follower.process.poll() is not None or is_current())
+        assert follower.process.poll() is not None

@@ -1,7 +1,5 @@
 """Each of these shows an open bug."""
 
-import math
-import time
 from pathlib import Path
 
 import pytest
@@ -37,19 +35,6 @@ def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Brok
     assert stored(cluster, table) == [(1, 7, 3), LAST]
 
 
-@pytest.mark.xfail(reason="the versions of deletes do not name their table", raises=AssertionError, strict=True)
-def test_a_truncation_forgets_the_versions_of_deletes(cluster: Cluster, broker: Broker) -> None:
-    table = create(cluster, VERSIONED)
-    url = broker.create(table)
-    (log,) = broker.topics[table]
-    for value in [change("c", 5), change("d", 5), {"op": "t", "source": {}}, change("c", 1)]:
-        log.add(value, KEY)
-    add_rows(log, [9])
-    with following(cluster, table, url, "--replica-identity=full") as follower:
-        follower.until(lambda: LAST in stored(cluster, table))
-    assert stored(cluster, table) == [(1, 7, 1), LAST]
-
-
 @pytest.mark.xfail(reason="the stored keys do not name their zone", raises=AssertionError, strict=True)
 def test_a_zone_that_no_record_keeps_doubles_no_row(cluster: Cluster, broker: Broker) -> None:
     table = create(cluster, schema_of("day", day="timestamp"))
@@ -83,26 +68,3 @@ def test_a_raised_compaction_lag_hides_no_gap(cluster: Cluster, broker: Broker, 
     with following(cluster, table, url, "--kafka-config", tmp_path / "settings") as follower:
         eventually(lambda: follower.process.poll() is not None or stored(cluster, table) == [(1, 7, 3)])
     assert stored(cluster, table) == [(1, 7, 1)]
-
-
-@pytest.mark.xfail(reason="a missing row is noted only with the next save", raises=AssertionError, strict=False)
-def test_a_kill_hides_no_missing_row(cluster: Cluster, broker: Broker) -> None:
-    table = create(cluster, with_columns(note="string"))
-    url = broker.create(table)
-    (log,) = broker.topics[table]
-    log.add(noted(1, 1, "long"), KEY)
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: stored(cluster, table))
-        with broker.lock:
-            log.add(None, KEY)
-            log.add(noted(2, 1, UNCHANGED), {**KEY, "id": 2})
-        follower.until(lambda: not stored(cluster, table))
-        follower.kill()
-        follower.start()
-        then = time.time() + 4
-
-        def is_current() -> bool:
-            return bool(time.time() - report_of(cluster, table).get("lag_us", math.inf) / 1e6 > then)
-
-        eventually(lambda: follower.process.poll() is not None or is_current())
-        assert follower.process.poll() is not None

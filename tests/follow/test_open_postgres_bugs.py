@@ -29,18 +29,6 @@ def test_a_table_that_gets_a_virtual_column_can_be_updated(cluster: Cluster, ser
         pair.run("alter table $ add twice int generated always as (2 * id) virtual; update $ set step = 2")
 
 
-@pytest.mark.xfail(reason="no call looks whether its table is being copied", raises=AssertionError, strict=True)
-def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server)
-    pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
-    with pair.follow() as follower:
-        assert pair.catches_up(follower)
-    pair.run("alter table $ alter account drop not null; update $ set account = nullif(account, 10)")
-    pair.refusal("--copy-again")  # At the tenth row.
-    reply = cluster.request("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
-    assert reply.status == 503 or reply.ok()["rows"] == [{"n": 20}]
-
-
 NEEDLESS = {
     "renumbered_labels": (
         "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),

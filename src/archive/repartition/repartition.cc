@@ -61,8 +61,14 @@ class Repartition::Run {
     const Contents& any = old_[PartitionId(0)];
     std::vector<PutTable> tables;
     for (const auto& [id, table] : any.tables) tables.push_back({id, table.version, table.rows.shape().schema});
+    std::map<TableId, Emptied> emptied;
+    for (const PartitionId donor : donors_) {
+      for (const auto& [id, table] : old_[donor].tables) {
+        if (!table.emptied.is_left_out()) emptied[id] = std::max(emptied[id], *table.emptied);
+      }
+    }
     TH_TRY(for_each_partition([&](PartitionId /*partition*/, StepSink& sink) {
-      return cut_opening(tables, {any.dropped.begin(), any.dropped.end()}, old_.clock_us(), sink);
+      return cut_opening(tables, {any.dropped.begin(), any.dropped.end()}, emptied, old_.clock_us(), sink);
     }));
     for (const PutTable& table : tables) {
       TH_TRY(move_rows(table.table));

@@ -128,6 +128,7 @@ Result<> Follower::forget(bool leaves_mark) {
   if (const std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
+    if (leaves_mark && state_.copying) TH_TRY(end_copy());
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
     mark.options = kept_options(record->options);
@@ -169,9 +170,13 @@ Result<std::uint32_t> Follower::partitions() {
 Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
   state_.saves = saves_ + 1;
   state_.sent = next.sent;
-  const FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
-                            static_cast<std::uint32_t>(table_.schema().columns.size()),
-                            std::move(batch)};
+  const bool begins_copy = state_.copying && !batch.by_version && !batch.changes.empty() &&
+                           batch.changes.front().kind == RowChange::Kind::clear &&
+                           batch.changes.front().position.major == 0;
+  FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
+                      static_cast<std::uint32_t>(table_.schema().columns.size()),
+                      std::move(batch)};
+  if (begins_copy) request.copy_step.set(table_.level(), CopyStep::begin);
   while (true) {
     Result<ChangesOutcome> outcome = table_.apply(client_, request);
     if (outcome) {

@@ -40,6 +40,8 @@ class Follower {
   const FeedState& state() const { return state_; }
   // A new feed counts as copying from its first save on.
   void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
+  // From the clear of a source that is copied anew, no call reads the table until this.
+  Result<> end_copy() { return table_.end_copy(client_, name_, ticket_, state_.era); }
   // The next request saves this note before it stores any row.
   void set_note(Bytes note) { state_.note = std::move(note); }
 

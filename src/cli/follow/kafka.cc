@@ -393,11 +393,13 @@ class Session {
     if (asks_all) next_whole_proof_ = Clock::now() + kWholeProofInterval;
     TH_TRY(history_.prove(asks_all ? History::Lanes::all : History::Lanes::with_news));
     const Level level = follower_.table().level();
-    follower_.set_note(encode_note(note_of(follower_.state()), level, history_.state(follower_.state().positions)));
-    note_.order = order_.state();
-    note_.rejected.set(level, rejected_);
     missing_.begin_batch(sink_.unmatched(), wall_time_us());
     note_.missing.set(level, missing_.state());
+    Note stored = note_of(follower_.state());
+    stored.missing = note_.missing;
+    follower_.set_note(encode_note(std::move(stored), level, history_.state(follower_.state().positions)));
+    note_.order = order_.state();
+    note_.rejected.set(level, rejected_);
     note_.may_lack_changes.set(level, last_gap_us_.has_value());
     sink_.state().note = encode_note(note_, level, history_.state(sink_.state().positions));
     return {};

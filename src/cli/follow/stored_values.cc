@@ -10,6 +10,7 @@ namespace {
 Result<std::vector<PackedRows>> find_rows(Follower& follower, PartitionId partition, Condition condition) {
   const auto columns = static_cast<std::uint32_t>(follower.table().schema().columns.size());
   PageRequest request{.partition = partition, .question = {columns, std::move(condition)}};
+  request.takes_half_copy.set(follower.table().level(), true);
   while (true) {
     Result<PageReply> reply = exports::read_page(follower.client(), follower.table(), request);
     if (!reply && reply.error().code == Code::expired) reply.error().code = Code::unavailable;

@@ -74,6 +74,16 @@ Result<ChangesOutcome> RemoteTable::apply(Client& client, const FeedRequest& req
   return ask<ChangesOutcome>(client, "changes", encode(request), /*patience=*/35s);
 }
 
+// A state without saves changes nothing in the record.
+Result<> RemoteTable::end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const {
+  if (level_ == kFirstLevel) return {};
+  FeedRequest request{{hash_of_source_name(source), ticket, {.era = era}},
+                      static_cast<std::uint32_t>(schema_.columns.size())};
+  request.copy_step.set(level_, CopyStep::end);
+  std::ignore = TH_TRY(apply(client, request));
+  return {};
+}
+
 Result<SourceRecords> RemoteTable::use(Client& client, const SourceRequest& request) const {
   return ask<SourceRecords>(client, "sources", encode(request));
 }

@@ -32,6 +32,8 @@ class RemoteTable {
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
 
   Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
+  // Lets calls read the table again, if this feed has emptied it for a copy. The ticket is its latest.
+  Result<> end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const;
   Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
   Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
                                      std::span<const std::uint64_t> first_rows = {}) const;

@@ -19,6 +19,7 @@ struct PageRequest {
   PartitionId partition;
   Pin pin;
   PageQuestion question;
+  Since<2, bool> takes_half_copy;  // For a follower. See PartitionVersion::check_whole().
 };
 
 struct PageReply {

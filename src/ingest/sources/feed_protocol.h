@@ -12,6 +12,7 @@ struct FeedRequest {
   ChangeBatch batch;
   // In place of storing the batch, it fails with kOtherWriters if any partition may have rows of no source.
   Since<2, bool> asks_for_writers;
+  Since<2, CopyStep> copy_step;  // Its end has no batch.
 };
 
 // A reason of Code::conflict. The follower must read the table and its record again.

@@ -24,6 +24,9 @@ class Shares {
  public:
   Shares(const Schema& schema, ApplyChanges empty) : schema_(schema), empty_(std::move(empty)) {}
 
+  // It gets a command even if it has no change.
+  void include(PartitionId partition) { shares_.try_emplace(partition, schema_); }
+
   void add(PartitionId partition, const RowChange& change, std::span<const Value> row) {
     Share& share = shares_.try_emplace(partition, schema_).first->second;
     share.changes.push_back(change);
@@ -75,9 +78,9 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
   if (request->columns < schema.columns.size())
     return fail(Code::conflict, kTableAltered, "the table has gained a column");
+  if (level == kFirstLevel && (*request->asks_for_writers || *request->copy_step != CopyStep::none))
+    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
   if (*request->asks_for_writers) {
-    if (level == kFirstLevel)
-      return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
     command.asks_for_writers = request->asks_for_writers;
     std::vector<Proposal> questions;
     for (PartitionId each(0); each.value < partitions; ++each.value)
@@ -88,7 +91,11 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
   command.ticket = request->advance.ticket;
   command.era = request->advance.state.era;
   command.batch.by_version = request->batch.by_version;
+  command.copy_step = request->copy_step;
   Shares all(schema, command);
+  if (*request->copy_step == CopyStep::end) {
+    for (PartitionId each(0); each.value < partitions; ++each.value) all.include(each);
+  }
   command.leaves_only = true;
   Shares leaves(schema, command);
   const std::size_t key = position_of(schema, schema.partition_by);

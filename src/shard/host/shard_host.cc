@@ -24,6 +24,13 @@ std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, Gro
   return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
 }
 
+Result<> check_whole(const Job& job, std::span<const OrderRun::Shard> shards) {
+  for (const OrderRun::Shard& shard : shards) {
+    for (const ScanSpec& input : job.inputs) TH_TRY(shard.version->check_whole(input.table));
+  }
+  return {};
+}
+
 }  // namespace
 
 struct ShardHost::FencedWave {
@@ -164,6 +171,10 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     }
   }
   if (shards.empty()) return reply(accepted.coordinator, std::move(report));
+  if (const Result<> whole = check_whole(accepted.job, shards); !whole) {
+    report.partial = std::unexpected(whole.error());
+    return reply(accepted.coordinator, std::move(report));
+  }
 
   const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
   if (open_orders_ > env_.limits.queued_orders && !accepted.wave->found_host_idle) {

@@ -1,0 +1,70 @@
+"""No one reads a table from the time that `--copy-again` empties it until it is whole."""
+
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster
+from pairs import Pair, server
+from servers import Postgres, report_of
+
+__all__ = ["server"]
+
+
+def half_copied(cluster: Cluster, server: Postgres) -> Pair:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    assert count(pair) == 20
+    pair.run("alter table $ alter account drop not null; update $ set account = nullif(account, 10)")
+    pair.refusal("--copy-again")  # At the tenth row.
+    pair.run("update $ set account = id")
+    return pair
+
+
+def count(pair: Pair) -> int | None:
+    """None if the table is refused for its copy."""
+    reply = pair.cluster.request("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
+    if reply.status == 503 and b"table_copying" in reply.body:
+        return None
+    return int(reply.ok()["rows"][0]["n"])
+
+
+def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, server: Postgres) -> None:
+    pair, other = half_copied(cluster, server), Pair(cluster, server)
+    assert (count(pair), count(other)) == (None, 0)
+    assert cluster.request("GET", f"/v1/tables/{pair.name}/rows?key=15").status == 503
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        assert count(pair) == 20
+
+
+@pytest.mark.parametrize("ends", [True, False])
+def test_a_copy_that_is_given_up_leaves_a_table_to_read(cluster: Cluster, server: Postgres, ends: bool) -> None:
+    pair = half_copied(cluster, server)
+    assert count(pair) is None
+    if ends:
+        cluster.cli("follow", pair.name, server.url, "--end")
+    else:
+        cluster.cli("source", "forget", pair.name, report_of(cluster, pair.name)["name"])
+    assert count(pair) == 0
+
+
+def test_it_lasts_through_a_restart_and_a_restore(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = half_copied(start_cluster(nodes=1, partitions=3), server)
+    other = Pair(pair.cluster, server)
+    pair.cluster.cli("backup", tmp_path / "backup")
+    pair.cluster.stop(1)
+    pair.cluster.start(1)
+    pair.cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) from {other.name}"}).ok()
+    assert count(pair) is None
+    for partitions in (3, 5):
+        pair.cluster = start_cluster(nodes=1, partitions=partitions)
+        pair.cluster.cli("restore", tmp_path / "backup")
+        assert count(pair) is None
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    assert count(pair) == 20
