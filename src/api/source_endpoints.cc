@@ -122,6 +122,9 @@ Result<> post_changes(ApiParts& parts, Exchange& exchange) {
   if (const auto text = exchange.request.header("tallyhost-table-version");
       text && !absl::SimpleAtoi(std::string(*text), &version.emplace()))
     return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Version must be as it came with the table's schema");
+  if (const auto seen = exchange.request.header("tallyhost-rescues");
+      seen && *seen != std::to_string(mark_of_rescues(*exchange.caller.catalog)))
+    return fail(Code::conflict, kTableAltered, "nodes have been declared lost");
   parts.ingest.feeds().apply(table, version, std::move(exchange.request.body), deadline,
                              exchange.answer<ChangesOutcome>(render_encoded<ChangesOutcome>));
   return {};

@@ -1,3 +1,4 @@
+#include "cli/follow/follower.h"
 #include "cli/json_client.h"
 #include "cli/load/source_plan.h"
 #include "cli/load/stored_keys.h"
@@ -60,7 +61,11 @@ Result<> forget(const SourceOptions& options) {
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
   for (SourceRecord& source : sources) {
     if (source.feed && source.feed->copying && source.feed->era > 0) TH_TRY(give_up_copy(client, table, source));
-    TH_TRY(table.change_sources(client, std::array{SourceChange{.expected = source}}));
+    std::vector<SourceChange> changes{{.expected = source}};
+    // A new copy would not remove the rows that the database deletes meanwhile.
+    if (source.feed && source.feed->era > 0 && source.name.starts_with("postgres:"))
+      changes.push_back({.wanted = SourceRecord{follow::forgotten_mark(source.name)}});
+    TH_TRY(table.change_sources(client, changes));
     fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
                source.numbers_rows() && !source.copy_of
                    ? ", and another load of that file would store them a second time"

@@ -69,7 +69,6 @@ def test_a_topic_with_decimal_commas_needs_the_option(cluster: Cluster, kafka: K
         follower.until(lambda: values(cluster, table) == [[0, 12.5], [1, 1234]])
 
 
-@pytest.mark.xfail(reason="only a decimal comma raises the doubt", raises=AssertionError, strict=True)
 def test_a_number_before_the_first_decimal_comma_is_not_misread(cluster: Cluster, kafka: Kafka) -> None:
     table = create(cluster, schema_of("n", n="int64", amount="float64"))
     url = kafka.create(table, 1)
@@ -79,6 +78,8 @@ def test_a_number_before_the_first_decimal_comma_is_not_misread(cluster: Cluster
         kafka.send(table, 0, {"id": 1, "n": 1, "amount": "12,50"})
         follower.failure()
     assert [0, 1.234] not in values(cluster, table)
+    with following(cluster, table, url, "--decimal-mark=comma") as follower:
+        follower.until(lambda: sorted(values(cluster, table)) == [[0, 1234], [1, 12.5]])
 
 
 def test_the_text_for_null_applies_to_postgres(cluster: Cluster, postgres: Postgres) -> None:

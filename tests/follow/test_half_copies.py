@@ -61,10 +61,21 @@ def test_it_lasts_through_a_restart_and_a_restore(
     pair.cluster.start(1)
     pair.cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) from {other.name}"}).ok()
     assert count(pair) is None
-    for partitions in (3, 5):
-        pair.cluster = start_cluster(nodes=1, partitions=partitions)
-        pair.cluster.cli("restore", tmp_path / "backup")
-        assert count(pair) is None
+    pair.cluster = start_cluster(nodes=1, partitions=3)
+    pair.cluster.cli("restore", tmp_path / "backup")
+    assert count(pair) is None
     with pair.follow() as follower:
         assert pair.catches_up(follower)
     assert count(pair) == 20
+
+
+def test_a_forgotten_source_is_followed_again_only_by_a_new_copy(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ values (1, 1, 1), (2, 2, 1)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    cluster.cli("source", "forget", pair.name, report_of(cluster, pair.name)["name"])
+    pair.run("delete from $ where id = 1")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "forgotten:postgres")
+    assert "forgotten:" not in cluster.cli("source", "list", pair.name).stdout

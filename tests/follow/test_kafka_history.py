@@ -4,16 +4,19 @@ import contextlib
 import math
 import time
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
 from broker import IN_TRANSACTION, Broker, Log
+from conftest import StartCluster
 from feeds import MOVING, NUMBERED, as_object, stored
 from harness import Cluster, eventually
 from servers import following, report_of
 from small_tables import create
 from test_debezium_events import KEY, LAST, noted, with_columns
 from test_follow_kafka import FULL, UNCHANGED
+from test_followed_values import schema_of, values
 
 VERSIONED = {**with_columns(note="string"), "version_by": "step"}
 
@@ -262,3 +265,44 @@ def test_a_kill_hides_no_missing_row(cluster: Cluster, broker: Broker) -> None:
 
         eventually(lambda: follower.process.poll() is not None or is_current())
         assert follower.process.poll() is not None
+
+
+def test_a_zone_that_no_record_keeps_doubles_no_row(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, schema_of("day", day="timestamp"))
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    log.add({"id": 1, "day": "2026-03-01"})
+    with following(cluster, table, url, "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: values(cluster, table))
+    cluster.cli("follow", table, url, "--end")
+    cluster.cli("source", "forget", table, f"ended:kafka:{table}")
+    log.add({"id": 2, "day": "2026-03-01"})
+    for _ in range(2):
+        with following(cluster, table, url) as follower:
+            eventually(lambda: follower.process.poll() is not None or values(cluster, table, 2))
+            assert "--timezone" in follower.said()
+    with following(cluster, table, url, "--timezone=Europe/Berlin") as follower:
+        follower.until(lambda: values(cluster, table, 2))
+        follower.stop()
+    assert len(values(cluster, table)) == 1
+
+
+@pytest.mark.parametrize("partitions", [3, 5])
+def test_a_restore_keeps_the_versions_since_a_truncation(
+    start_cluster: StartCluster, broker: Broker, tmp_path: Path, partitions: int
+) -> None:
+    first, second = start_cluster(nodes=1, partitions=3), start_cluster(nodes=1, partitions=partitions)
+    table = create(first, VERSIONED)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    for value in [change("d", 5), {"op": "t", "source": {}}, change("d", 5, account=8)]:
+        log.add(value)
+    add_rows(log, [9])
+    with following(first, table, url, "--replica-identity=full") as follower:
+        follower.until(lambda: LAST in stored(first, table))
+        follower.stop()
+    first.cli("backup", tmp_path / "backup")
+    second.cli("restore", tmp_path / "backup")
+    late = [as_object((1, account, 1)) for account in (7, 8)]
+    second.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=replace", late).ok()
+    assert stored(second, table) == [(1, 7, 1), LAST]

@@ -6,11 +6,12 @@ from typing import Any
 import pytest
 from broker import IN_TRANSACTION, Broker, Log
 from feeds import MOVING, as_object, stored
-from harness import Cluster
+from harness import Cluster, eventually
 from servers import following, report_of
 from small_tables import create
-from test_debezium_events import KEY, LAST, with_columns
-from test_kafka_history import add_rows, broker, change
+from test_debezium_events import KEY, LAST, noted, with_columns
+from test_follow_kafka import UNCHANGED
+from test_kafka_history import VERSIONED, add_rows, broker, change
 
 __all__ = ["broker"]
 
@@ -64,3 +65,35 @@ def test_no_gap_stops_it_within_the_lag_of_compaction(
     add_after_a_gap(log, as_object(LAST), {"id": 9})
     with following(cluster, table, *arguments) as follower:
         follower.until(lambda: LAST in stored(cluster, table))
+
+
+def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(change("c", 3), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        follower.stop()
+    add_after_a_gap(log, change("u", 2), KEY)
+    add_rows(log, [9])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 3), LAST]
+
+
+def test_a_raised_compaction_lag_hides_no_gap(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
+    table = create(cluster, with_columns(note="string"))
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(noted(1, 1, "old"), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table) and report_of(cluster, table).get("copying") is False)
+        follower.stop()
+    log.add(noted(1, 2, "new"), KEY)
+    log.add(noted(1, 3, UNCHANGED), KEY)
+    log.compact()
+    (tmp_path / "settings").write_text("min.compaction.lag.ms=86400000\ndelete.retention.ms=86400000")
+    with following(cluster, table, url, "--kafka-config", tmp_path / "settings") as follower:
+        eventually(lambda: follower.process.poll() is not None or stored(cluster, table) == [(1, 7, 3)])
+    assert stored(cluster, table) == [(1, 7, 1)]

@@ -108,3 +108,14 @@ def test_a_line_that_is_no_row_deletes_none(cluster: Cluster, tmp_path: Path, la
     (tmp_path / "ended.csv").write_text('"campaign","clicks"\n"a","1"\n"b","2"\n' + last)
     cluster.cli("table", "delete", table, "--rows", tmp_path / "ended.csv", check=False)
     assert cluster.retrying("GET", f"/v1/tables/{table}/rows?key=").ok()["rows"] == [{"campaign": "", "clicks": 700}]
+
+
+def test_the_deletion_of_a_source_keeps_the_versions_of_its_rows(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [*schema()["columns"], {"name": "step", "type": "int64"}]
+    table = create(cluster, {**schema(), "columns": columns, "version_by": "step"})
+    file = write(tmp_path / "a.csv", "k,item,step\n1,tea,3\n")
+    load(cluster, table, file)
+    rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key=1").ok()["rows"]
+    cluster.cli("table", "delete", table, "--source", file)
+    assert cluster.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=replace", rows).ok()["inserted"] == 0
+    assert load(cluster, table, file) == (1, 0)

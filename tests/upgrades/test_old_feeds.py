@@ -3,7 +3,6 @@
 import contextlib
 from pathlib import Path
 
-import pytest
 from broker import Broker
 from conftest import StartCluster
 from servers import following
@@ -20,7 +19,6 @@ def make_topic(broker: Broker, rows: int = 1) -> str:
     return url
 
 
-@pytest.mark.xfail(reason="an ended source's mark does not say how it began", raises=AssertionError, strict=True)
 def test_an_old_topic_that_is_read_anew_doubles_no_row(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, token = upgrade(start_cluster, tmp_path, "old-feed")
 

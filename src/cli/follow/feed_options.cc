@@ -1,5 +1,6 @@
 #include "cli/follow/feed_options.h"
 
+#include "ingest/formats/timestamps.h"
 #include "sandbox/time_zones.h"
 
 namespace th::follow {
@@ -31,11 +32,33 @@ load::Query kept_options(load::Query recorded) {
   return kept;
 }
 
+bool is_of_old_feed(const load::Query& recorded) {
+  return recorded.contains(kBegun) && recorded.at(kBegun).starts_with(kUnrecorded);
+}
+
+void inherit_old_version(load::Query& recorded, const load::Query& old) {
+  recorded.erase(kOldVersion);
+  if (const auto entry = old.find(kOldVersion); entry != old.end()) recorded.insert(*entry);
+}
+
+load::Query options_of_mark(const Schema& schema, const load::Query& recorded, bool has_rows) {
+  load::Query kept = kept_options(recorded);
+  const bool is_unrecorded = recorded.empty() && has_rows;
+  if (is_unrecorded || is_of_old_feed(recorded)) kept[kBegun] = kUnrecorded;
+  inherit_old_version(kept, recorded);
+  if (is_unrecorded && schema.version_by) kept[kOldVersion] = schema.find(schema.version_by)->name;
+  return kept;
+}
+
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
                                       const std::optional<load::Query>& before) {
   load::Query recorded = before.value_or(load::Query{{kBegun, given.contains("timezone") ? kWithZone : kWithoutZone}});
   recorded.try_emplace(kBegun, given.contains("timezone") ? kUnrecorded : kUnrecordedWithoutZone);
   if (before && before->empty() && schema.version_by) recorded[kOldVersion] = schema.find(schema.version_by)->name;
+  if (given.contains("timezone") && recorded.erase(kUnknownZone) > 0) {
+    recorded[kBegun] = is_of_old_feed(recorded) ? kUnrecorded : kWithZone;
+    recorded["timezone"] = given.at("timezone");
+  }
   for (const char* option : kKept) {
     if (!given.contains(option)) continue;
     const std::string& value = given.at(option);
@@ -61,18 +84,39 @@ Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Q
   all.insert(given.begin(), given.end());
   ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
   options.dates_in_utc = recorded.at(kBegun).ends_with(kWithoutZone);
-  options.old_feed = recorded.at(kBegun).starts_with(kUnrecorded);
+  options.old_feed = is_of_old_feed(recorded);
+  options.unknown_zone = recorded.contains(kUnknownZone);
   if (recorded.contains(kOldVersion)) options.old_version = recorded.at(kOldVersion);
   return options;
 }
 
 Result<> check_marks(const DecimalMarks& marks, const Schema& schema, const ReadOptions& options) {
+  if (!marks.first_doubt && !marks.saw_comma && !options.old_feed) {
+    return fail(
+        Code::conflict, "unknown_decimal_mark",
+        "in a text like 1.234, the point may separate thousands. Give --decimal-mark=point or --decimal-mark=comma");
+  }
   if (!marks.saw_comma || options.decimal_mark != 0 || std::ranges::none_of(schema.columns, takes_doubtful_numbers))
     return {};
   return fail(
       Code::conflict, "unknown_decimal_mark",
       "a text has a decimal comma, so the point in one like 1.234 may separate thousands. Give --decimal-mark=comma, "
       "or --decimal-mark=point if this is a bad record");
+}
+
+ZoneDoubt::ZoneDoubt(const ReadOptions& options) : in_utc_(options), elsewhere_(options) {
+  elsewhere_.timezone = absl::FixedTimeZone(3600);
+  elsewhere_.dates_in_utc = false;
+}
+
+Result<> ZoneDoubt::check(const Schema& schema, const Column& column, std::string_view text) const {
+  if (!in_utc_.unknown_zone || column.type != ColumnType::timestamp || !is_key_or_version(schema, column)) return {};
+  const Result<std::int64_t> time_us = parse_timestamp(text, in_utc_);
+  if (!time_us || parse_timestamp(text, elsewhere_).value_or(*time_us) == *time_us) return {};
+  return fail(Code::conflict, "unknown_zone",
+              "the column {} has a date, and its stored values may be midnights in another zone than UTC. Give the "
+              "--timezone with which they were read, or --timezone=UTC",
+              column.name);
 }
 
 }  // namespace th::follow

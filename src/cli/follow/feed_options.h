@@ -10,6 +10,18 @@ namespace th::follow {
 // Those entries of a record that commands have given.
 load::Query kept_options(load::Query recorded);
 
+// What the mark of an ended feed keeps of its record's options.
+load::Query options_of_mark(const Schema& schema, const load::Query& recorded, bool has_rows);
+// Whether a release that kept no options has stored rows of the feed with this record or mark.
+bool is_of_old_feed(const load::Query& recorded);
+// Lets a new record read times as the old feed of that record or mark did.
+void inherit_old_version(load::Query& recorded, const load::Query& old);
+
+// An entry of a record without a zone, whose table had keys that may be midnights in one. See ZoneDoubt.
+inline constexpr const char* kUnknownZone = "unknown_zone";
+// An entry with the mark_of_rescues() after which the feed's rows were stored, unless that is zero.
+inline constexpr const char* kRescues = "rescues";
+
 // What the record of a feed is to keep. `before` is nothing if no stored row has come from the feed.
 // It refuses options that could read a stored key or version otherwise.
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
@@ -17,8 +29,20 @@ Result<load::Query> options_to_record(const Schema& schema, const load::Query& g
 
 Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Query& recorded);
 
-// A feed has no end at which its numbers could be judged together, as a file's are. So its first decimal comma is
-// Code::conflict, if 1.234 could otherwise be stored with a decimal point.
+// A feed has no end at which its numbers could be judged together, as a file's are. So a text like 1.234 is
+// Code::conflict, unless the feed is an old one and has always read that with a decimal point. So is a decimal comma.
 Result<> check_marks(const DecimalMarks& marks, const Schema& schema, const ReadOptions& options);
+
+// A date in a key or a version needs the zone in which the stored ones were read, and no record may have kept that.
+class ZoneDoubt {
+ public:
+  explicit ZoneDoubt(const ReadOptions& options);
+  // Code::conflict if the text is such a date.
+  Result<> check(const Schema& schema, const Column& column, std::string_view text) const;
+
+ private:
+  ReadOptions in_utc_;
+  ReadOptions elsewhere_;
+};
 
 }  // namespace th::follow

@@ -30,5 +30,23 @@ TEST(FeedOptions, AnotherVersionByMovesNoTimeOfAnOldFeed) {
   }
 }
 
+TEST(FeedOptions, AnOldFeedDropsNoVersionOfADeleteUnasked) {
+  const Schema schema{.columns = {{ColumnId(1), "id"}, {ColumnId(2), "step"}},
+                      .partition_by = ColumnId(1),
+                      .primary_key = {ColumnId(1)},
+                      .version_by = ColumnId(2)};
+  const ReadOptions options = options_to_read_with({}, options_to_record(schema, {}, load::Query()).value()).value();
+  const auto refusal = [&](ReplicaIdentity identity, int step) {
+    JsonEvents events(schema, options, identity, /*envelopes=*/true);
+    const auto read =
+        events.read(R"({"id": 1})", fmt::format(R"({{"op": "d", "before": {{"id": 1, "step": {}}}}})", step));
+    return read ? "" : read.error().reason;
+  };
+  EXPECT_EQ(refusal(ReplicaIdentity::unknown, 5), "unknown_identity");
+  EXPECT_EQ(refusal(ReplicaIdentity::unknown, 0), "");
+  EXPECT_EQ(refusal(ReplicaIdentity::key, 5), "");
+  EXPECT_EQ(refusal(ReplicaIdentity::full, 5), "");
+}
+
 }  // namespace
 }  // namespace th::follow

@@ -13,7 +13,9 @@
 #include "cli/descriptors.h"
 #include "cli/follow/feed_options.h"
 #include "cli/follow/stored_values.h"
+#include "cli/load/named_files.h"
 #include "cli/printing.h"
+#include "ingest/write/partition_key.h"
 #include "sandbox/time_zones.h"
 
 namespace th::follow {
@@ -25,6 +27,18 @@ constexpr Duration kLongestRetryPause = 2s;
 constexpr int kMostTries = 16;
 
 std::atomic<bool> stopping = false;
+
+bool has_rows(const FeedState& state) { return state.changes > 0 || !state.sent.empty(); }
+
+// A partition that a rescue has taken back lacks changes that the record counts as stored.
+Result<> check_rescues(const load::Query& recorded, const load::RemoteTable& table) {
+  if (recorded.empty()) return {};
+  if ((recorded.contains(kRescues) ? recorded.at(kRescues) : "0") == std::to_string(table.rescues())) return {};
+  return fail(Code::conflict, "source_gap",
+              "nodes have been declared lost, so the table may lack changes that it had stored. From PostgreSQL, give "
+              "--copy-again once. From Kafka, run this command once with --end to read the topic from its start, or "
+              "give --skip-lost once to go on without them");
+}
 
 }  // namespace
 
@@ -99,17 +113,36 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
   // An option that is left out keeps its value, also where another value would be taken.
   load::Query given = options_->reading.file.read;
   if (record) given.merge(kept_options(record->options));
-  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) given.merge(kept_options(mark.options));
+  load::Query earlier = record ? record->options : load::Query();
+  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) {
+    given.merge(kept_options(mark.options));
+    if (earlier.empty()) earlier = mark.options;
+  }
   std::optional<load::Query> before;
-  if (record && !anew && (state_.changes > 0 || !state_.sent.empty())) before = record->options;
+  if (record && !anew && has_rows(state_)) before = record->options;
+  if (before && !options_->skip_lost) TH_TRY(check_rescues(*before, table_));
+  // The rows of an old feed outlast its end, so their keys are still read in its way.
+  const bool inherits = !before && !anew && is_of_old_feed(earlier);
+  if (inherits && numbering_columns(table_.schema())) {
+    return fail(Code::conflict, "bad_source",
+                "an earlier release has stored rows of {}, and without a key they would be stored twice. If they are "
+                "gone, or the source has only other rows now, run: tallyhost source forget {} {}",
+                printable(name_), table_.name(), load::shell_word(ended_mark(name_)));
+  }
+  if (inherits) before.emplace();
+  const bool lacks_zone = !anew && (!before || before->empty());
   // After --end, or a release that kept no options, only the rows show that the zone is new.
   load::Query others = given;
   const std::optional<absl::TimeZone> zone = TH_TRY(parse_read_options(others, find_system_zone)).timezone;
-  if (zone && !anew && (!before || before->empty()) && TH_TRY(holds_date_keys_in_utc(*this, *zone))) {
+  if (zone && lacks_zone && TH_TRY(holds_date_keys_in_utc(*this, *zone))) {
     others.erase("timezone");
     before = TH_TRY(options_to_record(table_.schema(), others, before));
   }
   reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
+  if (inherits) inherit_old_version(reading_, earlier);
+  if (!zone && lacks_zone && TH_TRY(may_hold_date_keys_elsewhere(*this))) reading_[kUnknownZone] = "true";
+  reading_.erase(kRescues);
+  if (table_.rescues() != 0) reading_[kRescues] = std::to_string(table_.rescues());
   return options_to_read_with(given, reading_);
 }
 
@@ -131,7 +164,7 @@ Result<> Follower::forget(bool leaves_mark) {
     if (leaves_mark && state_.copying) TH_TRY(end_copy());
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
-    mark.options = kept_options(record->options);
+    mark.options = options_of_mark(table_.schema(), record->options, has_rows(state_));
     if (leaves_mark || !mark.options.empty()) changes.push_back({.wanted = mark});
     TH_TRY(table_.change_sources(client_, changes));
   }
@@ -142,7 +175,7 @@ Result<> Follower::forget(bool leaves_mark) {
 Result<> Follower::check_sole_source(std::span<const std::string> given_up) {
   for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
     if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
-    if (contains(given_up, other.name)) continue;
+    if (contains(given_up, other.name) || other.name.starts_with(forgotten_mark("postgres:"))) continue;
     return fail(
         Code::bad_request, "other_sources",
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",
@@ -207,6 +240,7 @@ Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
     if (outcome.error().reason == kTableAltered) {
       state_.current_us = current_us_;  // Nothing says that a new column is current too.
       TH_TRY(table_.read_again(client_));
+      TH_TRY(check_rescues(reading_, table_));
       continue;
     }
     if (!outcome.error().retryable()) return outcome;

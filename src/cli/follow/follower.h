@@ -18,6 +18,8 @@ inline constexpr Duration kReportInterval = 1s;
 
 // The name of a record that only says that the table has rows of this source, which has been ended.
 inline std::string ended_mark(std::string_view source) { return fmt::format("ended:{}", source); }
+// The same for a database that has been forgotten. Other sources may erase its rows.
+inline std::string forgotten_mark(std::string_view source) { return fmt::format("forgotten:{}", source); }
 
 struct BadRecord {
   std::string position;  // As the source's own tools spell it.

@@ -2,7 +2,6 @@
 
 #include "base/contains.h"
 #include "base/hash.h"
-#include "cli/follow/feed_options.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/json_records.h"
 #include "ingest/write/partition_key.h"
@@ -73,6 +72,7 @@ JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, Replica
       identity_(identity),
       numbered_(numbering_columns(schema).has_value()),
       names_(schema_),
+      zone_doubt_(options),
       partial_(options),
       rows_(schema_, options),
       patches_(schema_, partial_),
@@ -135,8 +135,10 @@ Result<bool> JsonEvents::is_envelope() const {
 
 Result<> JsonEvents::interpret(std::span<JsonField> fields, ConnectSchema& described) const {
   for (JsonField& field : fields) {
-    if (const std::optional<std::size_t> at = names_.find(field.name))
-      TH_TRY(described.interpret(field, schema_.columns[*at], schema_, partial_));
+    const std::optional<std::size_t> at = names_.find(field.name);
+    if (!at) continue;
+    TH_TRY(described.interpret(field, schema_.columns[*at], schema_, partial_));
+    TH_TRY(zone_doubt_.check(schema_, schema_.columns[*at], field.text));
   }
   return {};
 }
@@ -164,6 +166,7 @@ Result<> JsonEvents::read_tombstone(std::string_view key) {
     if (envelopes_) key_.schema.count_as_of_envelope();
     return read_key(keys_, key_, key_.schema, Version::counts);
   }();
+  if (!row && row.error().code == Code::conflict) return std::unexpected(row.error());
   if (!row) return bad_value("a message without a value deletes the row of its key, but there: {}", row.error().detail);
   changes_.push_back({erase, *row});
   // Plain rows may be repeated singly, so there the stored version must outlast the row. Debezium sends all again from
@@ -249,8 +252,20 @@ Result<> JsonEvents::read_before(const JsonField& before, std::string_view key, 
     row = read_key(keys_, before_, value_.schema, Version::may_be_a_filler);
     if (!row) return {};  // A row whose old key cannot be read was never stored, so its update is like an insert.
   }
+  if (row && kind == erase) TH_TRY(check_old_feeds_delete());
   changes_.push_back({kind, TH_TRY(std::move(row))});
   return {};
+}
+
+// Old releases took any version of a delete but zero for true, so their commands may rely on that without saying so.
+Result<> JsonEvents::check_old_feeds_delete() {
+  if (!partial_.old_feed || identity_ != ReplicaIdentity::unknown || !schema_.version_by) return {};
+  const auto row = read_key(new_keys_, before_, value_.schema, Version::counts);
+  const Value version = row ? row->at(position_of(schema_, schema_.version_by)) : Value();
+  if (version == Value() || version == Value(std::int64_t{0})) return {};
+  return fail(Code::conflict, "unknown_identity",
+              "its delete has a version, which is true only if the source's table has REPLICA IDENTITY FULL. If it "
+              "has, give --replica-identity=full, and otherwise --replica-identity=key");
 }
 
 Result<> JsonEvents::read_row(Object& object) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/follow/connect_schema.h"
+#include "cli/follow/feed_options.h"
 #include "cli/follow/options.h"
 #include "ingest/formats/json_rows.h"
 #include "partition/change_batch.h"
@@ -62,6 +63,7 @@ class JsonEvents {
   Result<> read_envelope(std::string_view operation, std::string_view key);
   Result<> read_before(const JsonField& before, std::string_view key, RowChange::Kind kind);
   Result<> read_row(Object& object);
+  Result<> check_old_feeds_delete();
   enum class Version : std::uint8_t { counts, may_be_a_filler };
   // It fails unless the primary key of that row is sure to be no filler.
   Result<Version> version_of_old_row(std::string_view key);
@@ -73,6 +75,7 @@ class JsonEvents {
   const ReplicaIdentity identity_;
   const bool numbered_;
   const ColumnNames names_;
+  const ZoneDoubt zone_doubt_;
   ReadOptions partial_;
   JsonRows rows_;
   JsonRows patches_;

@@ -46,6 +46,7 @@ struct Note {
   Since<2, bool> may_lack_changes;  // Compaction may have dropped messages whose successors are still unread.
   Since<2, RejectedKeys> rejected;
   Since<2, MissingRows::State> missing;  // Unless a file of rejects tells of them.
+  Since<2, std::optional<Gaps::Compaction>> compaction;
 };
 constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
 
@@ -106,6 +107,7 @@ struct Topic {
   std::unique_ptr<KafkaConsumer> prover;  // For History.
   bool has_caught_up = false;
   HighestVersions versions;
+  std::function<Result<std::unique_ptr<KafkaConsumer>>()> open_consumer;  // Of committed messages.
 };
 
 // Gives every partition a position that the topic still has, or fails.
@@ -126,6 +128,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
                 "its start, give it a name of its own with --source",
                 follower.name());
   }
+  topic.gaps.take_in(*note_of(state).compaction);
   History history(*topic.prover, topic.gaps, *note_of(state).history, state.positions);
   state.positions.resize(std::max(firsts.size(), state.positions.size()));
   for (std::uint32_t lane = 0; FeedPosition & position : state.positions) {
@@ -146,6 +149,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
     position = std::max(position, {firsts[lane++], 0});
   }
   Note note = note_of(state);
+  note.compaction.set(follower.table().level(), topic.gaps.compaction(state));
   if (skips_lost) note.missing = {};
   const Result<> proof = history.prove(History::Lanes::all);
   if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
@@ -164,8 +168,8 @@ class Session {
         consumer_(consumer),
         topic_(topic),
         gaps_(topic.gaps),
-        old_feed_(options.old_feed),
-        id_(old_feed_ ? follower.id() : hash_of_source_name(follower.name())),
+        options_(options),
+        id_(options_.old_feed ? follower.id() : hash_of_source_name(follower.name())),
         numbering_(numbering_columns(follower.table().schema())),
         note_(note_of(follower.state())),
         rejected_(*note_.rejected),
@@ -213,7 +217,7 @@ class Session {
 
   // A message gives the same key whenever it is read, also after --end. Old releases went by the record's random id.
   std::int64_t digest_for(const KafkaConsumer::Message& message) const {
-    const std::uint64_t content = old_feed_ ? 0 : KafkaConsumer::trace_of(message).hash;
+    const std::uint64_t content = options_.old_feed ? 0 : KafkaConsumer::trace_of(message).hash;
     return digest_of(static_cast<std::uint64_t>(digest_of(id_ + content, message.partition)), message.offset + 1);
   }
 
@@ -360,6 +364,7 @@ class Session {
   // it has dropped none while an earlier one is still there.
   Result<bool> may_follow_a_dropped_delete(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
     if (!sink_.schema().version_by || !events_.deletes_drop_versions()) return false;
+    if (last_gap_us_ && !topic_.versions.has_recalled()) TH_TRY(recall_versions());
     const std::int64_t* const version = version_of(change);
     const auto earlier = version != nullptr ? topic_.versions.note(message, *version) : std::nullopt;
     if (!last_gap_us_ || change.kind != RowChange::Kind::put) return false;
@@ -367,6 +372,17 @@ class Session {
     if (*version > earlier->version) return false;
     const auto found = TH_TRY(topic_.prover->peek({{message.partition, earlier->offset}}));
     return found.empty() || found.begin()->second.offset != earlier->offset;
+  }
+
+  Result<> recall_versions() {
+    JsonEvents events(sink_.schema(), options_, follower_.options().replica_identity, note_.envelopes);
+    const auto version_in = [&](const KafkaConsumer::Message& message) -> std::optional<std::int64_t> {
+      const auto changes = events.read(message.key, message.value);
+      const std::int64_t* const version = changes && !changes->empty() ? version_of(changes->back()) : nullptr;
+      return version != nullptr ? std::optional(*version) : std::nullopt;
+    };
+    const auto consumer = TH_TRY(topic_.open_consumer());
+    return topic_.versions.recall(*consumer, sink_.state().positions, version_in);
   }
 
   Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
@@ -400,6 +416,8 @@ class Session {
     follower_.set_note(encode_note(std::move(stored), level, history_.state(follower_.state().positions)));
     note_.order = order_.state();
     note_.rejected.set(level, rejected_);
+    gaps_.watch_settings();
+    note_.compaction.set(level, gaps_.compaction(sink_.state()));
     note_.may_lack_changes.set(level, last_gap_us_.has_value());
     sink_.state().note = encode_note(note_, level, history_.state(sink_.state().positions));
     return {};
@@ -430,6 +448,7 @@ class Session {
       if (TH_TRY(lacks_rows_at(sightings_.front().time_us))) continue;
       sink_.state().current_us = sightings_.front().time_us;
       order_.note_current(sightings_.front().time_us);
+      gaps_.note_current(sightings_.front().time_us);
       sink_.state().copying = false;
       topic_.has_caught_up = true;
       if (last_gap_us_ < sightings_.front().time_us) last_gap_us_.reset();
@@ -441,7 +460,7 @@ class Session {
   KafkaConsumer& consumer_;
   Topic& topic_;
   Gaps& gaps_;
-  const bool old_feed_;
+  const ReadOptions& options_;
   const std::uint64_t id_;
   const std::optional<NumberingColumns> numbering_;
   Note note_;
@@ -473,9 +492,11 @@ Result<> follow_kafka(const Options& options) {
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
   Topic opened{TH_TRY(Gaps::open(settings, topic)), TH_TRY(KafkaConsumer::open(settings, topic, Sees::all))};
+  opened.open_consumer = [&] { return KafkaConsumer::open(settings, topic, Sees::committed); };
   KafkaSettings for_peeks{{"fetch.wait.max.ms", "1"}, {"max.partition.fetch.bytes", "65536"}};
   for_peeks.insert(settings.begin(), settings.end());
   opened.prover = TH_TRY(KafkaConsumer::open(for_peeks, topic, Sees::all));
+  opened.gaps.watch_settings();
   // A wrong address or password is an error only now, and later an outage.
   std::ignore = TH_TRY(sight(*opened.watcher));
   TH_TRY(follower.take_over());
@@ -489,7 +510,7 @@ Result<> follow_kafka(const Options& options) {
     fmt::print(stderr, "Following {}.\n", follower.name());
     Result<> outcome;
     while (outcome && !is_stopping()) {
-      const auto consumer = TH_TRY(KafkaConsumer::open(settings, topic, Sees::committed));
+      const auto consumer = TH_TRY(opened.open_consumer());
       outcome = Session(follower, *consumer, opened, reading).run();
     }
     if (!outcome && outcome.error().code == Code::expired)

@@ -96,12 +96,17 @@ Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
   return found;
 }
 
-Result<KafkaSettings> KafkaConsumer::settings_of_topic() {
+void KafkaConsumer::ask_for_settings() {
   const Owned<rd_kafka_ConfigResource_t, rd_kafka_ConfigResource_destroy> resource(
       rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, rd_kafka_topic_name(topic_.get())));
-  const Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> answers(rd_kafka_queue_new(client_.get()));
+  answers_.reset(rd_kafka_queue_new(client_.get()));
   std::array asked{resource.get()};
-  rd_kafka_DescribeConfigs(client_.get(), asked.data(), asked.size(), nullptr, answers.get());
+  rd_kafka_DescribeConfigs(client_.get(), asked.data(), asked.size(), nullptr, answers_.get());
+}
+
+Result<KafkaSettings> KafkaConsumer::settings_of_topic() {
+  if (!answers_) ask_for_settings();
+  const auto answers = std::move(answers_);
   const Owned<rd_kafka_event_t, rd_kafka_event_destroy> answer(rd_kafka_queue_poll(answers.get(), kAskTimeoutMs));
   if (!answer) return failure(RD_KAFKA_RESP_ERR__TIMED_OUT);
   if (const auto code = rd_kafka_event_error(answer.get())) return failure(code);

@@ -29,6 +29,9 @@ class KafkaConsumer {
   enum class Edge : std::uint8_t { first, end };
   Result<std::vector<std::uint64_t>> offsets(Edge edge);  // By partition.
   Result<KafkaSettings> settings_of_topic();
+  // The same without waiting: after the first, the second says whether settings_of_topic() has its answer.
+  void ask_for_settings();
+  bool has_settings() const { return answers_ && rd_kafka_queue_length(answers_.get()) > 0; }
 
   // Partitions are started in their order.
   Result<> start_next(std::uint64_t offset);
@@ -64,6 +67,7 @@ class KafkaConsumer {
   Owned<rd_kafka_t, rd_kafka_destroy> client_;
   Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic_;
   Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> queue_;
+  Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> answers_;  // Null unless the settings have been asked for.
   Owned<rd_kafka_message_t, rd_kafka_message_destroy> message_;
   std::int32_t started_ = 0;
 };

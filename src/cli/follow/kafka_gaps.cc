@@ -13,11 +13,11 @@ constexpr const char* kPolicy = "cleanup.policy";
 constexpr const char* kLeastAge = "min.compaction.lag.ms";
 constexpr const char* kRetentionOfDeletes = "delete.retention.ms";
 
-Result<Duration> read_span(KafkaSettings& settings, const char* name) {
+Result<std::int64_t> read_span(KafkaSettings& settings, const char* name) {
   std::uint64_t count = 0;
   if (!absl::SimpleAtoi(settings[name], &count))
     return fail(Code::bad_request, "kafka", "{} is '{}', and no whole number", name, settings[name]);
-  return std::min<std::uint64_t>(count, Duration::max() / 1ms) * 1ms;
+  return static_cast<std::int64_t>(std::min<std::uint64_t>(count, Duration::max() / 1ms) * 1000);
 }
 
 }  // namespace
@@ -41,10 +41,34 @@ void Gaps::forgive_until_now() { forgiven_us_ = wall_time_us(); }
 
 Result<> Gaps::adopt(KafkaSettings of_topic) {
   of_topic.merge(KafkaSettings{{kPolicy, "compact"}, {kLeastAge, "0"}});
-  compaction_.reset();
+  std::optional<Compaction> told;
   if (of_topic[kPolicy].contains("compact"))
-    compaction_ = Compaction{TH_TRY(read_span(of_topic, kLeastAge)), TH_TRY(read_span(of_topic, kRetentionOfDeletes))};
+    told = Compaction{TH_TRY(read_span(of_topic, kLeastAge)), TH_TRY(read_span(of_topic, kRetentionOfDeletes))};
+  if (std::exchange(present_, told) != told || present_since_us_ == 0) present_since_us_ = wall_time_us();
+  take_in(told);
   return {};
+}
+
+void Gaps::take_in(const std::optional<Compaction>& other) {
+  if (!other) return;
+  const Compaction own = compaction_.value_or(*other);
+  compaction_ = {std::min(own.spares_all_us, other->spares_all_us),
+                 std::min(own.spares_deletes_us, other->spares_deletes_us)};
+}
+
+void Gaps::note_current(std::int64_t time_us) {
+  if (present_since_us_ != 0 && time_us > present_since_us_) compaction_ = present_;
+}
+
+void Gaps::watch_settings() {
+  if (asking_ && asking_->has_settings()) {
+    if (const Result<KafkaSettings> told = std::exchange(asking_, nullptr)->settings_of_topic())
+      std::ignore = adopt(*told);
+  }
+  if (wall_time_us() < std::max(next_watch_us_, next_question_us_)) return;
+  asking_ = KafkaConsumer::open(settings_, topic_, KafkaConsumer::Sees::all).value_or(nullptr);
+  if (asking_) asking_->ask_for_settings();
+  next_watch_us_ = wall_time_us() + kQuestionInterval.count();
 }
 
 Result<bool> Gaps::is_compacted() {
@@ -65,15 +89,18 @@ Result<bool> Gaps::is_compacted() {
 Result<bool> Gaps::may_hide_changes(Gap gap, const FeedState& state) {
   if (!TH_TRY(is_compacted())) return false;
   const Duration lag(wall_time_us() - state.current_us);
+  const auto [all_us, deletes_us] = compaction_.value_or(Compaction());
+  const Duration spares_all(all_us);
+  const Duration spares_deletes(deletes_us);
   // What the topic had before the feed began is of any age. But compaction ends before the first young message, so
   // neither that nor a later one has replaced any.
-  const bool is_young = gap.next_ms > wall_time_us() / 1000 - compaction_->spares_all / 1ms;
-  if (lag < compaction_->spares_all && !state.copying) return false;
-  if (lag < compaction_->spares_deletes) return lag >= compaction_->spares_all || !is_young;
+  const bool is_young = gap.next_ms > wall_time_us() / 1000 - spares_all / 1ms;
+  if (lag < spares_all && !state.copying) return false;
+  if (lag < spares_deletes) return lag >= spares_all || !is_young;
   const std::string loss = fmt::format(
       "partition {} lacks the offsets {} to {}, which may have had deletes: the topic keeps those for {} ms, and the "
       "lag is {} ms",
-      gap.partition, gap.first, gap.end - 1, compaction_->spares_deletes / 1ms, lag / 1ms);
+      gap.partition, gap.first, gap.end - 1, spares_deletes / 1ms, lag / 1ms);
   if (forgives(loss, state)) return true;
   return fail(Code::conflict, "source_gap",
               "{}. Raise its {}, run this command once with --end, and follow the topic into an empty table. To go "

@@ -9,7 +9,7 @@ namespace th::follow {
 //
 // All that is unread was written after the time up to which the table is current. Compaction drops no message before
 // min.compaction.lag.ms, and a key's last one only if it is a delete and older than delete.retention.ms. So the lag
-// says what a gap can hide.
+// says what a gap can hide, by the lowest settings that the topic is known to have had since that time.
 class Gaps {
  public:
   // Takes those of the topic out of the settings, or else asks the brokers for them.
@@ -18,6 +18,23 @@ class Gaps {
   void forgive_until_now();
 
   Result<bool> is_compacted();
+
+  struct Compaction {
+    std::int64_t spares_all_us = 0;
+    std::int64_t spares_deletes_us = 0;
+
+    bool operator==(const Compaction&) const = default;
+  };
+  // What unread messages may have met. It is saved with the positions, and the next follower takes it in.
+  // Nothing while its losses are forgiven.
+  std::optional<Compaction> compaction(const FeedState& state) const {
+    return state.current_us < forgiven_us_ ? std::nullopt : compaction_;
+  }
+  void take_in(const std::optional<Compaction>& other);
+  // Every message that the topic had at this time has been read.
+  void note_current(std::int64_t time_us);
+  // Asks for the settings if that is due, so that a later change is known as one. It never waits or fails.
+  void watch_settings();
 
   struct Gap {
     std::uint32_t partition = 0;
@@ -31,17 +48,16 @@ class Gaps {
   bool forgives(std::string_view loss, const FeedState& state);
 
  private:
-  struct Compaction {
-    Duration spares_all{};
-    Duration spares_deletes{};
-  };
-
   Result<> adopt(KafkaSettings of_topic);
 
   KafkaSettings settings_;
+  std::unique_ptr<KafkaConsumer> asking_;  // For watch_settings().
   std::string topic_;
   std::int64_t forgiven_us_ = 0;
   std::optional<Compaction> compaction_;
+  std::optional<Compaction> present_;
+  std::int64_t present_since_us_ = 0;
+  std::int64_t next_watch_us_ = 0;
   std::int64_t next_question_us_ = 0;
   bool has_warned_ = false;
 };

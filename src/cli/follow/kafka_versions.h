@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+#include <span>
 #include <unordered_map>
 
 #include "base/hash.h"
 #include "cli/follow/kafka_consumer.h"
+#include "partition/source_record.h"
 
 namespace th::follow {
 
@@ -25,10 +29,16 @@ class HighestVersions {
     return std::exchange(entry->second, std::ranges::max(own, entry->second, {}, &Highest::version));
   }
 
+  using VersionOf = absl::FunctionRef<std::optional<std::int64_t>(const KafkaConsumer::Message&)>;
+  // Notes the last messages before these positions, which earlier followers have read. The consumer is a new one.
+  Result<> recall(KafkaConsumer& consumer, std::span<const FeedPosition> positions, VersionOf version_of);
+  bool has_recalled() const { return has_recalled_; }
+
  private:
   static constexpr std::size_t kMostKeys = 1'000'000;  // About 50 MB.
 
   std::unordered_map<std::uint64_t, Highest> by_key_;
+  bool has_recalled_ = false;
 };
 
 }  // namespace th::follow

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/contains.h"
-#include "cli/follow/feed_options.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/partition_key.h"
 
@@ -173,7 +172,10 @@ void PgRows::describe(std::span<const pg::Relation::Column> columns) {
     spellings_.push_back(types_.spelling_of(at ? columns[*at].type : 0));
 }
 
-Result<> PgRows::check_options() const { return check_marks(cells_.marks(), schema_, options_); }
+Result<> PgRows::check_options() const {
+  TH_TRY(zone_);
+  return check_marks(cells_.marks(), schema_, options_);
+}
 
 Result<> PgRows::arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const {
   using enum pg::Field::Kind;
@@ -217,6 +219,7 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
   if (field.kind == pg::Field::Kind::unchanged && !is_key) {
     row.kept.push_back(position);
   } else if (field.kind == pg::Field::Kind::text && !means_null) {
+    if (zone_) zone_ = zone_doubt_.check(schema_, column, field.text);
     // Old releases read every type alike, and the stored keys must still be found.
     const PgSpelling spelling = options_.old_feed && is_key ? PgSpelling::literal : spellings_.at(position);
     const Result<Value> value = read_value(cells_, column, field.text, spelling);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cli/follow/feed_options.h"
 #include "cli/follow/pg_encoding.h"
 #include "cli/follow/pg_messages.h"
 #include "cli/follow/pg_types.h"
@@ -90,6 +91,8 @@ class PgRows {
   const PgTypes& types_;
   std::vector<PgSpelling> spellings_;  // By column.
   CellReader cells_;
+  const ZoneDoubt zone_doubt_{options_};
+  Result<> zone_;                                   // Its first refusal.
   std::vector<std::optional<std::size_t>> fields_;  // By column.
   std::size_t width_ = 0;
 };

@@ -31,6 +31,25 @@ Result<std::vector<PackedRows>> sample(Follower& follower, std::uint32_t positio
   return {};
 }
 
+// It is empty without the right to read.
+Result<std::vector<absl::Time>> sample_times(Follower& follower, std::uint32_t position) {
+  auto parts = sample(follower, position);
+  std::vector<absl::Time> times;
+  if (!parts && parts.error().code == Code::forbidden) return times;
+  for (const PackedRows& part : TH_TRY(std::move(parts))) {
+    const std::vector<rows::ColumnValues> columns = TH_TRY(part.unpack(follower.table().schema()));
+    for (std::uint32_t row = 0; row < part.rows; ++row)
+      times.push_back(
+          absl::FromUnixMicros(std::get<std::int64_t>(value_at(columns[position], ColumnType::timestamp, row))));
+  }
+  return times;
+}
+
+bool all_start_a_day(std::span<const absl::Time> times, absl::TimeZone zone) {
+  return std::ranges::all_of(
+      times, [zone](absl::Time time) { return absl::FromCivil(absl::ToCivilDay(time, zone), zone) == time; });
+}
+
 }  // namespace
 
 Result<bool> may_hold_values(Follower& follower, std::uint32_t position) {
@@ -49,26 +68,27 @@ Result<bool> holds_date_keys_in_utc(Follower& follower, absl::TimeZone zone) {
   for (std::uint32_t position = 0; position < schema.columns.size(); ++position) {
     const Column& column = schema.columns[position];
     if (column.type != ColumnType::timestamp) continue;
-    auto parts = sample(follower, position);
-    if (!parts && parts.error().code == Code::forbidden) return false;
-    bool in_utc = true;
-    bool in_zone = true;
-    for (const PackedRows& part : TH_TRY(std::move(parts))) {
-      const std::vector<rows::ColumnValues> columns = TH_TRY(part.unpack(schema));
-      for (std::uint32_t row = 0; row < part.rows; ++row) {
-        const absl::Time time =
-            absl::FromUnixMicros(std::get<std::int64_t>(value_at(columns[position], column.type, row)));
-        const auto starts_a_day = [time](absl::TimeZone where) {
-          return absl::FromCivil(absl::ToCivilDay(time, where), where) == time;
-        };
-        in_utc = in_utc && starts_a_day(absl::UTCTimeZone());
-        in_zone = in_zone && starts_a_day(zone);
-      }
-    }
+    const std::vector<absl::Time> times = TH_TRY(sample_times(follower, position));
+    const bool in_utc = all_start_a_day(times, absl::UTCTimeZone());
+    const bool in_zone = all_start_a_day(times, zone);
     if (in_zone && !in_utc) return false;
     found = found || (in_utc && !in_zone && is_time_key(column));
   }
   return found;
+}
+
+Result<bool> may_hold_date_keys_elsewhere(Follower& follower) {
+  const auto is_midnight_elsewhere = [](absl::Time time) {
+    const absl::Duration of_day = (time - absl::UnixEpoch()) % absl::Hours(24);
+    return of_day != absl::ZeroDuration() && of_day % absl::Minutes(15) == absl::ZeroDuration();
+  };
+  const Schema& schema = follower.table().schema();
+  for (std::uint32_t position = 0; position < schema.columns.size(); ++position) {
+    const Column& column = schema.columns[position];
+    if (column.type != ColumnType::timestamp || !is_key_or_version(schema, column)) continue;
+    if (std::ranges::any_of(TH_TRY(sample_times(follower, position)), is_midnight_elsewhere)) return true;
+  }
+  return false;
 }
 
 Result<std::vector<rows::ColumnValues>> read_stored_row(Follower& follower, std::span<const Value> key) {

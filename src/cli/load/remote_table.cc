@@ -54,6 +54,7 @@ HttpRequest RemoteTable::post(std::string_view path, const char* content_type, B
                       std::move(body)};
   if (id_) request.headers.emplace_back("tallyhost-table-id", *id_);
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
+  request.headers.emplace_back("tallyhost-rescues", std::to_string(rescues_));
   return request;
 }
 

@@ -73,6 +73,7 @@ struct ReadOptions {
   // For a follower, which must read a key as it did for the rows that it has stored.
   bool dates_in_utc = false;  // `timezone` moves no date's midnight.
   bool old_feed = false;      // A release up to 0.7.0 began it.
+  bool unknown_zone = false;  // Stored keys may have been read in a zone that is not given.
   std::string old_version;    // The column that was its table's version_by then.
 
   // For a table that numbers its rows.

@@ -122,6 +122,7 @@ void Sources::erase(const FindSourceRows& request, Bytes primary_keys, Instant d
   if (table == tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
   DeleteRows command{
       .table = request.table, .partition_keys = no_keys(table->second.schema), .primary_keys = std::move(primary_keys)};
+  command.keep_us = env_.limits.deleted_version_retention.count();
   command.span = {request.sweep.ticket};
   cluster_.proposer().submit({{group_of(request.partition()), encode(PartitionCommand(std::move(command)))}}, deadline,
                              [done = std::move(done)](const auto& outcomes) mutable {

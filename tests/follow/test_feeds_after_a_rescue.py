@@ -1,0 +1,53 @@
+"""A partition that goes on from an older replica lacks changes that the feed's record counts as stored."""
+
+from broker import Broker
+from conftest import StartCluster
+from feeds import MOVING, as_object, stored
+from harness import eventually
+from servers import following
+from small_tables import create
+from test_kafka_history import broker
+
+__all__ = ["broker"]
+
+
+def test_a_rescue_stops_a_follower_until_it_reads_anew(start_cluster: StartCluster, broker: Broker) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    tables = [create(cluster, MOVING) for _ in range(4)]
+    url = broker.create("sales")
+    rows = [(number, number, 1) for number in range(100)]
+
+    def catch_up(count: int) -> None:
+        (log,) = broker.topics["sales"]
+        for row in rows[log.end : count]:
+            log.add(as_object(row))
+        for table in tables:
+            follow(table, count)
+
+    def follow(table: str, count: int) -> None:
+        with following(cluster, table, url) as follower:
+            follower.await_following()
+            follower.until(lambda: stored(cluster, table) == rows[:count])
+            follower.stop()
+
+    catch_up(1)
+    status = eventually(lambda: (now := cluster.status()) and all(one["leader"] for one in now["partitions"]) and now)
+    keepers = status["catalog"]["replicas"]
+    group = next(one["replicas"] for one in status["partitions"] if set(one["replicas"]) != set(keepers))
+    survivor, *lost = sorted(group, key=lambda node: node not in keepers)
+    cluster.stop(survivor)
+    catch_up(len(rows))
+    with following(cluster, tables[0], url) as running:
+        running.await_following()
+        cluster.kill(*lost)
+        cluster.start(survivor)
+        eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
+        running.failure()
+    for table in tables:
+        with following(cluster, table, url) as follower:
+            assert "declared lost" in follower.failure()
+    with following(cluster, tables[0], url, "--skip-lost") as follower:
+        follower.await_following()
+    for table in tables:
+        cluster.cli("follow", table, url, "--end")
+    catch_up(len(rows))
