@@ -106,8 +106,8 @@ LoadMeter& Cluster::meter() { return parts_->meter; }
 bool Cluster::ready() const { return parts_->reporter.ready(); }
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
-void Cluster::set_loading(bool loading) { parts_->reporter.set_loading(loading); }
-void Cluster::set_stocked(bool stocked) { parts_->reporter.set_stocked(stocked); }
+void Cluster::set_loading(bool loading) { parts_->steward.set_loading(loading); }
+void Cluster::set_stocked(bool stocked) { parts_->steward.set_stocked(stocked); }
 void Cluster::on_stocktaking(std::function<Stock()> take) { parts_->steward.on_stocktaking(std::move(take)); }
 void Cluster::on_coming_partitions(Fn<bool(std::span<const PartitionId>)> prepare) {
   parts_->steward.on_coming_partitions(std::move(prepare));

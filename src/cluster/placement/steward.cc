@@ -157,13 +157,18 @@ bool Steward::is_missed_nowhere() const {
   });
 }
 
+bool Steward::has_caught_up() {
+  if (!caught_up_) caught_up_ = holds_its_groups() && is_missed_nowhere() && !loading_ && warm() && stocked_;
+  return caught_up_;
+}
+
 void Steward::follow_rebuild() {
   const Member self = context_.replicas.self();
   if (disk_ == Disk::empty && context_.catalog->names(self)) {
     const auto votes = [&](const GroupStatus& status) { return contains(status.members.voters, self); };
     disk_ = all_placed_here(context_, votes) ? Disk::whole : Disk::rebuilding;
   }
-  if (disk_ == Disk::rebuilding && holds_its_groups() && !cold_) disk_ = Disk::whole;
+  if (disk_ == Disk::rebuilding && has_caught_up()) disk_ = Disk::whole;
 }
 
 void Steward::tick() {

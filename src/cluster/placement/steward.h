@@ -27,6 +27,11 @@ class Steward {
   // Whether no moving group lacks the replica that it had here. A group that is moving away is not copied back to a new
   // disk, so it is whole again only once it has arrived.
   bool is_missed_nowhere() const;
+  // Whether this node has had all that it needs to serve. It stays true, so that an election does not take the node out
+  // of a load balancer.
+  bool has_caught_up();
+  void set_loading(bool loading) { loading_ = loading; }
+  void set_stocked(bool stocked) { stocked_ = stocked; }
   Stock stock() const { return stock_ ? stock_() : Stock(); }
   void on_stocktaking(std::function<Stock()> take) { stock_ = std::move(take); }
   bool leaving() const { return leaving_; }
@@ -75,6 +80,9 @@ class Steward {
   std::vector<Cache> caches_;
   bool cold_ = false;
   bool warm_ = true;
+  bool loading_ = false;
+  bool stocked_ = true;
+  bool caught_up_ = false;
   bool leaving_ = false;
   bool willing_ = true;
 

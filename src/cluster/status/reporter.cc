@@ -74,10 +74,7 @@ bool Reporter::ready() {
   const Catalog& catalog = *context_.catalog;
   const Member self = context_.replicas.self();
   if (!joiner_.joined() || steward_.leaving() || catalog.find(self.node)->state == NodeState::removed) return false;
-  if (!caught_up_)
-    caught_up_ =
-        steward_.holds_its_groups() && steward_.is_missed_nowhere() && !loading_ && steward_.warm() && stocked_;
-  return caught_up_ && !awaits_repair_;
+  return steward_.has_caught_up() && !awaits_repair_;
 }
 
 Inspection Reporter::inspect() {

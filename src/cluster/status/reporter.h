@@ -17,8 +17,6 @@ class Reporter {
            const Contact& contact, const Restarts& restarts);
 
   bool ready();
-  void set_loading(bool loading) { loading_ = loading; }
-  void set_stocked(bool stocked) { stocked_ = stocked; }
   // Callers that arrive while the nodes are being asked share the next round.
   void report(Fn<void(ClusterReport)> done);
   void on_inspection(Fn<void(NodeReport&)> fill_in) { fill_in_ = std::move(fill_in); }
@@ -49,14 +47,11 @@ class Reporter {
   const Restarts& restarts_;
   std::map<GroupId, Progress> progress_;
   bool awaits_repair_ = false;  // Some replica here is damaged, and another node leads its group.
-  bool caught_up_ = false;      // It stays true, so that an election does not take the node out of a load balancer.
   std::uint64_t free_bytes_ = 0;
   std::vector<Fn<void(ClusterReport)>> waiting_;
   std::vector<Fn<void(ClusterReport)>> served_;  // By the round under way.
   Fn<void(NodeReport&)> fill_in_;
   bool asking_ = false;
-  bool loading_ = false;
-  bool stocked_ = true;
   Timer disk_timer_;
   Timer progress_timer_;
 };
