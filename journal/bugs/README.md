@@ -5,66 +5,35 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
-- [A followed truncation keeps the versions of earlier deletes](a-truncation-keeps-the-versions-of-deletes.md)
-- [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
-- [Calls count a table that `--copy-again` has emptied](calls-count-a-half-copied-table.md)
-- [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
-- [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
-- [The Kafka follower stores a `1.234` that comes before any decimal comma with a decimal point](doubtful-number-before-a-decimal-comma.md)
-- [An edit undoes an update if the file has `_row`](edit-undoes-an-update-of-a-numbered-row.md)
-- [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
-- [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
-- [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
-- [A follower misses the truncation of a partition that another statement hides](hidden-truncation-of-a-partition.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
-- [An interrupted rescue leaves revoked tokens working](interrupted-rescue-revives-tokens.md)
-- [A job that runs just after a rotation drops a row, and is then refused](job-just-after-a-rotation.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [A kill hides a flattened row that was lost](kill-hides-a-missing-row.md)
-- [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
-- [`load` stores half of a last value](load-stores-half-a-value.md)
-- [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
-- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
-- [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
-- [`--null` does nothing for PostgreSQL](null-option-is-ignored-for-postgres.md)
-- [Other options still double some moved files](other-options-still-double-some-files.md)
-- [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
-- [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [A table that is made again with another `order_by` changes a `key` function's answer](remade-table-changes-a-sequence.md)
 - [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
-- [A rescue with a copy gives a removed admin its rights back](rescue-with-a-copy-revives-a-removed-admin.md)
-- [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
-- [A skipped row is "already there" once its rival is deleted](skipped-row-is-called-stored.md)
-- [A follower misjudges where a column stands in the log](swapped-names-after-a-dropped-column.md)
-- [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
-- [A follower misses an unlogged load after a truncation](unlogged-reload-is-missed.md)
+- [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
+- [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
-- [A few calls with several windows take a node to three times its `memory`](windows-flood-memory.md)
-- [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 
 ## Fixed in part
 
+- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
-- [A damaged label stops an archive for good](damaged-label-ends-the-archive.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
+- [An interrupted rescue leaves revoked tokens working](interrupted-rescue-revives-tokens.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
+- [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
 - [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [Writes for a partition that is down get the others refused](waiting-writes-shut-out-sound-partitions.md)
 
 ## Fixed
 
@@ -80,6 +49,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A stale repeat lets a placeholder stand for an old text](a-stale-row-ends-the-rejects.md)
 - [The advised `--end` stored a topic twice in a table without a key](a-topic-read-anew-doubles-numbered-rows.md)
 - [The Kafka follower stored `1.234` among decimal commas with a decimal point](a-topic-stores-a-doubtful-number.md)
+- [A followed truncation keeps the versions of earlier deletes](a-truncation-keeps-the-versions-of-deletes.md)
 - [Updates with a placeholder stay bad though the row has come whole](a-whole-row-does-not-end-the-rejects.md)
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
@@ -88,6 +58,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
+- [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
 - [A good update of Debezium was rejected if the row's old key was bad](an-update-that-mends-a-key-is-rejected.md)
 - [After an upgrade, a topic that is made again still loses its first messages](an-upgraded-source-has-no-witness.md)
 - [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
@@ -111,9 +82,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
 - [A call that runs for longer than `result_retention` is never answered](call-longer-than-retention-never-answers.md)
+- [Calls count a table that `--copy-again` has emptied](calls-count-a-half-copied-table.md)
 - [Calls fail for as long as two zones are cut from each other, though both reach the third](calls-fail-beside-a-cut-between-zones.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
+- [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
 - [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
 - [An update without a version was dropped with a `200`](change-without-a-version-gets-200.md)
 - [Calls after a small change of a reference table took nodes past their `memory`](changed-labels-flood-memory.md)
@@ -156,6 +129,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A damaged gzip file leaves wrong rows in the table](damaged-gzip-stores-rows.md)
 - [A damaged head stopped the archive for good](damaged-head-stops-the-archive.md)
 - [Damage in a block that only a backup held took an only replica out of service](damaged-held-block-stops-a-partition.md)
+- [A damaged label stops an archive for good](damaged-label-ends-the-archive.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
 - [Migrations and changes of partitions left a followed table wrong](ddl-changes-rows-behind-a-follower.md)
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
@@ -168,6 +142,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Debezium's times without a zone were stored as UTC, in spite of `--timezone`](debezium-times-ignore-the-zone.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
+- [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
+- [`table delete --source` kept no versions](deleted-source-keeps-no-versions.md)
 - [`table delete --source` leaves the rows that brought their own numbers](deleted-source-keeps-numbered-rows.md)
 - [A large file cannot be deleted from a table without a key that holds many such files](deletion-beside-many-files.md)
 - [Python's `delete_rows` passed over the rows that `insert` had stored](deletion-by-content-passes-over-keyed-rows.md)
@@ -184,6 +160,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
 - [After a burst, a slow cluster worked only on writes that would time out](doomed-writes-keep-a-burst-going.md)
 - [An answer to a replica in doubt can be older than a commit that its lost acknowledgement made](doubt-answers-are-no-snapshot.md)
+- [The Kafka follower stores a `1.234` that comes before any decimal comma with a decimal point](doubtful-number-before-a-decimal-comma.md)
 - [Doubtful values are stored as others](doubtful-values-are-changed.md)
 - [`drain` called nodes removed that still held rows](drain-believes-an-old-catalog.md)
 - [Beside two cut links, a drain does not end, and its groups change their leader every few seconds](drain-circles-beside-two-cut-links.md)
@@ -194,6 +171,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After any rescue, `load` brought back an erased row of a followed file](earlier-rescue-brings-a-row-back.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [A correction in a new column was dropped as already there](edit-of-a-gained-column.md)
+- [An edit undoes an update if the file has `_row`](edit-undoes-an-update-of-a-numbered-row.md)
 - [Correcting a file undid the updates of its other rows](edit-undoes-an-update.md)
 - [An empty disk vouched for a revoked token](empty-disk-vouches-for-a-token.md)
 - [An empty log stopped a follower and the rotation job](empty-log-stops.md)
@@ -203,6 +181,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
+- [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
 - [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
@@ -231,6 +210,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
 - [A first send got `409 repeated_body`](first-body-is-called-a-repeat.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
@@ -244,11 +224,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`follow` printed the password of a malformed URL](follow-prints-its-password.md)
 - [A follower missed an edit of a growing file](followed-edit-missed.md)
 - [A follower left files out in silence](followed-files-left-out.md)
+- [A followed float loses digits](followed-float-loses-digits.md)
 - [A new column stopped a folder's follower](followed-folder-new-column.md)
 - [A follower stored half of a value after a pause](followed-half-line.md)
 - [A running follower ignored a new `version_by`](follower-ignores-a-new-version-column.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
+- [Followers did not notice changes that a rescue had lost](followers-miss-a-rescue.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
+- [A database that was forgotten and followed again kept its deleted rows](forgotten-source-keeps-deleted-rows.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
 - [A file passes for a grown one if the stored row at which it parts from another was updated or deleted](fork-at-an-updated-row.md)
 - [A replica with another history is overwritten in silence once the leader's log is cut past the fork](fork-missed-once-the-log-is-cut.md)
@@ -269,6 +252,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
+- [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
 - [A grown file brought an erased row back](grown-file-undoes-an-erasure.md)
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
@@ -279,6 +263,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The clients repeat a `HEAD` call whose function has failed](head-call-repeats-a-final-failure.md)
 - [A held last line was stored over a newer file](held-line-overtaken.md)
 - [A service whose `row` called a function of nine parameters could not be deployed](helper-of-nine-parameters.md)
+- [A follower misses the truncation of a partition that another statement hides](hidden-truncation-of-a-partition.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
 - [A key with millions of rows could not be read, even with `limit=1`](hot-key-cannot-be-read.md)
 - [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
@@ -293,6 +278,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
 - [An interrupted restore into another number of partitions leaves rows in the clear](interrupted-restore-leaves-plain-rows.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
+- [A job that runs just after a rotation drops a row, and is then refused](job-just-after-a-rotation.md)
 - [A wrong join of rows since a recent time is published](join-trial-has-no-recent-times.md)
 - [A wrong join under a text argument is still published](join-trial-misses-texts-of-arguments.md)
 - [The trial of joins made every call of a right stage miss its deadline](join-trial-outlasts-the-deadline.md)
@@ -312,6 +298,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`.keys()` applied to whatever column partitioned each table](keys-of-another-column.md)
 - [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
 - [One principal pushed out another's idempotency keys, and a retried drop erased a new table](keys-pushed-out-by-another-principal.md)
+- [A kill hides a flattened row that was lost](kill-hides-a-missing-row.md)
 - [The lag stayed at a second behind an open transaction](lag-hides-an-open-transaction.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
@@ -337,10 +324,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
 - [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
+- [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [`load` left out objects with two slashes in a row, and succeeded](load-leaves-out-odd-keys.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
+- [`load` stores half of a last value](load-stores-half-a-value.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A deep page of a `LocalTop` was refused once nodes were added](local-top-stops-fitting-on-more-nodes.md)
@@ -354,6 +343,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
+- [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [The members of a struct that derived from a measure were added to another measure](members-beside-an-inherited-measure.md)
@@ -376,6 +366,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
+- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
@@ -393,6 +384,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The advice `--null=\N`, pasted into a shell, made every `N` a null](null-advice-in-a-shell.md)
 - [A null turns a filter off through std::max of a list, std::clamp and std::minmax](null-is-lost-among-several.md)
 - [A null that is compared with an absent argument is passed over](null-loses-to-an-absent-argument.md)
+- [`--null` does nothing for PostgreSQL](null-option-is-ignored-for-postgres.md)
 - [The option null did not apply to the value of a folder](null-text-in-a-folder.md)
 - [One row far after the others made calls for the latest rows fail for good](odd-time-refuses-the-latest-rows.md)
 - [Keyed inserts from during a backup of b4b186c double when they are sent again after its restore](old-backup-lacks-a-writes-key.md)
@@ -401,6 +393,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An old copy of an only node is served without a reboot if it lies at another path](old-copy-at-another-path.md)
 - [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
+- [A Debezium command of 0.7.0 silently lost the versions of its deletes](old-feed-drops-the-versions-of-deletes.md)
 - [An old file was sent again over newer ones](old-file-sent-again.md)
 - [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
@@ -416,6 +409,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`ORDER BY` applied an expression twice, or sorted by another column or by none](order-by-binds-the-wrong-name.md)
 - [With `partition`, a top ignored the order that a constructor had declared](order-declared-in-a-constructor.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
+- [Other options still double some moved files](other-options-still-double-some-files.md)
 - [The overload trial counted a planned change of leaders from its set-up as an election](overload-trial-starts-too-early.md)
 - [A load that another had overtaken was told to correct the file](overtaken-load-is-told-to-correct.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
@@ -456,6 +450,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
 - [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
+- [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
 - [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
 - [The Python client changes a doubtful number, and cannot pass a `Decimal`](python-client-changes-numbers.md)
@@ -471,12 +466,15 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
 - [A quote in a column's name turned off the looks for a long file's later pieces](quote-in-a-name-hides-a-fork.md)
 - [A quoted time beside a date lost a day, and `least` compared quoted numbers as text](quoted-constants-get-the-wrong-type.md)
+- [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
+- [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
 - [`status` asked for a rebuild that the deploy refused](rebuild-is-refused-for-memory.md)
 - [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)
+- [A rebuilt node could lead before it was ready](rebuilt-node-leads-before-it-is-ready.md)
 - [A receipt named the largest partition as the slowest](receipt-names-the-largest-partition.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
@@ -490,6 +488,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An only node that has rebooted a hundred times takes more than its `memory`, with no rows at all](reigns-take-an-only-node-past-its-memory.md)
 - [A rejected update from Debezium that moved its row left it twice](rejected-move-doubles-a-row.md)
 - [On a disk that other files had filled, dropping a table freed nothing](relief-blocks-a-drop.md)
+- [A table that is made again with another `order_by` changes a `key` function's answer](remade-table-changes-a-sequence.md)
 - [A follower skipped the first messages of a topic that was made again](remade-topic-loses-its-first-messages.md)
 - [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
@@ -524,6 +523,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
 - [A rescue never ends if a former voter was declared lost by itself, and `status` blames the network](rescue-waits-for-an-unnamed-disk.md)
 - [A rescue waits for disks of healthy nodes that were replaced long before the loss](rescue-waits-for-long-replaced-disks.md)
+- [A rescue with a copy gives a removed admin its rights back](rescue-with-a-copy-revives-a-removed-admin.md)
 - [The rescue from one disk and a copy fails if the copy is from many starts before the cluster grew](rescue-with-an-early-copy-stalls.md)
 - [A result group that was rescued from a fresh copy called its only replica damaged](rescued-copy-of-results-is-ahead.md)
 - [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
@@ -541,6 +541,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
+- [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [The repair of old backups ran on those of this release too](restore-invents-claims.md)
@@ -567,6 +568,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
 - [After a machine came back under a new id at its old address, every purge failed](reused-address-stops-purges.md)
 - [A replaced machine honoured a token after its revocation's 200](revocation-misses-a-replaced-machine.md)
+- [A revoked token could declare lost the disks that knew of its revocation](revoked-token-declares-disks-lost.md)
 - [A revoked token reads the status of a node that missed the revocation](revoked-token-reads-the-status.md)
 - [A revoked token read and wrote rows during a rescue](revoked-token-works-during-a-rescue.md)
 - [A migration just after the slot's snapshot gave an empty copy](rewrite-empties-the-first-copy.md)
@@ -608,6 +610,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A top that needs a shuffle is never answered while a link between two hosts is cut](shuffle-fails-beside-a-cut-link.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
 - [A LocalTop whose constructor skips does so in every partition](skip-in-a-constructor.md)
+- [A skipped row is "already there" once its rival is deleted](skipped-row-is-called-stored.md)
 - [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [Slices gave a final `budget` to a `LocalTop` that a scan answers](slices-refuse-a-local-top.md)
@@ -635,6 +638,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
 - [`status` takes a node of another wire version for one that is down](status-misses-another-wire-version.md)
 - [`status` misses a full node whose reserve is larger than the asked node's](status-uses-its-own-disk-reserve.md)
+- [Steady writes on a starved node kept a purge from ending](steady-writes-starve-a-purge.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
@@ -647,6 +651,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
 - [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
 - [After a reboot, the survivor of a rescue takes the catalog of a lost disk, and serves nothing](survivor-takes-the-catalog-of-a-lost-disk.md)
+- [A follower misjudges where a column stands in the log](swapped-names-after-a-dropped-column.md)
 - [A table adopted another table's key file, so reads and deletes by key hit the wrong rows](table-adopts-anothers-key-file.md)
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
@@ -694,11 +699,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
 - [After a restore, two wrong clocks of six overwrote live rows](two-wrong-clocks-of-six.md)
+- [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
 - [One byte without a form in UTF-8 stopped a follower for good](unconvertible-byte-stops-a-follower.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)
 - [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
+- [A follower misses an unlogged load after a truncation](unlogged-reload-is-missed.md)
 - [A follower misses the changes of a table that was unlogged for a while](unlogged-spell-is-missed.md)
 - [A copy that was no longer needed kept deleted rows past a purge](unneeded-copy-outlasts-a-purge.md)
 - [A block that could not be opened never counted as damage](unopenable-block-stops-calls.md)
@@ -714,8 +721,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Well-defined C++ gave a wrong sum, since clang miscompiled a vector shift](vectoriser-miscompiles-shifts.md)
 - [A new `version_by` that waited for one partition had replaces refused in all the others](waiting-alteration-refuses-replaces.md)
 - [One flow's waiting calls shut out every write of over 1 MiB at their node](waiting-calls-shut-out-writes.md)
+- [Writes for a partition that is down get the others refused](waiting-writes-shut-out-sound-partitions.md)
 - [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
 - [Wide rows that were sent again in another order held their partition for minutes](wide-rows-sent-again.md)
+- [A few calls with several windows take a node to three times its `memory`](windows-flood-memory.md)
 - [A function went on running after its call had failed](withdrawn-function-runs-on.md)
 - [Witnesses pass a leader whose folder has run elsewhere](witnesses-pass-outdated-leader.md)
 - [After a burst of writes the cluster stored and answered nothing](write-burst-collapses-the-cluster.md)
@@ -724,6 +733,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write applied twice when its node had a longer deadline than the leader's memory](write-outlives-its-id.md)
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
+- [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 - [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
