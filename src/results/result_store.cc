@@ -690,13 +690,19 @@ Fn<Result<Checkpoint>()> ResultStore::freeze(Purpose purpose, std::optional<resu
 }
 
 Result<Checkpoint> ResultStore::save(Frozen frozen) const {
-  // Only a whole dump does without the store.
-  if (frozen.purpose == Purpose::restart || frozen.peer) TH_TRY(env_.key_values.flush());
+  if (frozen.purpose == Purpose::restart) TH_TRY(env_.key_values.flush());
   if (frozen.purpose == Purpose::transfer) {
     const std::string stem = fmt::format("{:016x}", frozen.dump_number);
     Checkpoint dump = TH_TRY(results::write_dump(env_, keys_, folder_, stem, frozen.peer));
     frozen.checkpoint.index = std::max(frozen.checkpoint.index, dump.index);
     frozen.checkpoint.files = std::move(dump.files);
+    if (frozen.peer) {
+      // A store that has reached `written` loads no file, so that must cover all they hold, here and at the peer.
+      auto meta = TH_TRY(decode<CheckpointMeta>(frozen.checkpoint.meta));
+      meta.written = std::max(meta.written, dump.index);
+      frozen.checkpoint.meta = encode(meta);
+      TH_TRY(env_.key_values.flush());
+    }
   } else if (frozen.expired != CallOrder()) {
     TH_TRY(env_.key_values.reclaim(keys_.results_begin(), keys_.results_end(frozen.expired)));
   }

@@ -393,8 +393,7 @@ class Traffic {
   std::vector<CallId> accepted_;
 };
 
-Checkpoint copy_for(Replica& reader, const Checkpoint& own, Replica& source) {
-  Checkpoint copy = source.store->freeze_for(reader.store->holding(own))().value();
+Checkpoint hand_over(Checkpoint copy, Replica& source, Replica& reader) {
   EXPECT_TRUE(reader.host.disk().files().make_folder("group"));
   for (const CheckpointFile& file : copy.files) {
     const Bytes bytes = read_file(source.env->disk, "group/" + file.name).value();
@@ -402,6 +401,22 @@ Checkpoint copy_for(Replica& reader, const Checkpoint& own, Replica& source) {
   }
   reader.log = source.log;
   return copy;
+}
+
+Checkpoint copy_for(Replica& reader, const Checkpoint& own, Replica& source) {
+  return hand_over(source.store->freeze_for(reader.store->holding(own))().value(), source, reader);
+}
+
+TEST(ResultsCatchingUp, AReplicaThatLackedNoCommandGetsThoseThatCameWhileItsCopyWasMade) {
+  fake::World world(1);
+  Replica source(world, 1);
+  Replica away(world, 2);
+  for (Replica* replica : {&source, &away}) replica->run({publish(key("k"), 1, "first")});
+  auto save = source.store->freeze_for(away.store->holding(away.checkpoint()));
+  source.run({publish(key("j"), 2, "second")});
+  ASSERT_TRUE(away.boot(hand_over(save().value(), source, away)));
+  EXPECT_EQ(away.find(key("k")), "first");
+  EXPECT_EQ(away.find(key("j")), "second");
 }
 
 TEST(ResultsCatchingUp, ACopyOfOnlyWhatAReplicaLacksMakesItEqualToItsSource) {
