@@ -29,6 +29,7 @@ void Scrubber::start() {
 
 void Scrubber::begin_pass() {
   pass_began_ = env_.loop.now();
+  std::ignore = upkeep_->key_shelf()->remove_leftovers();  // The next pass tries again.
   partitions_ = upkeep_->partitions();
   step();
 }

@@ -68,12 +68,14 @@ def test_the_log_waits_for_a_descriptor(calls, start_cluster):
     assert "failed on purpose" in cluster.log(1)
 
 
-def test_a_purge_removes_a_key_file_that_could_not_be_removed_before(calls, start_cluster):
+@pytest.mark.parametrize("scrubs", [False, True])
+def test_a_purge_or_a_scrub_removes_a_key_file_that_could_not_be_removed_before(calls, start_cluster, scrubs):
     def key_files():
         cluster.retrying("GET", f"/v1/tables/notes/rows?key={next(keys) % 5000}").ok()
         return list(cluster.data_dir(1).rglob("*.keys.derived"))
 
-    cluster = start_cluster(nodes=1, partitions=1, limits={"block_rows": 1024})
+    limits = {"block_rows": 1024, "scrub_interval": "5s" if scrubs else "1h"}
+    cluster = start_cluster(nodes=1, partitions=1, limits=limits)
     columns = [{"name": "key", "type": "int64"}, {"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
     cluster.create_table("notes", {"columns": columns, "partition_by": "key", "primary_key": ["key", "id"]})
     for first in range(0, 40000, 1000):
@@ -84,7 +86,10 @@ def test_a_purge_removes_a_key_file_that_could_not_be_removed_before(calls, star
     with calls.failing("remove", errno.EIO, "*.keys.derived"):
         cluster.retrying("DELETE", "/v1/tables/notes").ok()
         eventually(lambda: "an old key file stays" in cluster.log(1), "its removal to fail")
-    checkpoint(cluster)
+    if scrubs:
+        eventually(lambda: not list(cluster.data_dir(1).rglob("*.keys.derived")), "a scrub to remove it")
+    else:
+        checkpoint(cluster)
     assert not list(cluster.data_dir(1).rglob("*.keys.derived"))
 
 

@@ -25,15 +25,20 @@ KeyShelf::KeyShelf(Env& env, std::shared_ptr<BlockCache> cache, std::uint64_t ru
 void KeyShelf::remove_file(const std::string& path) {
   const Result<> removed = env_.disk.remove(path);
   if (removed) return;
-  log::warn("an old key file stays until the next purge or start: {}", removed.error().detail);
+  log::warn("an old key file stays until the next scrub, purge or start: {}", removed.error().detail);
   const std::lock_guard lock(leftovers_mutex_);
   leftovers_.insert(path);
 }
 
 Result<> KeyShelf::remove_leftovers() {
   const std::lock_guard lock(leftovers_mutex_);
-  for (; !leftovers_.empty(); leftovers_.erase(leftovers_.begin())) TH_TRY(env_.disk.remove(*leftovers_.begin()));
-  return {};
+  Result<> outcome;
+  std::erase_if(leftovers_, [&](const std::string& path) {
+    const Result<> removed = env_.disk.remove(path);
+    if (!removed) outcome = removed;
+    return removed.has_value();
+  });
+  return outcome;
 }
 
 void KeyShelf::add_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes) {
