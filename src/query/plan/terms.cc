@@ -1,5 +1,7 @@
 #include "query/plan/terms.h"
 
+#include <charconv>
+
 #include "query/run/calendar.h"
 #include "query/run/evaluator.h"
 #include "query/sql/refusal.h"
@@ -36,8 +38,11 @@ bool has_place_for(Type type, Type constant) {
 std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
   Int128 value = comparable(constant.value.value_or(0), constant.type);
   if (type == kReal && constant.type != kReal) {
-    value =
-        ordered(quotient(static_cast<long double>(value), static_cast<long double>(power_of_ten(constant.type.scale))));
+    // As a stored float was read. A division would round twice.
+    const std::string text = fmt::format("{}e-{:d}", value, constant.type.scale);
+    double nearest = 0;
+    std::from_chars(text.data(), text.data() + text.size(), nearest);
+    value = ordered(nearest);
   } else if (constant.type.scale > type.scale) {
     const Int128 unit = power_of_ten(constant.type.scale - type.scale);
     return {-floor_divide(-value, unit), floor_divide(value, unit)};

@@ -1,0 +1,12 @@
+"""A number in SQL stands for the float that the same digits in a file do."""
+
+from harness import Cluster
+from small_tables import create_with
+
+
+def test_a_printed_float_finds_its_row(cluster: Cluster) -> None:
+    table, score = create_with(cluster, v="float64"), 0.1291863746695706
+    cluster.insert(table, [{"k": 1, "id": 1, "v": score}, {"k": 1, "id": 2, "v": -score}])
+    for test in (f"= {score}", f"= {-score}", f"in ({score}, 7)", f"between {score} and {score}"):
+        answer = cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table} where v {test}"})
+        assert answer.ok() == {"rows": [{"n": 1}]}, test
