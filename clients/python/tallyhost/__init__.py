@@ -146,7 +146,8 @@ def _spell_key(key: object) -> object:
 
 
 def _table(name: str, rest: str = "", **query: object) -> str:
-    return f"/v1/tables/{quote(name, safe='')}{rest}" + (f"?{urlencode(query)}" if query else "")
+    given = {option: value for option, value in query.items() if value is not None}
+    return f"/v1/tables/{quote(name, safe='')}{rest}" + (f"?{urlencode(given)}" if given else "")
 
 
 def _is_loopback(host: str) -> bool:
@@ -355,7 +356,7 @@ class Client:
         *,
         on_conflict: Literal["reject", "skip", "replace", "update"] = "reject",
         key: str | None = None,
-        **options: str,
+        **options: str | None,
     ) -> Written:
         """Returns once every row is durable. A datetime needs its time zone.
 
@@ -364,7 +365,9 @@ class Client:
         """
         return Written(**self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key))
 
-    def delete_rows(self, table: str, primary_keys: Iterable[Row], *, key: str | None = None, **options: str) -> int:
+    def delete_rows(
+        self, table: str, primary_keys: Iterable[Row], *, key: str | None = None, **options: str | None
+    ) -> int:
         """In a table without a key, pass rows as rows() returns them, or the whole of an insert with its `source`."""
         return int(self._write(_table(table, "/deletions", **options), "deleted", primary_keys, key)["deleted"])
 

@@ -1,0 +1,12 @@
+"""The options of the Python client's writes."""
+
+import tallyhost as python
+from harness import Cluster
+from small_tables import create_with, values
+
+
+def test_an_option_of_none_is_not_sent(cluster: Cluster) -> None:
+    table = create_with(cluster, v="string")
+    with python.Client(cluster.url(), cluster.token) as client:
+        client.insert(table, [{"k": 1, "id": 1, "v": "None"}], null=None)
+    assert values(cluster, table) == ["None"]
