@@ -4,6 +4,7 @@ import datetime
 import gzip
 import json
 import time
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -157,6 +158,7 @@ def test_a_node_with_other_rules_for_a_zone_stores_nothing(start_cluster, tmp_pa
         (pa.array([2345678.30], pa.float32()), "decimal(18,2)", [], "too few digits"),
         (pa.array(["nan"]), "string", ["--null=nan"], ["nan"]),
         (pa.array([-100000.0]), "float64", ["--null=-100000"], [None]),
+        (pa.array([99999.9], pa.float32()), "decimal(18,8)", [], [Decimal("99999.9")]),
         (pa.array(["5", ""]), "int64", [], [5, None]),
         (pa.array([2**31 - 1], pa.int32()).cast(pa.date32()), "string", [], "out of range"),
     ],

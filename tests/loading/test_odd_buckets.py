@@ -17,6 +17,7 @@ class Bucket(ThreadingHTTPServer):
 
     objects: dict[str, bytes]
     status_of_folders = 200
+    hides_logs = False
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -26,10 +27,15 @@ class Handler(BaseHTTPRequestHandler):
         path, _, query = self.path.partition("?")
         asked = dict(urllib.parse.parse_qsl(query))
         if "list-type" not in asked:
+            if self.server.hides_logs and "_delta_log" in path:
+                return 403, b""
+            if path.removeprefix("/lake/") not in self.server.objects:
+                return 404, b""
             return 206 if self.command == "GET" else 200, self.server.objects[path.removeprefix("/lake/")]
         entries = "".join(
             f"<Contents><Key>{key}</Key><Size>{len(content)}</Size></Contents>"
             for key, content in sorted(self.server.objects.items())
+            if key.startswith(asked.get("prefix", ""))
         )
         status = self.server.status_of_folders if "delimiter" in asked else 200
         return status, f"<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>".encode()
@@ -81,3 +87,22 @@ def test_only_a_forbidden_listing_passes_for_that_of_a_plain_folder(
     bucket.objects, bucket.status_of_folders = {"sales/a.parquet": (tmp_path / "a.parquet").read_bytes()}, status
     done = cluster.cli("load", table, "s3://lake/sales", check=False)
     assert values(cluster, table) == loaded and ("Delta" in done.stderr) == (not loaded)
+
+
+def test_a_named_object_is_loaded_with_the_folder_of_its_name(cluster: Cluster, bucket: Bucket) -> None:
+    table = create_with(cluster, v="int64")
+    bucket.objects = {"sales/a.csv": b"k,id,v\n1,1,1\n", "sales/a.csv/b.csv": b"k,id,v\n1,2,2\n"}
+    cluster.cli("load", table, "s3://lake/sales/a.csv")
+    assert values(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "hidden", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Nothing shows the table."))]
+)
+def test_a_delta_table_that_may_not_be_listed_is_refused(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path, hidden: bool
+) -> None:
+    duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
+    bucket.objects = {"pay/de/a.parquet": (tmp_path / "a.parquet").read_bytes(), f"pay/_delta_log/{0:020}.json": b"{}"}
+    bucket.status_of_folders, bucket.hides_logs = 403, hidden
+    assert "Delta" in cluster.cli("load", create_with(cluster), "s3://lake/pay/de", check=False).stderr

@@ -72,23 +72,29 @@ constexpr Precision kHalf{11, 3, 0x1p-24};
 constexpr Precision kSingle{FLT_MANT_DIG, FLT_DIG, FLT_TRUE_MIN};
 constexpr Precision kDouble{DBL_MANT_DIG, DBL_DIG, DBL_TRUE_MIN};
 
+// Whether it stands for a decimal of so few digits that such a float keeps them all.
+template <class Float>
+bool is_short(Float value, Precision precision) {
+  return std::cmp_less_equal(spell(std::abs(value), std::chars_format::scientific).find('e'), precision.digits + 1);
+}
+
 // Whether several numbers with this many decimals round to the float, and it is no round one such as 3e7 or 2^33.
 template <class Float>
 bool is_too_coarse(Float value, Precision precision, int scale) {
   int exponent = 0;
   if (std::abs(std::frexp(value, &exponent)) <= 0.5) return false;
   if (std::max(std::ldexp(1.0, exponent - precision.bits), precision.least_gap) <= std::pow(10.0, -scale)) return false;
-  const std::string shortest = spell(std::abs(value), std::chars_format::scientific);
-  return std::cmp_greater(shortest.find('e'), precision.digits + 1);
+  return !is_short(value, precision);
 }
 
-// The float's exact value if `scale` decimals hold it. Otherwise it stands for a decimal, as the float nearest to 0.1
-// does, but only if no other decimal of the column is as likely.
+// The float's exact value if `scale` decimals hold it, and it is no short fraction such as 99999.9. Otherwise it stands
+// for a decimal, as the float nearest to 0.1 does, but only if no other decimal of the column is as likely.
 template <class Float>
 const char* append_scaled(std::string& out, Float value, Precision precision, int scale) {
   if (is_too_coarse(value, precision, scale)) return kTooCoarse;
   // A multiple of 2^-n has at most n decimals.
-  if (const double shifted = std::ldexp(static_cast<double>(value), scale); shifted == std::trunc(shifted)) {
+  const double shifted = std::ldexp(static_cast<double>(value), scale);
+  if (shifted == std::trunc(shifted) && (value == std::trunc(value) || !is_short(value, precision))) {
     out += spell(value, std::chars_format::fixed, value == std::trunc(value) ? 0 : scale);
     return nullptr;
   }

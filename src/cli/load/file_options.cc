@@ -18,11 +18,28 @@ namespace {
 // Without a table, any name may become a column's.
 bool lies_in_a_columns_folder(const std::string& path, const Schema* table) {
   std::error_code ignored;
-  const FolderValues above = folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string());
+  FolderValues above = folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string());
+  above.merge(folder_values(std::filesystem::canonical(path, ignored).string()));
   if (table == nullptr) return !above.empty();
   const ColumnNames names(*table);
   return std::ranges::any_of(
       above, [&](const auto& folder) { return names.find(folder.first) || names.fits_several(folder.first); });
+}
+
+// Writers spell a number with a point there, but a text as it is, and the path does not say which it was.
+Result<> check_points(const FolderValues& values, const Schema& table) {
+  const ColumnNames names(table);
+  for (const auto& [name, text] : values) {
+    const auto at = names.find(name);
+    if (!at || !text || table.columns[*at].type == ColumnType::string) continue;
+    const std::size_t point = text->find_first_not_of("+-0123456789");
+    if (point == std::string::npos || (*text)[point] != '.' || text->size() != point + 4) continue;
+    return fail(Code::bad_request, "ambiguous",
+                "the point in its folder {}={} may be a decimal one; rename the folder with a comma or without the "
+                "point, or set folders=ignore if the file has that column",
+                name, *text);
+  }
+  return {};
 }
 
 }  // namespace
@@ -61,13 +78,19 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   // The converter applies it to floats, and to no text.
   const bool only_floats = input.parquet && nan_is_null();
   if (only_floats) query.erase("null");
-  const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(path);
+  // A folder that the path leaves again says nothing of the file.
+  const bool turns_back = !is_s3(path) && path.contains("/../");
+  const std::string direct = turns_back ? std::filesystem::path(path).lexically_normal().string() : path;
+  const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(direct);
   if (folders == "columns" && values.empty() && path != "-" && lies_in_a_columns_folder(path, table)) {
     return fail(Code::bad_request, "ambiguous",
                 "only the folders in its path count, and it has none such as country=DE/, though it lies in one; give "
                 "its whole path, or set folders=ignore");
   }
-  if (!values.empty()) query["folders"] = path.substr(0, path.rfind('/') + 1);
+  const auto mark = query.find("decimal_mark");
+  if (input.parquet && folders == "columns" && table != nullptr && mark != query.end() && mark->second == "comma")
+    TH_TRY(check_points(values, *table));
+  if (!values.empty()) query["folders"] = direct.substr(0, direct.rfind('/') + 1);
   const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };
   if (only_floats && std::ranges::any_of(values, is_nan) && query["null_folders"] != "keep")
     query["null_folders"] = "nan";

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "cli/load/places.h"
+#include "ingest/formats/read_options.h"
 #include "os/store/external_store.h"
 
 namespace th::load {
@@ -37,15 +38,39 @@ std::string unescape(std::string_view uri) {
   return path;
 }
 
+struct DeltaLog {
+  std::set<std::string> live;
+  std::set<std::string> unlabelled;  // Files with a partition value that their path lacks.
+  bool maps_columns = false;         // The names in its files need not be the table's.
+  fs::file_time_type changed_at;
+};
+
+void note_layout(const nlohmann::json& action, DeltaLog& log) {
+  const auto at = [&](const char* place) {
+    const nlohmann::json::json_pointer pointer(place);
+    return action.contains(pointer) ? action[pointer] : nlohmann::json();
+  };
+  const auto mode = at("/metaData/configuration/delta.columnMapping.mode");
+  if (action.contains("metaData")) log.maps_columns = !mode.is_null() && mode != "none";
+  const auto values = at("/add/partitionValues");
+  if (!values.is_object()) return;
+  const std::string name = unescape(action["add"].value("path", ""));
+  const FolderValues in_path = folder_values(name);
+  for (const auto& value : values.items()) {
+    if (!in_path.contains(value.key())) log.unlabelled.insert(name);
+  }
+}
+
 // The files that the log's commits have added whole, and not removed. Files in two folders may have one name.
 // The actions of one commit have no order, and it may remove a file with one deletion vector and add it with another.
-std::set<std::string> live_in_delta(const fs::path& log) {
+DeltaLog read_delta_log(const fs::path& log) {
   std::error_code ignored;
+  const auto changed_at = fs::last_write_time(log, ignored);
   std::set<fs::path> commits;
   for (const fs::directory_entry& entry : fs::directory_iterator(log, ignored)) {
     if (entry.path().extension() == ".json") commits.insert(entry.path());
   }
-  std::set<std::string> live;
+  DeltaLog found{.changed_at = changed_at};
   for (const fs::path& commit : commits) {
     std::ifstream lines(commit);
     if (!lines) return {};
@@ -53,29 +78,19 @@ std::set<std::string> live_in_delta(const fs::path& log) {
     for (std::string line; std::getline(lines, line);) {
       const auto action = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
       if (!action.is_object()) return {};
+      note_layout(action, found);
       for (const std::string kind : {"add", "remove"}) {
         if (!action.contains(kind) || !action[kind].is_object()) continue;
         const std::string name = unescape(action[kind].value("path", ""));
-        live.erase(name);
+        found.live.erase(name);
         if (!action[kind].value("deletionVector", nlohmann::json()).is_null()) continue;
         added.erase(name);
         if (kind == "add") added.insert(name);
       }
     }
-    live.merge(added);
+    found.live.merge(added);
   }
-  return live;
-}
-
-bool may_be_dead(const fs::path& file, const fs::path& inner) {
-  std::error_code ignored;
-  const fs::path folder = inner.parent_path();
-  if (const fs::path log = folder / "_delta_log"; fs::exists(log, ignored)) {
-    static std::map<fs::path, std::set<std::string>> live;
-    if (!live.contains(log)) live[log] = live_in_delta(log);
-    return !live[log].contains(file.lexically_relative(folder));
-  }
-  return fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder));
+  return found;
 }
 
 std::unexpected<Error> in_a_lake(const std::string& folder) {
@@ -85,7 +100,31 @@ std::unexpected<Error> in_a_lake(const std::string& folder) {
               folder);
 }
 
-// No log is read there. A folder that may not be listed counts as a plain one.
+Result<> check_in_delta(const fs::path& folder, const std::string& name) {
+  static std::map<fs::path, DeltaLog> logs;
+  const fs::path path = folder / "_delta_log";
+  DeltaLog& log = logs[path];
+  std::error_code ignored;
+  if (!log.live.contains(name) || log.changed_at != fs::last_write_time(path, ignored)) log = read_delta_log(path);
+  if (log.maps_columns || log.unlabelled.contains(name)) {
+    return fail(Code::bad_request, "lake_table",
+                "{} is a Delta table, and only its log has this file's {}; export the table to plain files",
+                folder.string(), log.maps_columns ? "column names" : "partition values");
+  }
+  if (!log.live.contains(name)) return in_a_lake(folder);
+  return {};
+}
+
+Result<> check_local(const fs::path& file, const fs::path& inner) {
+  std::error_code ignored;
+  const fs::path folder = inner.parent_path();
+  if (fs::exists(folder / "_delta_log", ignored)) return check_in_delta(folder, file.lexically_relative(folder));
+  if (fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder)))
+    return in_a_lake(folder);
+  return {};
+}
+
+// No log is read there. A folder that may not be listed counts as a plain one, unless a Delta log shows by name.
 Result<> check_remote(const std::string& path) {
   static std::map<std::string, std::vector<std::string>> listed;
   for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1)) {
@@ -96,7 +135,10 @@ Result<> check_remote(const std::string& path) {
         return fail(names.error().code, names.error().reason,
                     "cannot see whether {} is a Delta, Hudi or Iceberg table: {}", folder, names.error().detail);
       }
+      const bool has_log = !names && (TH_TRY(shows_object(fmt::format("{}/_delta_log/{:020}.json", folder, 0))) ||
+                                      TH_TRY(shows_object(folder + "/_delta_log/_last_checkpoint")));
       listed[folder] = names.value_or(std::nullopt).value_or(std::vector<std::string>());
+      if (has_log) listed[folder] = {"_delta_log"};
     }
     const auto has = [&](std::string_view name) { return std::ranges::binary_search(listed[folder], name); };
     if (has("_delta_log") || has(".hoodie") || (has("metadata") && path.substr(end).starts_with("/data/")))
@@ -114,7 +156,7 @@ Result<> check_live(const std::string& path) {
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);
   for (fs::path inner = file; inner.has_relative_path(); inner = inner.parent_path()) {
-    if (may_be_dead(file, inner)) return in_a_lake(inner.parent_path());
+    TH_TRY(check_local(file, inner));
   }
   return {};
 }

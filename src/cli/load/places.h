@@ -24,4 +24,7 @@ Result<FolderFiles> files_in(const std::string& folder);
 // Puts the files of each folder in its place. It refuses an export that is unfinished or lacks a file.
 Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths);
 
+// Whether S3 has bytes under this name. To a role that may not list, it answers 403 for a missing object.
+Result<bool> shows_object(const std::string& path);
+
 }  // namespace th::load

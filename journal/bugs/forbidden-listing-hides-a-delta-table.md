@@ -1,0 +1,16 @@
+# Under a role for one prefix, `load` stores deleted rows of a Delta table
+
+**Status:** Open for a role that may neither list nor read the log.
+
+**Found by:** the clients tester.
+
+**How it showed:** The role could list only one partition's folder, and the load ended with 0.
+
+**Cause:** A folder that may not be listed counted as a plain one.
+
+**Fix:** The log's first commit and `_last_checkpoint` are asked for by name. For a role that may not read them either, S3 answers
+exactly as for plain files, so the only rule left would refuse all Parquet under such roles.
+
+**Test:** `test_a_delta_table_that_may_not_be_listed_is_refused`, whose second case is expected to fail.
+
+**Cost:** Two more requests for each such folder.
