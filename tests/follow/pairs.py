@@ -1,15 +1,14 @@
 """What the tests of following PostgreSQL share."""
 
 import contextlib
-import time
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
 from exports import as_exact, table_rows
 from feeds import MOVING
-from harness import Cluster, eventually
-from servers import Follower, Postgres, following, report_of
+from harness import Cluster
+from servers import Follower, Postgres, catches_up, following
 from small_tables import create
 
 PLAIN = "create table $ (id int, account int, step int, note text, other int, primary key (account, id))"
@@ -53,14 +52,7 @@ class Pair:
 
     def catches_up(self, follower: Follower) -> bool:
         """False if it stops first. The tables must be equal as soon as the lag says so."""
-        changed = time.time()
-
-        def is_current() -> bool:
-            asked, report = time.time(), report_of(self.cluster, self.name)
-            return report.get("copying") is False and asked - report["lag_us"] / 1e6 > changed
-
-        eventually(lambda: follower.process.poll() is not None or is_current())
-        if follower.process.poll() is not None:
+        if not catches_up(self.cluster, self.name, follower):
             return False
         assert table_rows(self.cluster, self.name) == as_exact(self.schema, self.server.rows(self.name))
         return True

@@ -10,6 +10,7 @@ import socket
 import struct
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -234,6 +235,18 @@ def following(cluster: Cluster, table: str, *arguments: object) -> Iterator[Foll
 def report_of(cluster: Cluster, table: str) -> dict[str, Any]:
     """What GET /v1/cluster says of the table's source."""
     return next((source for source in cluster.status()["sources"] if source["table"] == table), {})
+
+
+def catches_up(cluster: Cluster, table: str, follower: Follower) -> bool:
+    """Waits until the table is current up to this moment. False if the follower stops first."""
+    changed = time.time()
+
+    def is_current() -> bool:
+        asked, report = time.time(), report_of(cluster, table)
+        return report.get("copying") is False and asked - report["lag_us"] / 1e6 > changed
+
+    eventually(lambda: follower.process.poll() is not None or is_current())
+    return follower.process.poll() is None
 
 
 def rejects_in(file: Path) -> list[dict[str, str]]:

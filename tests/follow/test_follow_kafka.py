@@ -11,7 +11,7 @@ from conftest import StartCluster
 from exports import table_rows
 from feeds import MOVING, as_object, stored
 from harness import Cluster
-from servers import Kafka, following, rejects_in, report_of
+from servers import Kafka, catches_up, following, rejects_in, report_of
 from small_tables import create
 
 FULL = "--replica-identity=full"
@@ -360,6 +360,12 @@ def test_a_gap_stops_it_if_compaction_may_have_dropped_a_delete(
     def keep_deletes(milliseconds: object) -> None:
         (tmp_path / "settings").write_text(f"delete.retention.ms = {milliseconds}\n" if milliseconds else "")
 
+    def skip_to(rows: int) -> None:
+        with following(cluster, table, *arguments, "--skip-lost") as follower:
+            follower.until(lambda: len(stored(cluster, table)) == rows)
+            assert catches_up(cluster, table, follower), follower.said()
+            follower.stop()
+
     server.send(table, 0, as_object((1, 7, 1)))
     server.send_after_gap(table, as_object((2, 7, 1)))
     keep_deletes(None)
@@ -370,10 +376,13 @@ def test_a_gap_stops_it_if_compaction_may_have_dropped_a_delete(
         with following(cluster, table, *arguments) as follower:
             assert cause in follower.failure()
         assert stored(cluster, table) == [(1, 7, 1)]
-    with following(cluster, table, *arguments, "--skip-lost") as follower:
-        follower.until(lambda: len(stored(cluster, table)) == 2)
-        follower.stop()
+    skip_to(rows=2)
     keep_deletes(86_400_000)
     server.send_after_gap(table, as_object((3, 7, 1)))
+    with following(cluster, table, *arguments) as follower:  # The gap may be older than the raised setting.
+        assert "lacks the offsets 4 to 5" in follower.failure()
+    assert len(stored(cluster, table)) == 2
+    skip_to(rows=3)
+    server.send_after_gap(table, as_object((4, 7, 1)))
     with following(cluster, table, *arguments) as follower:
-        follower.until(lambda: len(stored(cluster, table)) == 3)
+        follower.until(lambda: len(stored(cluster, table)) == 4)

@@ -9,7 +9,7 @@ import pytest
 from broker import Broker
 from exports import table_rows
 from harness import Cluster, eventually
-from servers import Follower, following, report_of
+from servers import catches_up, following
 from small_tables import create
 from test_debezium_events import KEY, noted, with_columns
 from test_follow_kafka import UNCHANGED
@@ -58,17 +58,6 @@ class Source:
 
     def _send(self, number: int, value: Any) -> None:
         self._broker.topics[self._topic][number % LANES].add(value, {**KEY, "id": number})
-
-
-def catches_up(cluster: Cluster, table: str, follower: Follower) -> bool:
-    changed = time.time()
-
-    def is_current() -> bool:
-        asked, report = time.time(), report_of(cluster, table)
-        return report.get("copying") is False and asked - report["lag_us"] / 1e6 > changed
-
-    eventually(lambda: follower.process.poll() is not None or is_current())
-    return follower.process.poll() is None
 
 
 @pytest.mark.parametrize("seed", range(2))
