@@ -17,3 +17,5 @@ Step 7 has a smaller gap of the same kind. It erases later rows of those times a
 **Test:** `test_a_key_that_was_used_again_after_filled_in_history_outlives_a_restore_with_it` in `tests/test_backfills_after_a_restore.py`. Tests that waited for a round of expiry before `accept-time`, by a row of 2001 that it dropped, now let ten intervals pass.
 
 **Cost:** A shorter retention frees no room and erases no row until `accept-time`, or for seven days. Until the change is sent, filled-in rows are overdue, and so keep out no later row of their key.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -21,3 +21,5 @@ The rows that are checked, the verdicts and the allowance are as before. Nothing
 **Cost:** A wish that waits keeps its versions of the partitions in memory. A flurry of new questions now brings up to 64 checks of a stage at once, which used to come with later calls or not at all.
 
 **What failed:** A flow of the scheduler for each stage's checks gave them hardly more of the CPU, and could take every scan thread from calls. A smaller allowance was not tried, as it would let more wrong marks through.
+
+**Since:** Tests named here were removed in 018066d2, when the audits were deleted.

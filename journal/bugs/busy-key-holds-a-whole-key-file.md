@@ -13,3 +13,5 @@
 **Test:** `KeyFileSize.AKeyWithTooManyPagesIsReadFromTheBlocks`.
 
 **Cost:** Such a search decodes those pages in vain, and then runs as it would without the file (not measured).
+
+**Since:** Tests named here were removed in bdf37080, when key files were redesigned.

@@ -13,3 +13,5 @@
 **Test:** `test_a_claim_lasts_as_long_as_a_first_row_whose_time_was_corrected`.
 
 **Cost:** One more look-up for each such row that has a time, in partitions with claims. A claim can outlast a row whose time was set back, and then refuses a file with the same first row until it expires. It was not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -19,3 +19,5 @@ No fix caused it: [the fix](claim-expires-before-its-row.md) misses both. With t
 **Test:** `test_a_claim_lasts_however_the_time_of_its_row_was_corrected` in `tests/test_claim_times.py`.
 
 **Cost:** One lookup for each claim that is set, and a new field in its entry.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

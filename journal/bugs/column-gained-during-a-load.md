@@ -14,3 +14,5 @@ deletion of the file could match all of its rows.
 **Test:** `tests/loading/test_sources.py`, `test_a_column_that_the_table_gains_during_a_load_changes_no_digest`
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

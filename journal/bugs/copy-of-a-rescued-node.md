@@ -23,3 +23,5 @@ But the true folder waited too, so `test_a_survivor_serves_after_a_reboot_beside
 **Test:** `test_a_copy_of_the_survivor_of_a_rescue_waits_for_the_new_disks` and `Rescue.ACopyOfItsSurvivorWaitsForTheNewDisks`.
 
 **Cost:** Until a second disk has joined, each reboot of the survivor needs `folder vouch`.
+
+**Since:** Tests named here were removed in ccc5c35a, when nodes began to wait for the operator where two histories look alike.

@@ -14,3 +14,5 @@
 `tests/test_source_claims.py`
 
 **Cost:** See [the kind](files-that-start-alike-share-rows.md).
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -17,3 +17,5 @@ not found, which that file could be storing just then.
 **Test:** `test_a_deletion_that_races_the_grown_file_leaves_its_first_rows`; `tests/test_deletions_that_race.py`; `SourceHolds.*`.
 
 **Cost:** One more commit for a deletion by content, and two if it finds no row. After one that failed halfway and is not repeated under its key, that file cannot grow for about two minutes. `AskSource` has a new field. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -13,3 +13,5 @@
 **Test:** `tests/test_deletion_of_lines_that_are_no_rows.py`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

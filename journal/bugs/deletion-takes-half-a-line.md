@@ -13,3 +13,5 @@
 **Test:** `tests/test_deletion_by_half_a_line.py`.
 
 **Cost:** Keys from a pipe wait in `TMPDIR` until it ends.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

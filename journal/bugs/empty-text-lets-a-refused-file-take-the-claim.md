@@ -16,3 +16,5 @@ No fix caused it: [the fix](refused-file-takes-the-claim.md) misses it, and the 
 **Test:** `test_a_grown_file_that_conflicts_in_an_empty_text_leaves_the_claim` in `tests/test_claims_and_empty_texts.py`.
 
 **Cost:** Eight more bytes for each row that a check finds.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

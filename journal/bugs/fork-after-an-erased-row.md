@@ -13,3 +13,5 @@
 **Test:** `test_a_file_that_parts_from_another_just_after_an_erased_row_is_refused` in `tests/loading/test_sources.py`.
 
 **Cost:** The check of a file that has grown covers all its new rows; not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

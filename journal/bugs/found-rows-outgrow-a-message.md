@@ -13,3 +13,5 @@
 **Test:** `test_the_stored_rows_of_one_key_are_found_in_several_messages` in `tests/test_source_claims.py`
 
 **Cost:** More messages. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

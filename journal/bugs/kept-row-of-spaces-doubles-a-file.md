@@ -13,3 +13,5 @@
 **Test:** `test_keeping_a_row_of_spaces_doubles_nothing`.
 
 **Cost:** With that option, a checked body of a table without a key is read once more. It was not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

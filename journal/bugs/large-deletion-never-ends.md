@@ -14,3 +14,5 @@
 
 **Cost:** Two requests to a partition in each round, in place of one. The traffic grows with the stored rows that have the file's numbers, so a
 table of very many large files still costs what it did.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

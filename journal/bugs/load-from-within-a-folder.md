@@ -13,3 +13,5 @@
 **Test:** `test_a_folders_column_is_stored_or_refused_from_within_it` in `tests/test_years_and_folders.py`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

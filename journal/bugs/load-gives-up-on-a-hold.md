@@ -14,3 +14,5 @@ The Python client keeps to its `patience_s`, and the manual no longer says that 
 **Test:** `Client.WaitsOutTheHoldOfADeletionBeyondItsPatience`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -13,3 +13,5 @@
 **Test:** `tests/test_longer_retention_put_off.py` follows the new steps. It shows that they work, and would pass on the earlier code too.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

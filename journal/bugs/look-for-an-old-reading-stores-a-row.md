@@ -13,3 +13,5 @@
 **Test:** `test_the_look_for_an_old_reading_stores_no_row_that_has_its_own_numbers`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

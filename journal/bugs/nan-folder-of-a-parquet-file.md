@@ -14,3 +14,5 @@ It breaks W11 and loading.md ("In a nullable column the text of `--null` is no v
 **Test:** `tests/test_nan_folders_of_parquet.py`.
 
 **Cost:** The option has a third value.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -14,3 +14,5 @@
 **Test:** `tests/loading/test_sources.py`, `test_a_column_that_the_table_gains_doubles_no_row`
 
 **Cost:** In such a table, a body that only adds nullable values to a stored one needs a `source`.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

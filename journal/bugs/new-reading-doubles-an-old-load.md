@@ -18,3 +18,5 @@ The `upgrade` tester found the header `"id", "name"` at c1e4fcb, whose texts b4b
 `test_parquet_floats_that_an_earlier_release_stored_as_text_are_not_doubled`; `tests/test_old_readings.py`
 
 **Cost:** More readings, up to the first row that differs. A Parquet file has them only with floats for a string column, or times and a `--timezone`. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

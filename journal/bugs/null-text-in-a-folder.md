@@ -13,3 +13,5 @@
 **Test:** `tests/test_nulls_in_folders.py`.
 
 **Cost:** One more option. In a table with a key, such a file now conflicts with its stored rows until it has that option.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

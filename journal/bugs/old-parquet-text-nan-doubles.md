@@ -13,3 +13,5 @@
 **Test:** `test_a_text_nan_that_was_stored_as_no_value_doubles_nothing` and `test_a_float_that_only_the_old_reading_takes_is_read_with_null_nan`.
 
 **Cost:** With `--null=nan`, a Parquet file with a string column is converted six more times for a table without a key. It was not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

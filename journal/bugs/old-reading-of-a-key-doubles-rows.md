@@ -18,3 +18,5 @@ a few rows in both readings before they send any. The refusal names the option f
 **Test:** `tests/test_old_readings_of_keys.py` and `tests/test_old_keys_of_files.py`.
 
 **Cost:** Such a body is read three times, and costs a scan of its partition keys' rows, unless it has `spaces=trim`. A Parquet row that equals a stored one but for the offset of its zone is refused needlessly. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

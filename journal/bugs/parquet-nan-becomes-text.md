@@ -13,3 +13,5 @@
 **Test:** `test_a_nan_is_no_text_unasked_and_its_option_doubles_nothing` in `tests/test_old_readings.py`
 
 **Cost:** Such files need an option.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

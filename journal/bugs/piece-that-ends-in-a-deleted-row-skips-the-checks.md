@@ -13,3 +13,5 @@
 **Test:** `tests/test_piece_ends_in_a_deleted_row.py`.
 
 **Cost:** A grown file of several pieces sends one more of them twice. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

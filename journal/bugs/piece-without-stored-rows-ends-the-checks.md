@@ -14,3 +14,5 @@ It breaks loading.md ("A grown file with a row that has been updated stores noth
 **Test:** `tests/test_piece_without_stored_rows.py`.
 
 **Cost:** The pieces that have gone are sent twice.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

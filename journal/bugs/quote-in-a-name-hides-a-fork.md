@@ -13,3 +13,5 @@
 **Test:** `test_a_fork_is_seen_if_a_columns_name_has_a_quote` in `tests/test_files_whose_start_has_gone.py`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -14,3 +14,5 @@ A table with `version_by` needs none of this.
 **Test:** `test_a_file_of_several_pieces_replaces_rows_only_if_it_is_not_refused`.
 
 **Cost:** Such a load reads the file once more and sends those pieces twice, but only if it replaces a row. It was not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -16,3 +16,5 @@ the node has `load` show it the later ones with `look=checks` before the claim m
 **Test:** `test_a_grown_file_that_conflicts_leaves_the_claim` and `test_a_grown_file_that_conflicts_in_a_later_piece_leaves_the_claim`.
 
 **Cost:** Such a refusal names one row by its number. The stored pieces of a grown file are sent twice.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

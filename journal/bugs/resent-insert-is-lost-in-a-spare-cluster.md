@@ -13,3 +13,5 @@
 **Test:** `test_an_insert_is_sent_again_to_a_spare_cluster_that_had_been_stopped` in `tests/test_inserts_after_a_restore.py`.
 
 **Cost:** One more field in that step's entry, within format 6 of the catalog.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -19,3 +19,5 @@ expected to fail. A stopped standby needs no fault, and so is the one that is se
 **What cannot be fixed:** A row is due at 11:00. The nodes stop at 10:00, and start with clocks that show 12:00. An insert of the row's key then comes under `skip`. If it is 12:00, the row has expired and the insert must be stored.
 If it is 10:01, it must be skipped. The disks, the clocks and the request are the same. Nor does it help if the nodes keep running: a machine that was suspended, or that started with a slow clock, sees the time of day jump
 ahead of its monotonic clock just as a wrong one does.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -17,3 +17,5 @@
 **Test:** `test_a_key_that_was_used_again_after_its_row_expired_keeps_its_new_row` and `test_an_overdue_row_keeps_out_no_later_row_and_a_live_one_still_does` in `tests/test_time_of_a_restore.py`.
 
 **Cost:** See that entry.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

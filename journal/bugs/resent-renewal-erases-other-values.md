@@ -17,3 +17,5 @@
 **What cannot be fixed:** A row ends at 10:00, has the plan `gold`, is due at 11:00, and is in a backup of 10:30. An update without a plan moves its end to 12:00.
 If that came at 10:50, the row keeps `gold`. If it came at 11:20, it made a new row without a plan. The backup, the request and the time of the restore are the same in both, and the
 old cluster, which alone knew, is gone. Any rule is wrong for one of them, and this one erases nothing. Only a client that sends the time of a write's first arrival could tell them apart.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -15,3 +15,5 @@
 **Test:** `test_an_update_can_be_sent_again_though_one_of_its_rows_has_expired_since_the_backup`, and its sibling `..._since_the_restore`. That one used to imitate a slow resending by setting the time, which now ends the hold, so it lets the time pass instead.
 
 **Cost:** See that entry.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -14,3 +14,5 @@ It breaks D1 across a restore, and operations.md ("so that an update that is sen
 **Test:** `tests/test_due_rows_of_a_backup.py`.
 
 **Cost:** Rows that were due at the backup stay until the hold ends, as later ones do.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -14,3 +14,5 @@ applied, or overwrote a newer row. After a column was added during the backup, a
 **Test:** `test_a_write_is_sent_again_under_the_version_by_of_its_time` and `test_a_write_is_sent_again_under_the_columns_of_its_time`.
 
 **Cost:** See that entry.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -13,3 +13,5 @@
 **Test:** `tests/test_longer_retention_sent_again.py`.
 
 **Cost:** See that entry.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -15,3 +15,5 @@ With a smaller error, this holds for the rows that are within that error of thei
 **Test:** `tests/test_restore_beside_a_fast_clock.py`.
 
 **Cost:** The last step waits, with `503 time_unknown`, until more than half of the nodes that are not dead have answered a sweep.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

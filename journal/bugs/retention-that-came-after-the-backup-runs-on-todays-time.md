@@ -16,3 +16,5 @@ No fix caused it: [the fix](resent-update-meets-an-expired-row.md) misses it, an
 **Test:** `test_an_update_is_sent_again_to_a_table_that_got_its_retention_after_the_backup[after]` in `tests/test_time_of_a_restore.py`.
 
 **Cost:** If `accept-time` is forgotten, a retention that is set within seven days of any restore keeps rows until then.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -13,3 +13,5 @@
 **Test:** `test_a_second_header_with_years_is_refused` in `tests/test_years_and_folders.py`.
 
 **Cost:** None.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -19,3 +19,5 @@
 A lease on the first row's digest, as a remembered write id, was reasoned through and not built. Nothing can release
 it, so a correction just after a load would have waited for it to expire.
 0.3.0 committed the first row last and then looked again. The refused file kept its other rows, and passed when it was sent again.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -23,3 +23,5 @@ tells a row that is not stored from one that is stored in yet another way.
 **Test:** The three tests of `tests/test_two_old_readings.py`.
 
 **Cost:** A body with two differences is read three more times, and not two. Not measured.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -13,3 +13,5 @@
 **Test:** `tests/test_wrong_clocks_without_gateways.py`.
 
 **Cost:** That bug is open again.
+
+**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

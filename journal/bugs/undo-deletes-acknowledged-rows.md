@@ -15,3 +15,5 @@ rows that it had inserted would not do, as its twin may have counted them as alr
 **Test:** `tests/loading/test_sources.py`, `test_a_refused_file_takes_no_row_of_its_acknowledged_twin`
 
 **Cost:** The user must delete the refused file. Sent again as it is, it passes.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.

@@ -13,3 +13,5 @@
 **Test:** `tests/test_doubt_beside_other_writes.py`.
 
 **Cost:** A refusal for a doubt takes a second and three more scans. A write that stays incomplete for longer still causes one.
+
+**Since:** Tests named here were removed in f6cd6258, when [sources](../sources.md) replaced the mechanism, and `tests/loading/` tests them.
