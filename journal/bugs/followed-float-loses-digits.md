@@ -9,6 +9,6 @@
 **Cause:** PostgreSQL sends only the digits that tell a float from the next.
 
 **Fix:** The exact value is stored if it has no more decimals than the column. Otherwise the text counts, so 0.1 stays 0.10. A feed that
-0.7.0 began reads its keys as before.
+0.7.0 began reads its keys as before. [Small and short numbers](followed-float-gains-digits.md) go by their text too.
 
 **Test:** `test_a_float_keeps_the_digits_that_its_text_lacks` in `tests/follow/test_followed_values.py`.

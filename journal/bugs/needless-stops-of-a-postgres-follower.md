@@ -1,6 +1,6 @@
 # A follower of PostgreSQL stops where it cannot tell that nothing is missing
 
-**Status:** Open for rewrites, and for the vacuum, the savepoint and the role where no column can hold long values. Fixed otherwise.
+**Status:** Open for rewrites, for [an attached partition](reattached-partition-is-missed.md), and for the vacuum, the savepoint and the role where no column can hold long values. Fixed otherwise.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 

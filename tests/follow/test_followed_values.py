@@ -231,3 +231,25 @@ def test_a_count_that_the_schema_calls_a_plain_number_is_an_instant(cluster: Clu
     with following(cluster, table, url, "--epoch=ms", "--timezone=Europe/Berlin") as follower:
         follower.until(lambda: values(cluster, table))
     assert values(cluster, table) == [["2026-04-01T10:00:00Z"]]
+
+
+def test_a_float_gains_no_digits(cluster: Cluster, postgres: Postgres) -> None:
+    schema = schema_of(a="decimal(18,4)", b="float64", c="int64")
+    pair = Pair(cluster, postgres, schema, "create table $ (id int primary key, a real, b real, c real)")
+    pair.run("insert into $ values (1, 600000.1, 1e11, 1e11)")
+    with pair.follow() as follower:
+        follower.await_following()
+    assert values(cluster, pair.name) == [[600000.1, 10**11, 10**11]]
+
+
+@pytest.mark.parametrize("columns", ["a", "a, n"])
+def test_a_new_unique_index_doubles_no_row(cluster: Cluster, postgres: Postgres, columns: str) -> None:
+    definition = "create table $ (id int primary key, a text, n int); alter table $ replica identity full"
+    pair = Pair(cluster, postgres, schema_of("a", a="int64", n="int64"), definition)
+    pair.run("insert into $ values (1, '007', 5)")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(f"create unique index on $ ({columns}); update $ set a = '123'")
+    with pair.follow() as follower:
+        follower.until(lambda: [123, 5] in values(cluster, pair.name))
+    assert values(cluster, pair.name) == [[123, 5]]

@@ -34,6 +34,10 @@ NEEDLESS = {
         "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
         ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
     ),
+    "attached_and_filled": (
+        PARTITIONED,
+        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
+    ),
     "vacuum_of_short_values": (PARTITIONED.replace("text", "varchar(5)"), "vacuum (full, analyze) $"),
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
     "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),

@@ -31,6 +31,11 @@ UNSEEN = {
         SHORT,
         "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
     ),
+    "updated_while_detached": (
+        PARTITIONED,
+        """create table $_3 partition of $ default; insert into $ values (100, 1, 1);
+        alter table $ detach partition $_3; update $_3 set step = 2; alter table $ attach partition $_3 default""",
+    ),
     "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
     "added_filled_and_renamed": (
         PLAIN.replace("note text, other int, ", ""),
@@ -89,10 +94,6 @@ HARMLESS = {
     "dropped_expression": (
         PLAIN.replace("note text", "twice int generated always as (2 * id) stored, note text"),
         "update $ set step = 2; alter table $ alter twice drop expression",
-    ),
-    "attached_and_filled": (
-        PARTITIONED,
-        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
     ),
     "vacuum_and_analyze": (PARTITIONED, "vacuum (full, analyze) $"),
     "truncated_in_a_savepoint": (PARTITIONED, "begin; savepoint s; truncate $; commit"),

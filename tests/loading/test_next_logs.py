@@ -1,6 +1,7 @@
 """A log that opens with all loaded rows of the last one has not grown, and a file that has grown is no new log."""
 
 import gzip
+import os
 import random
 import shutil
 from pathlib import Path
@@ -67,3 +68,33 @@ def test_a_file_that_grows_by_being_replaced_is_no_new_log(cluster: Cluster, tmp
         shutil.copy2(log, f"{log}.{day}")
         write(tmp_path / "new", f"{log.read_text()}1,tea\n").rename(log)
         assert load(cluster, table, *tmp_path.glob("a.csv*"), ROTATED, COPY)[0] == 1
+
+
+@pytest.mark.parametrize("packed_days", [1, 3])
+def test_a_packed_twin_is_no_rotation(cluster: Cluster, tmp_path: Path, packed_days: int) -> None:
+    table, log, twin = create(cluster, schema()), tmp_path / "a.csv", tmp_path / "a.csv.gz"
+    for day in range(3):
+        write(tmp_path / "new", OPENING + "1,tea\n" * day).rename(log)
+        os.utime(log, (86400 * (day + 1),) * 2)
+        if day < packed_days:
+            twin.write_bytes(gzip.compress(log.read_bytes()))
+            shutil.copystat(log, twin)
+        assert load(cluster, table, log, twin, ROTATED, COPY)[0] == 1
+
+
+@pytest.mark.xfail(reason="a rotation leaves the same files", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("how", ["backed_up", "touched", "half_written"])
+def test_a_file_that_only_looks_rotated_is_stored_once(cluster: Cluster, tmp_path: Path, how: str) -> None:
+    text = OPENING + "1,tea\n"
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", text)
+    load(cluster, table, log)
+    if how == "backed_up":
+        log.rename(f"{log}.bak")
+        write(log, text + "1,bun\n")
+    elif how == "touched":
+        os.utime(log, (write(tmp_path / "a.csv.new", text + "1,bun\n").stat().st_mtime + 1,) * 2)
+    else:
+        write(log, OPENING)
+    flags = [ROTATED] if how == "half_written" else [ROTATED, COPY]
+    cluster.cli("load", table, *sorted(tmp_path.glob("a.csv*")), *flags, check=False)
+    assert items(cluster, table).count("open") == 1

@@ -187,10 +187,13 @@ Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprin
   if (hash_of(known, &Leaf::links) != before.leaves_hash)
     return broken_off("a partition of {} has been dropped, detached or attached", table.name);
   const auto is_new = [&known](const Leaf& leaf) { return !std::ranges::binary_search(known, leaf.id, {}, &Leaf::id); };
-  for (const Leaf& leaf : leaves)
-    if (is_new(leaf) && leaf.was_attached &&
-        TH_TRY(connection.has_row("pg_relation_size({}) size WHERE size > 0", leaf.id)))
-      ++after.doubts.gains;
+  for (const Leaf& leaf : leaves) {
+    if (!is_new(leaf) || !leaf.was_attached) continue;
+    // No count would show that its rows were updated while it stood alone.
+    if (TH_TRY(connection.has_row("{}", leaf.rows)))
+      return broken_off("{} has been attached to {}, and has rows", leaf.name, table.name);
+    if (TH_TRY(connection.has_row("pg_relation_size({}) size WHERE size > 0", leaf.id))) ++after.doubts.gains;
+  }
   // SET LOGGED looks like any rewrite. That makes a new table for the long values, unlike TRUNCATE and VACUUM FULL.
   const bool has_new_toasts = hash_of(known, &Leaf::toast) != before.toasts_hash;
   const bool has_new_files = hash_of(known, &Leaf::file) != before.files_hash;

@@ -14,7 +14,7 @@ struct PgTypes {
 
   std::map<std::uint32_t, PgSpelling> by_id;  // All but the literals.
   std::vector<PgSpelling> by_column;          // Here.
-  std::vector<bool> tells_rows_apart;         // By column here: a unique index there has it.
+  std::vector<bool> tells_rows_apart;         // By column here: the oldest unique index within the key has it.
 };
 
 Result<Value> read_value(CellReader& cells, const Column& column, std::string_view text, PgSpelling spelling);

@@ -5,10 +5,12 @@
 namespace th::load {
 namespace {
 
-// Packing keeps the time, at least its seconds.
-bool was_moved_to(const SourceRecord& source, const CheckedFile& file) {
+// Packing keeps the time, at least its seconds. A packed file that was there at the last load shows nothing new.
+bool was_moved_to(const SourceRecord& source, const NamedFile& named) {
+  const CheckedFile& file = named.file;
   const FileOrigin now = file.snapshot().origin();
   if (!file.packed()) return file.snapshot().is(*source.origin);
+  if (named.earlier && file.snapshot().is(*named.earlier->origin)) return false;
   return now.inode != 0 && is_same_second(now.modified_ns, source.origin->modified_ns);
 }
 
@@ -47,7 +49,7 @@ Result<bool> SourcePlan::is_next_log(const NamedFile& named, const SourceRecord&
   if (known.origin->renamed && !file.snapshot().is(*known.origin)) return true;
   for (const NamedFile& other : files_) {
     if (other.name == named.name || !other.file.can_send_all()) continue;
-    if (!file.snapshot().is(*known.origin) && was_moved_to(known, other.file) && TH_TRY(other.file.begins_with(known)))
+    if (!file.snapshot().is(*known.origin) && was_moved_to(known, other) && TH_TRY(other.file.begins_with(known)))
       return true;
     if (TH_TRY(turns_up_as(known, other)) && TH_TRY(has_parted_from(other.file, file, known))) return true;
   }
@@ -74,7 +76,11 @@ std::pair<bool, std::uint64_t> SourcePlan::likeness(const SourceRecord& source, 
 
 void SourcePlan::note_origin(SourceRecord& source, const NamedFile& named) const {
   if (named.name == source.name) return source.origin.set(level_, named.file.snapshot().origin());
-  if (was_moved_to(source, named.file)) source.origin.set(level_, &FileOrigin::renamed, true);
+  const auto is_in_place = [&source](const NamedFile& other) {
+    return other.name == source.name && other.file.snapshot().is(*source.origin);
+  };
+  if (was_moved_to(source, named) && std::ranges::none_of(files_, is_in_place))
+    source.origin.set(level_, &FileOrigin::renamed, true);
 }
 
 }  // namespace th::load
