@@ -11,6 +11,6 @@ A store that had reached that one loaded no file.
 
 **Fix:** `ResultStore::save` raises `written` to what the dump holds, and flushes the lender's store after the dump.
 
-**Test:** `ResultsCatchingUp.AReplicaThatLackedNoCommandGetsThoseThatCameWhileItsCopyWasMade`
+**Test:** `ResultsCatchingUp.AReplicaThatLackedNoCommandGetsThoseThatCameWhileItsCopyWasMade`. The simulation met it too, with 2 of 2,000 seeds.
 
 **Cost:** None.
