@@ -172,6 +172,8 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
   FolderStore own_files(env.disk);
   const Bytes progress_key = keys.progress();
   std::optional<Bytes> progress;
+  // The eraser may run at any time, and takes a mark to mean that its tombstone is in the store. So marks come last.
+  std::vector<KeyValueStore::Change> last;
   // First, so that it is missing if the store is set aside at any point of the load.
   if (!own) TH_TRY(env.key_values.write({{keys.origin(), encode(kFormat)}}));
   for (const CheckpointFile& file : files) {
@@ -184,6 +186,8 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
     for (auto& [key, value] : TH_TRY(read_dump_file(own_files, keys, folder, file))) {
       if (key == progress_key) {
         progress = std::move(value);
+      } else if (key.starts_with(keys.erasures_begin())) {
+        last.push_back({std::move(key), std::move(value)});
       } else if (key != keys.origin()) {
         batch.push_back({std::move(key), std::move(value)});
       }
@@ -197,7 +201,8 @@ Result<> load_dump(Env& env, const Keys& keys, const std::string& folder, const 
     joined.noted_after = own->noted_after.value_or(own->index);
     progress = encode(joined);
   }
-  return env.key_values.write({{progress_key, std::move(progress)}});
+  last.push_back({progress_key, std::move(progress)});
+  return env.key_values.write(last);
 }
 
 }  // namespace th::results

@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "fake/world.h"
+#include "results/erasures.h"
 
 namespace th::results {
 namespace {
@@ -34,6 +35,30 @@ TEST(Dump, TheKeysOfPastDaysAreInTheSameFilesAsBefore) {
   }
   EXPECT_EQ(all, 3 * kKeysADay);
   EXPECT_EQ(stored_anew, kKeysADay);
+}
+
+TEST(Dump, AnEraserThatRunsWithinALoadLeavesTheMarksOfTombstonesYetToCome) {
+  fake::World world;
+  Env& env = world.boot(NodeId(1));
+  const Keys keys(result_group(0));
+  const Bytes result = keys.result({Term(1), 1});
+  const Bytes mark = keys.erasures_begin() + result;
+  ASSERT_TRUE(env.disk.make_folder("dumps"));
+  const auto file_of = [&](const std::string& name, const Bytes& key) {
+    const Bytes bytes = encode(std::pair(key, Bytes()));
+    EXPECT_TRUE(env.disk.open("dumps/" + name, FileSystem::Mode::create).value()->write(0, bytes));
+    return CheckpointFile{name, bytes.size(), checksum(bytes)};
+  };
+  const std::vector files{file_of("mark", mark), file_of("tombstone", result)};
+  // The load stops between the two, which shows the store as an eraser would find it then.
+  ASSERT_TRUE(env.disk.rename("dumps/tombstone", "dumps/later"));
+  ASSERT_FALSE(load_dump(env, keys, "dumps", files));
+  EXPECT_FALSE(env.key_values.get(mark).value().has_value());
+  ASSERT_TRUE(finish_erasures(env.key_values));
+
+  ASSERT_TRUE(env.disk.rename("dumps/later", "dumps/tombstone"));
+  ASSERT_TRUE(load_dump(env, keys, "dumps", files));
+  EXPECT_TRUE(env.key_values.get(mark).value().has_value());
 }
 
 TEST(Dump, APageLooksUpTheOwnersOfPiecesOutsideItsScan) {
