@@ -13,7 +13,6 @@
 namespace th {
 namespace {
 
-constexpr Duration kRefreshTimeout = 500ms;
 constexpr Duration kRefreshTimeoutForLists = 2s;
 constexpr Duration kRefreshTimeoutForChanges = 5s;
 constexpr std::uint64_t kIgnoredBodyBytes = 16_KiB;

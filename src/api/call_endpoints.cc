@@ -172,6 +172,40 @@ Fn<void(CallOutcome)> guard_replay(Env& env, abi::Request request, std::shared_p
   };
 }
 
+void send_limited_query(ApiParts& parts, CallRequest call, Fn<void(CallOutcome)> answer) {
+  if (call.idempotency_key) answer = guard_replay(parts.env, call.request, parts.cluster.catalog(), std::move(answer));
+  parts.calls.call(std::move(call), std::move(answer));
+}
+
+// Null if the token has been revoked.
+const Rights* rights_in(const Catalog& catalog, const Caller& caller) {
+  const auto found = catalog.principals.find(std::string(caller.name));
+  if (found == catalog.principals.end()) return nullptr;
+  return std::ranges::count(found->second.tokens, caller.token, &TokenInfo::hash) > 0 ? &found->second.rights : nullptr;
+}
+
+// A query carries the rights of this node's copy of the catalog, which may lack a grant. So a refusal stands only if a
+// fresh copy has the same rights. Otherwise the query is sent once more, with those.
+Fn<void(CallOutcome)> confirm_refusal(ApiParts& parts, const Exchange& exchange, CallRequest call,
+                                      Fn<void(CallOutcome)> answer) {
+  auto judge = [&parts, caller = exchange.caller, due = *exchange.due, call = std::move(call)](
+                   CallOutcome refusal, Fn<void(CallOutcome)> done, const Result<>& fresh) mutable {
+    if (!fresh) refusal.result = std::unexpected(fresh.error());
+    const Rights* rights = fresh ? rights_in(*parts.cluster.catalog(), caller) : nullptr;
+    if (rights == nullptr || query::spell_readable(*rights) == call.request.caller) return done(std::move(refusal));
+    call.request.caller = query::spell_readable(*rights);
+    call.deadline_us = std::max(due - parts.env.loop.now(), Duration{}).count();
+    send_limited_query(parts, std::move(call), std::move(done));
+  };
+  return [&parts, due = *exchange.due, judge = std::move(judge),
+          answer = std::move(answer)](CallOutcome outcome) mutable {
+    if (outcome.result || outcome.result.error().code != Code::forbidden) return answer(std::move(outcome));
+    parts.cluster.refresh(std::clamp<Duration>(due - parts.env.loop.now(), 1ms, kRefreshTimeout),
+                          [judge = std::move(judge), outcome = std::move(outcome), answer = std::move(answer)](
+                              const Result<>& fresh) mutable { judge(std::move(outcome), std::move(answer), fresh); });
+  };
+}
+
 void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
   if (!call) {
     count_unstarted_call(parts, exchange.parameters[0], call.error());
@@ -186,9 +220,10 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
     const Counts counts = counts_for(caller, service, outcome);
     respond(render_outcome(std::move(outcome), took, counts));
   };
-  if (call->service == query::kService && call->idempotency_key && !exchange.caller.may(Need::read, "*"))
-    answer = guard_replay(parts.env, call->request, exchange.caller.catalog, std::move(answer));
-  parts.calls.call(*std::move(call), std::move(answer));
+  if (call->service != query::kService || exchange.caller.may(Need::read, "*"))
+    return parts.calls.call(*std::move(call), std::move(answer));
+  answer = confirm_refusal(parts, exchange, *call, std::move(answer));
+  send_limited_query(parts, *std::move(call), std::move(answer));
 }
 
 }  // namespace

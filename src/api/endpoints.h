@@ -12,6 +12,9 @@
 
 namespace th {
 
+// How long a refusal waits for the catalog's leader to confirm it.
+inline constexpr Duration kRefreshTimeout = 500ms;
+
 namespace archive {
 class Archiver;
 }

@@ -396,6 +396,21 @@ TEST_P(Stale, A1ARevocationThatWaitsHoldsUpNoGrant) {
   EXPECT_THAT(once(entry, put_ops(R"({"admin": true})")), HasStatus(200));
 }
 
+TEST_P(Stale, AQueryIsNotRefusedForAGrantThatItsNodeHasMissed) {
+  must(define());
+  must(put_ops(R"({"read": ["other"]})"));
+  const std::string token = must({"POST", "/v1/principals/ops/tokens"}).at("token");
+  const HttpRequest query = as(token, {"POST", "/v1/query", {}, R"({"sql": "select count(*) from t"})"});
+  EXPECT_THAT(once(sleeper, query), HasStatus(403));
+  keep_in_the_dark(sleeper);
+  queue(entry, put_ops(R"({"read": ["other", "t"]})"));
+  world.run_for(2s);
+  EXPECT_THAT(once(entry, keyed(query)), HasStatus(200));
+  for (const HttpRequest& request : {query, keyed(query)}) EXPECT_THAT(once(sleeper, request), HasStatus(503));
+  lift("dark");
+  EXPECT_THAT(insist(sleeper, query), HasStatus(200));
+}
+
 TEST_P(Stale, A1ARemovalStillWaitsOnceItsNameIsUsedAgain) {
   make_token();
   keep_in_the_dark(sleeper);
