@@ -8,7 +8,7 @@
 
 **Cause:** [`DiskProbe` and the log](hung-disk-leads-while-idle.md) timed only writes and syncs.
 
-**Fix:** `PosixFiles` knows its oldest read under way. While that is older than 2 s, the node hands its groups to fit nodes. It does not resign, so slow reads on all nodes cause no elections. RocksDB's own reads, and an `open` that hangs, are not timed.
+**Fix:** `PosixFiles` knows its oldest read under way. While that is older than 2 s, the node hands its groups to fit nodes. It does not resign, so slow reads on all nodes cause no elections. RocksDB's own reads, and an `open` that hangs, were [timed later](hung-results-keep-the-lead.md).
 
 **Test:** `test_a_leader_whose_reads_hang_gives_way`, which failed before the fix.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -54,6 +55,8 @@ class KeyValueStore {
   virtual bool is_suspect() const { return false; }
   // Reads those files again, and says whether the disk still refuses.
   virtual bool has_bad_sector() { return false; }
+  // Whether a read of one of its files has been under way for longer. Quick.
+  virtual bool read_delay_exceeds(std::chrono::microseconds /*limit*/) const { return false; }
   struct CheckedFile {
     std::uint64_t number = 0;
     std::uint64_t size_bytes = 0;

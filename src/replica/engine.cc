@@ -282,7 +282,8 @@ void Replicas::Parts::announce_condition() {
       store.sync_delay_exceeds(kStuckAfter) || disk_probe.delay_exceeds(kStuckAfter) || store.persistently_slow();
   const Room left = room();
   // Its log still works, so it keeps a lead that no fit node can take.
-  const bool ailing = env.disk.read_delay_exceeds(kStuckAfter) || checkpoints.keep_failing();
+  const bool ailing = env.disk.read_delay_exceeds(kStuckAfter) || env.key_values.read_delay_exceeds(kStuckAfter) ||
+                      checkpoints.keep_failing();
   const bool fit = willing && !stuck && !ailing && left == Room::ample && !peers.stutters_alone();
   peers.set_condition(!fit, cold, left);
   steward.set_condition(fit, cold, stuck);

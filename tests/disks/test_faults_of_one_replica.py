@@ -63,15 +63,33 @@ def gives_way(cluster: Cluster, leader: int) -> bool:
     return holds_within(15, has_successor)
 
 
-def test_a_leader_whose_reads_hang_gives_way(calls: FailingCalls, start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("call", ["read", "open-to-read"])
+def test_a_leader_whose_reads_hang_gives_way(calls: FailingCalls, start_cluster: StartCluster, call: str) -> None:
     cluster = start_cluster(partitions=1)
     store_notes(cluster, 10)
     restart_from_files(cluster)
     leader = cluster.await_healthy()["partitions"][0]["leader"]
-    with calls.failing("read", HANG, cluster.data_dir(leader) / "*.block"):
+    with calls.failing(call, HANG, cluster.data_dir(leader) / "*.block"):
         cluster.request("POST", "/v1/query", ALL_NOTES, headers={"Tallyhost-Deadline-Ms": "2000"}, node=leader % 3 + 1)
         eventually(lambda: "failed on purpose" in cluster.log(leader))
         assert gives_way(cluster, leader)
+
+
+def test_a_leader_whose_reads_of_results_hang_gives_way(calls: FailingCalls, start_cluster: StartCluster) -> None:
+    def leaders() -> list[int]:
+        return [group["leader"] for group in cluster.retrying("GET", "/v1/cluster", node=1).ok()["result_groups"]]
+
+    cluster = start_cluster(partitions=1)
+    first = [ask_for_note(cluster, key) for key in range(len(store_notes(cluster, 100)))]
+    restart_from_files(cluster)
+    eventually(lambda: leaders().count(3) >= 4)
+    with calls.failing("read", HANG, cluster.data_dir(3) / "results/*.sst"):
+        for _, call in first:
+            if "failed on purpose" not in cluster.log(3):
+                cluster.request("GET", f"/v1/calls/{call}", headers={"Tallyhost-Deadline-Ms": "300"}, node=1)
+        assert "failed on purpose" in cluster.log(3)
+        assert holds_within(15, lambda: set(leaders()) <= {1, 2})
+        assert [ask_for_note(cluster, key) for key in range(len(first))] == first
 
 
 def test_a_leader_that_can_make_no_checkpoint_gives_way(calls: FailingCalls, start_cluster: StartCluster) -> None:

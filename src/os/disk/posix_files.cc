@@ -115,6 +115,7 @@ Descriptor::~Descriptor() {
 Result<std::shared_ptr<File>> PosixFiles::open(const std::string& path, Mode mode) {
   const int access = mode == Mode::read ? O_RDONLY : mode == Mode::update ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC;
   const fs::path full = at(path);
+  const auto timed = reads_->begin_read();  // Of the folders and the inode.
   // Noting the time of a read would make it wait whenever the file system's journal does. Only the owner may skip that.
   int number = ::open(full.c_str(), access | O_CLOEXEC | O_NOATIME, 0600);
   if (number < 0 && errno == EPERM) number = ::open(full.c_str(), access | O_CLOEXEC, 0600);

@@ -11,11 +11,23 @@
 
 #include "env/disk_faults.h"
 #include "os/disk/posix_files.h"
+#include "os/disk/reads_under_way.h"
 
 namespace th {
 namespace {
 
-std::shared_mutex flushes_mutex;  // Exclusive to resume.
+// An attempt may wait for a second, in which RocksDB sleeps after a failed flush. Writes to a full disk must fail
+// sooner.
+constexpr std::chrono::seconds kRestWithoutRoom{2};
+
+std::shared_mutex flushes_mutex;                         // Exclusive to resume.
+std::chrono::steady_clock::time_point no_resume_before;  // Guarded by it.
+
+// Never destroyed: RocksDB's threads may run during exit.
+ReadsUnderWay& table_reads() {
+  static auto* const reads = new ReadsUnderWay;
+  return *reads;
+}
 
 // A status has only the text of its errno, and RocksDB wraps some errors of the disk in a corruption.
 bool is_errno(const rocksdb::Status& status, int number) {
@@ -37,6 +49,12 @@ class BackgroundErrors final : public rocksdb::EventListener {
       *error = rocksdb::Status(*error, rocksdb::Status::kHardError);
   }
 
+  // After a lack of room RocksDB would resume by itself, beside flushes and resume(), which must run alone.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* by_itself) override {
+    *by_itself = false;
+  }
+
  private:
   RefusedFiles& refused_;
 };
@@ -47,6 +65,7 @@ class RereadFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size_bytes, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext* debug) const override {
+    const auto timed = table_reads().begin_read();
     rocksdb::IOStatus status;
     const bool bad = stays_refused([&] {
       status = target()->Read(offset, size_bytes, options, result, scratch, debug);
@@ -64,6 +83,7 @@ class RereadFiles final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                         rocksdb::IODebugContext* debug) override {
+    const auto timed = table_reads().begin_read();
     rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
     if (status.ok()) *file = std::make_unique<RereadFile>(std::move(*file));
     return status;
@@ -78,12 +98,17 @@ void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused) {
   options.listeners.push_back(std::make_shared<BackgroundErrors>(refused));
 }
 
+bool table_read_exceeds(std::chrono::microseconds limit) { return table_reads().any_exceeds(limit); }
+
 // RocksDB 7.8 loses a flush that starts while it is stopped and no Resume() runs, and the next Resume() waits for that
 // flush for ever. A Resume() that fails leaves such a one behind if another flush ran or was asked for beside it.
 bool resume(rocksdb::DB& database) {
   const std::unique_lock alone(flushes_mutex, std::try_to_lock);
-  return alone && database.PauseBackgroundWork().ok() && database.ContinueBackgroundWork().ok() &&
-         database.Resume().ok();
+  if (!alone || std::chrono::steady_clock::now() < no_resume_before) return false;
+  if (!database.PauseBackgroundWork().ok() || !database.ContinueBackgroundWork().ok()) return false;
+  const rocksdb::Status status = database.Resume();
+  if (status.IsNoSpace()) no_resume_before = std::chrono::steady_clock::now() + kRestWithoutRoom;
+  return status.ok();
 }
 
 rocksdb::Status flush_or_resume(rocksdb::DB& database, absl::FunctionRef<rocksdb::Status()> flush) {

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
+
 #include "base/result.h"
 #include "os/disk/refused_files.h"
 
@@ -17,6 +19,8 @@ namespace th {
 // A failed write can then be resumed, and a table's read that stays refused gives kBadSector. The errors of work in the
 // background go to `refused`, which outlives the database.
 void handle_disk_faults(rocksdb::Options& options, RefusedFiles& refused);
+// Whether a read or an opening of a table, in any database of this process, has been under way for longer. Quick.
+bool table_read_exceeds(std::chrono::microseconds limit);
 // Lets a database that an error has stopped try again. Returns whether it takes writes now.
 bool resume(rocksdb::DB& database);
 // Every call that flushes the database goes through this. It is made again if an earlier error was in its way.

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <functional>
+#include <future>
 #include <random>
 
 #include "base/check.h"
@@ -23,13 +25,17 @@ class RocksAfterAFault : public testing::Test {
   }
 
   bool flushes_without_room() {
+    return with_small_files([&] { return store->flush().has_value(); });
+  }
+
+  static bool with_small_files(const std::function<bool()>& work) {
     rlimit before{};
     TH_CHECK(getrlimit(RLIMIT_FSIZE, &before) == 0 && std::signal(SIGXFSZ, SIG_IGN) != SIG_ERR);
     const rlimit small{1_MiB, before.rlim_max};
     TH_CHECK(setrlimit(RLIMIT_FSIZE, &small) == 0);
-    const bool flushed = store->flush().has_value();
+    const bool done = work();
     TH_CHECK(setrlimit(RLIMIT_FSIZE, &before) == 0);
-    return flushed;
+    return done;
   }
 
   static Bytes noise(int seed) {
@@ -49,6 +55,21 @@ TEST_F(RocksAfterAFault, AFlushThatTheDiskRefusesFailsAgain) {
     ASSERT_FALSE(flushes_without_room());
     ASSERT_TRUE(test::eventually([&] { return store->flush().has_value(); }));
   }
+}
+
+TEST_F(RocksAfterAFault, FlushesGoOnWhileEveryCompactionFails) {
+  std::future<bool> flushed;
+  EXPECT_TRUE(with_small_files([&] {
+    flushed = std::async(std::launch::async, [&] {
+      const Bytes value = noise(1).substr(0, 200_KiB);
+      for (int turn = 0; turn < 110; ++turn) {
+        if (!store->write({{"a", ""}, {fmt::format("key {}", turn), value}}) || !store->flush()) return false;
+      }
+      return true;
+    });
+    return flushed.wait_for(30s) == std::future_status::ready;
+  }));
+  EXPECT_TRUE(flushed.get());
 }
 
 TEST_F(RocksAfterAFault, WhatWasFlushedSurvivesAStop) {

@@ -22,6 +22,7 @@
 #include "os/disk/rocks_faults.h"
 #include "os/disk/rocks_flusher.h"
 #include "os/disk/rocks_history.h"
+#include "os/disk/rocks_stalls.h"
 #include "results/records.h"
 
 #if __has_feature(thread_sanitizer)
@@ -157,9 +158,9 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   // So that a file can be rewritten in the half of the reserve that results leave.
   options.target_file_size_base = std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 4, 4_MiB, 64_MiB);
   options.max_write_buffer_number = 8;
-  options.level0_file_num_compaction_trigger = 8;
-  options.level0_slowdown_writes_trigger = 48;
-  options.level0_stop_writes_trigger = 96;
+  options.level0_file_num_compaction_trigger = RocksStalls::kFilesToCompact;
+  options.level0_slowdown_writes_trigger = RocksStalls::kFilesToSlow;
+  options.level0_stop_writes_trigger = RocksStalls::kFilesToStop;
   options.max_background_jobs = kBackgroundJobs;
   options.enable_write_thread_adaptive_yield = false;  // It spins, on cores that guests want.
   options.bytes_per_sync = 1_MiB;                      // So that a compaction's sync does not hold up the log's.
@@ -330,6 +331,7 @@ Result<> RocksStore::open(IfAbsent if_absent) {
   rocksdb::Options options = database_options(limits_, refused_);
   options.compaction_filter_factory = dead_;
   options.listeners.push_back(flusher_ = std::make_shared<RocksFlusher>());
+  options.listeners.push_back(stalls_ = std::make_shared<RocksStalls>());
   const rocksdb::Status status = rocksdb::DB::Open(options, folder_, &opened);
   database_.reset(opened);
   history_ = std::make_unique<RocksHistory>();
@@ -457,6 +459,8 @@ KeyValueStore::Size RocksStore::size() {
   return size;
 }
 
+bool RocksStore::read_delay_exceeds(std::chrono::microseconds limit) const { return table_read_exceeds(limit); }
+
 void RocksStore::interrupt() {
   const std::shared_lock reading(mutex_);
   if (database_) database_->DisableManualCompaction();
@@ -469,6 +473,7 @@ std::uint64_t RocksStore::free_bytes() const { return PosixFiles(folder_.parent_
 bool RocksStore::pace_compactions(rocksdb::DB& database) {
   const std::lock_guard lock(pacing_mutex_);
   unpaced_bytes_ = 0;
+  stalls_->review(database);
   const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
   // A small store may use the reserve, or a disk that rows have filled would leave it in ever more files.
   const bool small = output_bytes < limits_.disk_reserve_bytes / 8;

@@ -19,6 +19,7 @@ namespace th {
 
 class RocksFlusher;
 class RocksHistory;
+class RocksStalls;
 
 // The real KeyValueStore: RocksDB without its write-ahead log, since the Raft log already holds every change.
 //
@@ -47,6 +48,7 @@ class RocksStore final : public KeyValueStore {
   Result<> set_aside() override;
   Result<> scan_set_aside(const Range& range, Visit visit) override;
   Size size() override;
+  bool read_delay_exceeds(std::chrono::microseconds limit) const override;
 
   // For a node that stops. Ends the rewriting of files, which may take minutes, and fails every later one.
   void interrupt();
@@ -71,7 +73,8 @@ class RocksStore final : public KeyValueStore {
   RefusedFiles refused_{folder_};
   std::shared_mutex mutex_;  // Exclusive to open or close.
   std::unique_ptr<rocksdb::DB> database_;
-  std::shared_ptr<RocksFlusher> flusher_;  // Of `database_`, like the next.
+  std::shared_ptr<RocksFlusher> flusher_;  // Of `database_`, like the next two.
+  std::shared_ptr<RocksStalls> stalls_;
   std::unique_ptr<RocksHistory> history_;  // Guarded by `reclaim_mutex_`.
   bool absent_ = false;
   std::optional<Error> refusal_;  // Of the last attempt to open, which stands while the store is suspect.
