@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -66,6 +67,15 @@ int remove(const char* path) {
 // remove_all() takes the files of a folder in this way. The pattern is matched against the folder.
 int unlinkat(int folder, const char* name, int flags) {
   return fails("remove-within", folder, NULL) ? -1 : (int)syscall(SYS_unlinkat, folder, name, flags);
+}
+
+// The rule's number is no errno here, but how many MiB seem free.
+int statvfs(const char* path, struct statvfs* disk) {
+  __typeof__(statvfs)* const real = dlsym(RTLD_NEXT, "statvfs");
+  const unsigned long free_mib = error_for("measure", -1, path);
+  const int failed = real(path, disk);
+  if (!failed && free_mib) disk->f_bavail = (free_mib << 20) / disk->f_frsize;
+  return failed;
 }
 
 int open64(const char*, int, ...) __attribute__((alias("open")));

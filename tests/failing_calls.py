@@ -32,3 +32,7 @@ class FailingCalls:
             yield
         finally:
             self._rule.unlink(missing_ok=True)
+
+    def nearly_full(self, folder: Path, free_mib: int) -> contextlib.AbstractContextManager[None]:
+        """The disk of this data folder seems to have only so much room."""
+        return self.failing("measure", free_mib, f"{folder}*")

@@ -9,6 +9,7 @@ namespace th {
 namespace {
 
 constexpr Duration kReadInterval = 1s;
+constexpr Duration kBetweenLastLooks = 1s;
 // Each lasts half a second, so an error that passes within three seconds costs no copy.
 constexpr unsigned kReadsBeforeGivingUp = 3;
 
@@ -55,7 +56,7 @@ Caretaker::Caretaker(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
     });
   });
   results_timer_.start(kReadInterval, [this] { watch_results(); });
-  set_aside_timer_.start(between_looks(env.limits), [this] { watch_set_aside(); });
+  await_look(env.loop.now());
 }
 
 void Caretaker::watch_results() {
@@ -105,6 +106,19 @@ Task Caretaker::roll_call() const {
   };
 }
 
+bool Caretaker::is_removed() const {
+  const NodeInfo* self = cluster_.catalog()->find(env_.self);
+  return self != nullptr && self->state == NodeState::removed;
+}
+
+// A node that has been drained is about to be stopped, so it cannot wait for the interval.
+void Caretaker::await_look(Instant last) {
+  const Instant due = last + between_looks(env_.limits);
+  set_aside_timer_.start(std::clamp<Duration>(due - env_.loop.now(), 0s, kBetweenLastLooks), [this, last, due] {
+    env_.loop.now() >= due || is_removed() ? watch_set_aside() : await_look(last);
+  });
+}
+
 void Caretaker::watch_set_aside() {
   std::vector<GroupId> absent;
   for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
@@ -123,7 +137,7 @@ void Caretaker::watch_set_aside() {
 
 // It takes two looks in a row, which leaves a fault that was unknown at the first some time to show.
 void Caretaker::judge_set_aside(Leftovers found) {
-  const auto look_again = [this] { set_aside_timer_.start(between_looks(env_.limits), [this] { watch_set_aside(); }); };
+  const auto look_again = [this] { await_look(env_.loop.now()); };
   const bool needless_before = std::exchange(needless_, {}) == found;
   if (found == Leftovers() || contains(found.names, replica::kForkMark)) return look_again();
   cluster_.report([this, found = std::move(found), needless_before, look_again](const ClusterReport& report) {
@@ -146,7 +160,8 @@ void Caretaker::judge_set_aside(Leftovers found) {
 
 // Groups that went on without a disk that was declared lost may lack what only that disk had acknowledged.
 bool Caretaker::needs_nothing_set_aside(const ClusterReport& report) const {
-  if (!cluster_.ready() || !cluster_.holds_lease()) return false;
+  // A removed node gets no lease, and needs none: its catalog is newer than the last replica that it held.
+  if (!is_removed() && (!cluster_.ready() || !cluster_.holds_lease())) return false;
   if (std::ranges::count(cluster_.catalog()->lost, env_.self, &Member::node) > 0) return false;
   for (GroupId group; group.value < report.groups.size(); group = group.next()) {
     const GroupReport& seen = report.groups[group.value];

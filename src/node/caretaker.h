@@ -39,6 +39,8 @@ class Caretaker {
   // Returns a job that has each result group find out whether the store still holds it.
   Task roll_call() const;
 
+  bool is_removed() const;
+  void await_look(Instant last);
   void watch_set_aside();
   void judge_set_aside(Leftovers found);
   bool needs_nothing_set_aside(const ClusterReport& report) const;

@@ -117,7 +117,7 @@ void Machines::restore(Replica& replica) {
   replica.health = Health::restoring;
   replica.busy = true;
   ++replica.restores;
-  ++restores_;
+  if (!replica.base.given_up) ++restores_;  // That takes in nothing, so a purge need not start again.
   unreadable_.erase(replica.id);
   fail_proposals(replica, LogIndex());
   groups_.touch(replica);

@@ -27,7 +27,7 @@ class Machines {
   void attach(Replica& replica);
   // Restores from `replica.base`, once that is durable. Nothing else may be using the machine.
   void restore(Replica& replica);
-  // How often any replica has begun to restore, as it does when it is new here or takes a peer's copy.
+  // How often any replica has begun to restore some data, as it does when it is new here or takes a peer's copy.
   std::uint64_t restores() const { return restores_; }
   // After a fault that may pass, the replica starts again from its own checkpoint. Otherwise it needs a peer's.
   void recover(Replica& replica, const Error& cause);

@@ -25,6 +25,10 @@ bool holds_nothing(const Replica& replica, LogIndex through) {
   return replica.health == Health::leaving || (has_given_up && replica.base.position.index >= through);
 }
 
+bool has_caught_up(const Replica& replica, LogIndex through) {
+  return holds_nothing(replica, through) || (replica.health == Health::ready && replica.applied >= through);
+}
+
 Result<> remove_leftovers(Env& env) {
   TH_TRY(forget_cleared_ranges(env.key_values));
   // A purge begins only when every group has a majority.
@@ -46,6 +50,8 @@ struct Purger::Purge {
   Done<> done;
   std::vector<std::shared_ptr<Replica>> unshed;
   std::deque<std::pair<std::shared_ptr<Replica>, std::uint64_t>> shed;  // With its `restores` at the time.
+
+  LogIndex through_in(GroupId group) const { return group.value < through.size() ? through[group.value] : LogIndex(); }
 };
 
 // Nodes start together, and should not all make their checkpoints at once.
@@ -71,9 +77,7 @@ void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant 
 }
 
 void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> done) {
-  const auto caught_up = [replica, through] {
-    return holds_nothing(*replica, through) || (replica->health == Health::ready && replica->applied >= through);
-  };
+  const auto caught_up = [replica, through] { return has_caught_up(*replica, through); };
   if (!caught_up()) fetcher_.make_overdue(replica->id);
   await(fmt::format("group {} to catch up", replica->id), caught_up,
         [this, replica, through, done = std::move(done)](Result<> waited) mutable {
@@ -120,7 +124,11 @@ void Purger::await_backups(const std::shared_ptr<Shedding>& shedding) {
 
 void Purger::purge(std::vector<LogIndex> through, Done<> done) {
   const auto purge = std::make_shared<Purge>(std::move(through), std::move(done));
-  for (const auto& [id, replica] : groups_.all()) purge->unshed.push_back(replica);
+  for (const auto& [id, replica] : groups_.all()) {
+    purge->unshed.push_back(replica);
+    // Copies of results take turns, so one would wait through the futile attempts of all the others.
+    if (kind_of(id) == GroupKind::results && !has_caught_up(*replica, purge->through_in(id))) fetcher_.make_overdue(id);
+  }
   shed_next(purge);
 }
 
@@ -128,8 +136,7 @@ void Purger::shed_next(const std::shared_ptr<Purge>& purge) {
   if (purge->unshed.empty()) return await_checkpoints(purge);
   const std::shared_ptr<Replica> replica = purge->unshed.back();
   purge->unshed.pop_back();
-  const LogIndex through = replica->id.value < purge->through.size() ? purge->through[replica->id.value] : LogIndex();
-  shed(replica, through, [this, purge, replica](Result<> outcome) {
+  shed(replica, purge->through_in(replica->id), [this, purge, replica](Result<> outcome) {
     if (!outcome) return purge->done(std::move(outcome));
     checkpoints_.request(*replica);
     purge->shed.emplace_back(replica, replica->restores);

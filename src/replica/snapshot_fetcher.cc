@@ -96,7 +96,7 @@ void SnapshotFetcher::review(Replica& replica) {
 
 void SnapshotFetcher::make_overdue(GroupId group) {
   const auto need = needs_.find(group);
-  if (need == needs_.end() || kind_of(group) != GroupKind::partition) return;
+  if (need == needs_.end() || kind_of(group) == GroupKind::catalog) return;
   need->second.overdue_at = need->second.try_at = env_.loop.now();
   need->second.applied = groups_.find(group)->applied;
 }
@@ -115,7 +115,7 @@ void SnapshotFetcher::tick() {
       continue;
     }
     const bool paused = !need.fetching && kind_of(group) == GroupKind::results &&
-                        (is_loading(*replica) || !has_turn(group) || !may_fetch_results());
+                        (is_loading(*replica) || awaits_room(*replica) || !has_turn(group) || !may_fetch_results());
     if (!need.fetching && !paused && need.try_at <= env_.loop.now()) {
       if (std::exchange(need.leader_next, false)) need.tries = 0;
       if (const NodeId source = choose_source(*replica, need.tries)) start(*replica, source);
@@ -161,8 +161,7 @@ void SnapshotFetcher::start(Replica& replica, NodeId source) {
   Need& need = needs_[replica.id];
   need.fetching = true;
   ++fetching_;
-  if (std::exchange(need.applied, replica.applied) != replica.applied || !need.overdue_at)
-    need.overdue_at = env_.loop.now() + env_.limits.scrub_interval;
+  note_progress(replica);
   const auto fetch = std::make_shared<Fetch>(replica.shared_from_this(), source);
   fetch->started = env_.loop.now();
   if (need.timeouts[source] == 0) return open(fetch);
@@ -214,7 +213,8 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   if (partition)
     fetch->shrinks = needs_snapshot(replica) ? size_bytes <= own_bytes : size_bytes < own_bytes - own_bytes / 32;
   // It may hold rows that were deleted since. With no files, it waits for room above the reserve.
-  if (is_overdue(replica) && !replica.base.given_up) fetch->shrinks |= size_bytes <= own_bytes + kSlightGrowthBytes;
+  if (partition && is_overdue(replica) && !replica.base.given_up)
+    fetch->shrinks |= size_bytes <= own_bytes + kSlightGrowthBytes;
   if (gauge_.admit_copy(replica.id, size_bytes, fetch->shrinks)) {
     needs_[replica.id].receiving = true;
     ++copies_begun_;
@@ -227,8 +227,21 @@ void SnapshotFetcher::admit(const FetchPtr& fetch) {
   (would_fit && fetch->shrinks) || is_overdue(replica) ? ask_if_kept(fetch, refusal) : finish(fetch, refusal);
 }
 
+void SnapshotFetcher::note_progress(const Replica& replica) {
+  Need& need = needs_[replica.id];
+  if (std::exchange(need.applied, replica.applied) != replica.applied || !need.overdue_at)
+    need.overdue_at = env_.loop.now() + env_.limits.scrub_interval;
+}
+
 bool SnapshotFetcher::is_overdue(const Replica& replica) {
-  return kind_of(replica.id) == GroupKind::partition && needs_[replica.id].overdue_at <= env_.loop.now();
+  return kind_of(replica.id) != GroupKind::catalog && needs_[replica.id].overdue_at <= env_.loop.now();
+}
+
+// No copy of results can fit or free room then, and each attempt would have a peer write one.
+bool SnapshotFetcher::awaits_room(const Replica& replica) {
+  if (!replica.base.given_up || has_room_for(replica.id)) return false;
+  note_progress(replica);
+  return !is_overdue(replica);
 }
 
 bool SnapshotFetcher::may_delete_files(const Replica& replica) const {

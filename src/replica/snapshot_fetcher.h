@@ -70,7 +70,9 @@ class SnapshotFetcher {
   // Runs `work` on Pool::storage and then `next`, unless it fails.
   void step(const FetchPtr& fetch, Fn<Result<>()> work, void (SnapshotFetcher::*next)(const FetchPtr&));
   void admit(const FetchPtr& fetch);
+  void note_progress(const Replica& replica);
   bool is_overdue(const Replica& replica);
+  bool awaits_room(const Replica& replica);
   bool may_delete_files(const Replica& replica) const;
   bool could_make_room(const Fetch& fetch) const;
   void ask_if_kept(const FetchPtr& fetch, const Result<>& refusal);

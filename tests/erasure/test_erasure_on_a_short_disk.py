@@ -1,9 +1,14 @@
 """A deleted row leaves the files of a running node, even if that node's disk is below its reserve."""
 
 import contextlib
+import random
 import time
+from pathlib import Path
 
 import pytest
+from conftest import StartCluster
+from failing_calls import FailingCalls
+from harness import Response, eventually
 
 NOTES = {
     "columns": [{"name": "id", "type": "int64"}, {"name": "text", "type": "string"}],
@@ -69,3 +74,37 @@ def test_a_deleted_row_leaves_a_short_disk_that_has_no_room_for_the_later_rows(s
     cluster.up(limits={"disk_reserve_bytes": 2**26})
     partition = cluster.await_healthy()["partitions"][0]
     assert (len(partition["sound"]), partition["rows"]) == (3, 19999)
+
+
+@pytest.mark.parametrize("purges", [False, True])
+def test_an_erased_result_leaves_a_full_disk(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, purges: bool
+) -> None:
+    def ask(where: str, key: int) -> Response:
+        query = {"sql": f"select text, count(*) from notes where {where} group by text"}
+        return cluster.retrying("POST", "/v1/query", query, headers={"Idempotency-Key": f"k{key}"})
+
+    calls = FailingCalls(tmp_path, monkeypatch)
+    limits = {"disk_reserve_bytes": 2**28, "scrub_interval": "1h" if purges else f"{SCRUB_INTERVAL_S}s"}
+    cluster = start_cluster(partitions=1, limits=limits)
+    cluster.create_table("notes", NOTES)
+    others = ({"id": key, "text": random.Random(key).randbytes(1000).hex()} for key in range(1, 11))
+    cluster.insert("notes", [{"id": 0, "text": SECRET}, *others])
+    path = "/v1/calls/" + ask("id = 0", -1).headers["tallyhost-call-id"]
+    kept = [ask("id > 0", key).headers["tallyhost-call-id"] for key in range(200)]
+    cluster.retrying("DELETE", "/v1/tables/notes/rows?key=0").ok()
+    cluster.cli("table", "purge", "notes")
+    assert files_with_the_secret(cluster, 3)
+    with calls.nearly_full(cluster.data_dir(3), free_mib=10):
+        eventually(lambda: "new calls are refused" in cluster.log(3))
+        cluster.retrying("DELETE", path).ok()
+        if purges:
+            cluster.cli("table", "purge", "notes")
+        else:
+            eventually(lambda: not files_with_the_secret(cluster, 3), "the result to go")
+        assert not files_with_the_secret(cluster, 3)
+
+    cluster.await_healthy()
+    cluster.kill(1)
+    assert cluster.retrying("GET", path).status == 410
+    assert [ask("id > 0", key).headers["tallyhost-call-id"] for key in range(200)] == kept
