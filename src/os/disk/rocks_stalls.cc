@@ -6,6 +6,7 @@ namespace th {
 namespace {
 
 constexpr int kNever = 1 << 30;
+constexpr std::chrono::seconds kRest{5};
 
 bool is_behind(rocksdb::DB& database) {
   std::string files;
@@ -16,7 +17,9 @@ bool is_behind(rocksdb::DB& database) {
 }  // namespace
 
 void RocksStalls::review(rocksdb::DB& database) {
-  const bool waive = (failed_.exchange(false) || waived_) && is_behind(database);
+  const bool failed = failed_.exchange(false);
+  if (failed) rest_until_ = std::chrono::steady_clock::now() + kRest;
+  const bool waive = (failed || waived_) && is_behind(database);
   if (std::exchange(waived_, waive) == waive && applied_) return;
   applied_ = database
                  .SetOptions({{"level0_slowdown_writes_trigger", std::to_string(waive ? kNever : kFilesToSlow)},

@@ -3,6 +3,7 @@
 #include <rocksdb/listener.h>
 
 #include <atomic>
+#include <chrono>
 
 namespace th {
 
@@ -16,11 +17,14 @@ class RocksStalls final : public rocksdb::EventListener {
 
   // For the database among whose listeners it is, before each flush. One thread at a time.
   void review(rocksdb::DB& database);
+  // RocksDB repeats a failed compaction without end, and Resume() waits until none is left. So they pause for a while.
+  bool wants_rest() const { return std::chrono::steady_clock::now() < rest_until_; }
 
   void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override;
 
  private:
   std::atomic<bool> failed_ = false;  // Since the last review.
+  std::chrono::steady_clock::time_point rest_until_;
   bool waived_ = false;
   bool applied_ = true;
 };

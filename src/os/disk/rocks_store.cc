@@ -477,11 +477,14 @@ bool RocksStore::pace_compactions(rocksdb::DB& database) {
   const std::uint64_t output_bytes = std::min(file_bytes(database), kLargestCompactionBytes);
   // A small store may use the reserve, or a disk that rows have filled would leave it in ever more files.
   const bool small = output_bytes < limits_.disk_reserve_bytes / 8;
-  const bool pause = free_bytes() < output_bytes + (small ? output_bytes : limits_.disk_reserve_bytes);
-  if (pause != compactions_paused_ &&
-      database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok())
-    compactions_paused_ = pause;
-  return compactions_paused_;
+  const bool pause =
+      stalls_->wants_rest() || free_bytes() < output_bytes + (small ? output_bytes : limits_.disk_reserve_bytes);
+  // A change that the disk refuses may have taken effect all the same.
+  if (pause != compactions_paused_) {
+    const bool set = database.SetOptions({{"disable_auto_compactions", pause ? "true" : "false"}}).ok();
+    compactions_paused_ = set ? std::optional(pause) : std::nullopt;
+  }
+  return compactions_paused_.value_or(false);
 }
 
 Result<> RocksStore::reclaim(std::string_view from, std::string_view to) {

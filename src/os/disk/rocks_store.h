@@ -82,7 +82,7 @@ class RocksStore final : public KeyValueStore {
   std::atomic<std::uint64_t> removals_ = 0;
 
   std::mutex pacing_mutex_;
-  bool compactions_paused_ = false;
+  std::optional<bool> compactions_paused_;          // Empty if that is not known.
   std::atomic<std::uint64_t> unpaced_bytes_ = 0;    // Written since pace_compactions().
   std::shared_mutex scans_mutex_;                   // Shared by the running scans.
   std::mutex reclaim_mutex_;                        // Held through each manual compaction.
