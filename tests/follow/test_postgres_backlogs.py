@@ -37,6 +37,10 @@ UNSEEN = {
         alter table $ detach partition $_3; update $_3 set step = 2; alter table $ attach partition $_3 default""",
     ),
     "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+    "truncated_and_rewritten": (
+        PARTITIONED,
+        "truncate $; insert into $ values (1, 1, 1); alter table $ alter step type int using step + 1",
+    ),
     "added_filled_and_renamed": (
         PLAIN.replace("note text, other int, ", ""),
         "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
@@ -97,6 +101,7 @@ HARMLESS = {
     ),
     "vacuum_and_analyze": (PARTITIONED, "vacuum (full, analyze) $"),
     "truncated_in_a_savepoint": (PARTITIONED, "begin; savepoint s; truncate $; commit"),
+    "truncated_with_a_new_default": (PARTITIONED, "truncate $; alter table $ alter step set default 3"),
     "reloaded": (
         SHORT,
         f"begin; truncate $; {TWO_ROWS}; update $ set step = 2 where id = 1; create index on $ (step); commit",

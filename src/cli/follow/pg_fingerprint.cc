@@ -139,9 +139,13 @@ std::vector<PgCatalog::Leaf> PgCatalog::leaves_known_to(const PgFingerprint& bef
   return known;
 }
 
-// To give a column other values, ALTER TABLE must both update its row of the catalog and write a new file.
+// To give a column other values, ALTER TABLE must both update its row of the catalog and write a new file. It then also
+// makes a new table for the long values, unlike TRUNCATE.
 Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& after, PgConnection& connection) const {
-  const bool has_new_files = hash_of(leaves_known_to(before), &Leaf::file) != before.files_hash;
+  const std::vector<Leaf> known = leaves_known_to(before);
+  const bool has_new_files = hash_of(known, &Leaf::file) != before.files_hash;
+  const bool keeps_toasts = hash_of(known, &Leaf::toast) == before.toasts_hash &&
+                            std::ranges::all_of(known, [](const Leaf& leaf) { return leaf.toast != 0; });
   for (const auto& [position, old] : before.columns) {
     const auto theirs = std::ranges::find(attributes, old.number, &Attribute::number);
     const auto [now, lacks_name] = after.columns.emplace(position, old);
@@ -153,7 +157,8 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
     }
     if (now->second.number != old.number)
       return broken_off("another column of {} has taken the name of a followed one", table.name);
-    if (has_new_files && theirs->version != old.version && !TH_TRY(have_kept_their_values(connection, leaves, before)))
+    if (has_new_files && !keeps_toasts && theirs->version != old.version &&
+        !TH_TRY(have_kept_their_values(connection, leaves, before)))
       return broken_off("the column {} of {} has been altered, and its rows written anew", theirs->spelled, table.name);
     if (hash_of_labels(*theirs, old.labels) != old.labels_hash) return label_renamed(theirs->spelled, table);
     if (now->second.spelling_hash != old.spelling_hash)
