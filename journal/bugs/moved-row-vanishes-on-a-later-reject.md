@@ -16,4 +16,5 @@ among the rejects. So it is if the follower may not read the table here, or is k
 **Test:** `test_a_moved_row_outlasts_a_later_rejected_update` in `tests/follow/test_postgres_long_texts.py`.
 `test_a_moved_row_outlasts_rejects_before_and_after` is expected to fail.
 
-**Cost:** With `--rejects`, a flush and a scan of one partition for each such move.
+**Cost:** With `--rejects`, a flush and a scan of one partition for each such move. A backlog that moved 3,000 long rows twice
+took 43 s, against 2.3 s before.

@@ -33,8 +33,8 @@ def alone_with_an_old_catalog(start_cluster: StartCluster) -> tuple[Cluster, str
     return cluster, token
 
 
-def as_operator(cluster: Cluster) -> tuple[str, ...]:
-    return ("--url", cluster.url(3), "--token", cluster.token, "--secret-file", str(cluster.dir / "secret"))
+def as_operator(cluster: Cluster, node: int = 3) -> tuple[str, ...]:
+    return ("--url", cluster.url(node), "--token", cluster.token, "--secret-file", str(cluster.dir / "secret"))
 
 
 def start_empty(cluster: Cluster, *nodes: int) -> None:
@@ -126,3 +126,27 @@ def test_an_interrupted_rescue_revives_no_removed_admin(start_cluster: StartClus
         if cluster.request("GET", "/v1/cluster", token=cluster.secret_token, node=3).ok()["catalog"]["leader"]:
             break
     assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
+
+
+@pytest.mark.xfail(reason="a doubt counts as a loss", raises=AssertionError, strict=False)
+def test_a_rescue_that_did_nothing_ends_no_token(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "boot"))
+    cluster = start_cluster(nodes=5, partitions=3)
+    token = cluster.retrying("POST", "/v1/principals/admin/tokens", {}).ok()["token"]
+    late, kept, named = sorted(cluster.status()["catalog"]["replicas"])
+    others = sorted(set(cluster.ids) - {late, kept, named})
+    cluster.kill(*cluster.ids)
+    with monkeypatch.context() as patch:
+        patch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
+        for node in (*others, kept):
+            cluster.start(node)
+    time.sleep(4)  # A disk is given up only after so long a silence.
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        subprocess.run(
+            [TALLYHOST, "declare-lost", str(named), "--yes", *as_operator(cluster, others[0])], timeout=2, check=False
+        )
+    cluster.start(late)
+    time.sleep(6)  # For an election.
+    assert cluster.retrying("GET", "/v1/tables", token=token, node=kept).status == 200

@@ -4,6 +4,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from archives import now
 from conftest import StartCluster
 from harness import tallyhost
@@ -46,3 +47,17 @@ def test_a_burst_of_writes_leaves_no_gap(start_cluster: StartCluster, tmp_path: 
         list(pool.map(lambda rows: source.insert("notes", rows[1:]), batches))
     source.cli("archive", "start", folder)
     assert "The archive has lost" not in str(source.status()["problems"])
+
+
+@pytest.mark.xfail(reason="a purge is noted only if no archive runs", raises=AssertionError, strict=True)
+def test_an_archive_drops_rows_that_were_purged_under_another(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.insert("notes", [note(0, key=2, text="ZQXJ")])
+    source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
+    source.cli("archive", "stop")
+    source.cli("archive", "start", tmp_path / "other")
+    source.cli("table", "purge", "notes")
+    source.cli("archive", "stop")
+    source.cli("archive", "start", folder)
+    source.stop(1)
+    assert not [path for path in files_in(folder) if b"ZQXJ" in path.read_bytes()]

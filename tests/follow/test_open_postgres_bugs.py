@@ -1,6 +1,8 @@
 """Open bugs of following PostgreSQL. See the README's known issues."""
 
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster
@@ -38,6 +40,10 @@ NEEDLESS = {
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
     ),
+    "scratch_column": (
+        PLAIN.replace("note text, ", ""),
+        "alter table $ add tmp int; update $ set tmp = 1; alter table $ drop tmp; alter table $ add note text",
+    ),
     "vacuum_of_short_values": (PARTITIONED.replace("text", "varchar(5)"), "vacuum (full, analyze) $"),
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
     "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
@@ -48,5 +54,18 @@ NEEDLESS = {
 @pytest.mark.parametrize("name", NEEDLESS)
 def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
-    with pair.follow() as follower:
+    with pair.follow(*["--unknown-columns=ignore"] * (name == "scratch_column")) as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.xfail(reason="labels are ordered by transaction id", raises=AssertionError, strict=False)
+def test_an_older_transaction_may_use_a_new_label(cluster: Cluster, server: Postgres) -> None:
+    definition = "create type $_label as enum ('a');" + PLAIN.replace("text", "$_label")
+    pair = migrated_unwatched(cluster, server, definition, "update $ set step = 2")
+    with pair.follow() as follower, ThreadPoolExecutor() as pool:
+        follower.await_following()
+        older = pool.submit(pair.run, "begin; update $ set step = 3; select pg_sleep(1); update $ set note = 'b'; end")
+        time.sleep(0.4)
+        pair.run("alter type $_label add value 'b'; alter type $_label add value 'c'")
+        older.result()
         assert pair.catches_up(follower), follower.said()

@@ -98,3 +98,15 @@ def test_a_file_that_only_looks_rotated_is_stored_once(cluster: Cluster, tmp_pat
     flags = [ROTATED] if how == "half_written" else [ROTATED, COPY]
     cluster.cli("load", table, *sorted(tmp_path.glob("a.csv*")), *flags, check=False)
     assert items(cluster, table).count("open") == 1
+
+
+@pytest.mark.xfail(reason="the log passes for a copy", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("sales", [0, 1])
+def test_a_log_between_two_loads_loses_no_row(cluster: Cluster, tmp_path: Path, sales: int) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)
+    load(cluster, table, log, ROTATED, COPY)
+    first = log.rename(f"{log}.2")
+    between = write(log, OPENING + "1,tea\n" * sales).rename(f"{log}.1")
+    job = (write(log, OPENING + "1,bun\n"), between, first, ROTATED, COPY)
+    load(cluster, table, *job)
+    assert items(cluster, table) == ["bun"] + ["open"] * 3 + ["tea"] * sales

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import tallyhost
 
@@ -25,7 +26,13 @@ TH_ROUTE("POST /last", Last);
 """
 
 
-def test_a_table_made_again_in_another_order_changes_no_answer(start_cluster: StartCluster, tmp_path: Path) -> None:
+BY_MODULE = pytest.mark.xfail(reason="former orders are kept by module", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("has_twin", [False, pytest.param(True, marks=BY_MODULE)])
+def test_a_table_made_again_in_another_order_changes_no_answer(
+    start_cluster: StartCluster, tmp_path: Path, has_twin: bool
+) -> None:
     cluster = start_cluster(nodes=1, replicas=1, partitions=1)
 
     def make_table(order_by: str) -> None:
@@ -40,6 +47,8 @@ def test_a_table_made_again_in_another_order_changes_no_answer(start_cluster: St
     cluster.deploy("app", tmp_path / "app.wasm")
     cluster.retrying("DELETE", "/v1/tables/balances").ok()
     make_table("amount")
+    if has_twin:
+        cluster.deploy("staging", tmp_path / "app.wasm")
     answer = cluster.call("app/last", {})
     assert answer.status != 200 or answer.json() == 7
     assert "deploy the service again" in answer.json()["detail"]

@@ -1,0 +1,16 @@
+# A deploy under another name lifts the check of a table's order
+
+**Status:** Open.
+
+**Found by:** a reviewer of earlier fixes.
+
+**How it showed:** After a table was made again in another order, a service's module was deployed under a second name. The first service
+then answered by the new order.
+
+**Cause:** `former_orders` is kept by module, and a deploy erases the whole entry.
+
+**Fix:** None has been tried.
+
+**Test:** `test_a_table_made_again_in_another_order_changes_no_answer` with a twin, expected to fail.
+
+**Cost:** None.
