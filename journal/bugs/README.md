@@ -5,16 +5,25 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [An archive keeps rows that were purged while another ran](archive-misses-a-purge-under-another.md)
+- [A rescue that did nothing ends the tokens](cancelled-rescue-ends-tokens.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
+- [A file that only looks rotated is stored again](file-only-looks-rotated.md)
+- [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
+- [A lone call with many large windows runs until its deadline](lone-windows-never-answer.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
+- [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
+- [The restore of a once rescued cluster stops its followers](restore-of-a-rescued-cluster-stops-followers.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
+- [A deploy under another name lifts the check of a table's order](second-name-lifts-the-order-check.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
@@ -87,6 +96,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
+- [A node that caught up lost the results that were published while its copy was made](catch-up-drops-a-result.md)
 - [A change just after a rescue of the catalog drops the changes that the survivor had missed](change-overtakes-the-reconcile.md)
 - [An update without a version was dropped with a `200`](change-without-a-version-gets-200.md)
 - [Calls after a small change of a reference table took nodes past their `memory`](changed-labels-flood-memory.md)
@@ -154,6 +164,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A deletion took a line of totals or a blank line for the empty key](deletion-takes-a-total-for-a-key.md)
 - [`table delete --rows` took half a line for a key](deletion-takes-half-a-line.md)
 - [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
+- [`load` of a Delta table stored the wrong column, or null for a partition value](delta-column-mapping.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [A division by `-0.0` gave the infinity of the other sign](division-by-a-negative-zero.md)
@@ -168,6 +179,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A refused `drain` of several nodes drains some, if the first URL's node is cut off](drain-judges-by-a-cut-off-node.md)
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
+- [A drained node kept the rows that it had set aside](drained-node-keeps-what-it-set-aside.md)
 - [After any rescue, `load` brought back an erased row of a followed file](earlier-rescue-brings-a-row-back.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [A correction in a new column was dropped as already there](edit-of-a-gained-column.md)
@@ -190,6 +202,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`tallyhost test` counted two equal files once](equal-sample-files-count-once.md)
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
 - [A new or deposed leader replayed an erased result](erased-result-is-replayed.md)
+- [A result that was erased while a node was away outlasted every purge there](erased-result-outlasts-a-catch-up.md)
 - [An erased result stayed on every node that had held its group earlier](erased-result-stays-on-former-holders.md)
 - [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
 - [Erasing a result on a short disk crashed the nodes, again at each start](erasure-crashes-nodes-on-a-short-disk.md)
@@ -201,6 +214,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
 - [One failed listing made `load` store the deleted rows of a Delta table](failed-listing-loads-delta-rows.md)
+- [Compactions that kept failing blocked all storage threads of a node](failing-compactions-block-storage.md)
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
 - [A fence counts only seven voters](fence-counts-seven-voters.md)
@@ -215,20 +229,24 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
+- [A float that a query had printed did not find its row](float-constant-misses-its-row.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [After one failed flush, later ones did not wait, so results were lost and erased ones stayed](flush-stops-waiting-after-a-full-disk.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
+- [A decimal comma multiplied a Parquet file's partition value by 1,000](folder-number-times-1000.md)
 - [A followed file skipped new values of known keys](folder-skips-new-values-of-known-keys.md)
 - [Following PostgreSQL again after `--end` kept deleted rows and doubled moved ones](follow-after-end-keeps-deleted-rows.md)
 - [`follow` printed the password of a malformed URL](follow-prints-its-password.md)
 - [A follower missed an edit of a growing file](followed-edit-missed.md)
 - [A follower left files out in silence](followed-files-left-out.md)
+- [A followed float gains digits](followed-float-gains-digits.md)
 - [A followed float loses digits](followed-float-loses-digits.md)
 - [A new column stopped a folder's follower](followed-folder-new-column.md)
 - [A follower stored half of a value after a pause](followed-half-line.md)
 - [A running follower ignored a new `version_by`](follower-ignores-a-new-version-column.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
+- [`follow` stopped at the first append to a Delta table](follower-stops-at-a-delta-append.md)
 - [Followers did not notice changes that a rescue had lost](followers-miss-a-rescue.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A database that was forgotten and followed again kept its deleted rows](forgotten-source-keeps-deleted-rows.md)
@@ -241,6 +259,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The test of a fork wipes its disk before the others have heard from it](fork-test-wipes-a-disk-too-early.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
+- [A full node kept an erased result, and failed every purge](full-disk-keeps-erased-results.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
 - [On full disks the versions of deleted rows never expired](full-disk-stops-the-write-clock.md)
 - [A full node that has missed a move keeps a dropped table for good](full-node-keeps-a-dropped-table-after-a-move.md)
@@ -252,6 +271,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
+- [A query got a final 403 through a node that had missed its grant](granted-query-gets-403.md)
 - [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
 - [A grown file brought an erased row back](grown-file-undoes-an-erasure.md)
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
@@ -269,6 +289,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
 - [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
 - [A node whose reads of the disk hung kept leading](hung-reads-keep-the-lead.md)
+- [A node kept leading while reads of its results, or opens of its blocks, hung](hung-results-keep-the-lead.md)
 - [An idle connection stopped being counted before its client was told](idle-connection-is-uncounted-while-open.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
 - [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
@@ -291,6 +312,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`space_rows=keep` stored a file of an earlier release again](kept-row-of-spaces-doubles-a-file.md)
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
+- [After one failed removal, a key file kept deleted rows until a purge](key-file-outlives-its-rows.md)
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A table without a key keeps one of five equal sales that have keys of their own](keyed-bodies-share-rows.md)
@@ -360,6 +382,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A moved row takes a stale long text, or another row's](moved-row-takes-a-wrong-text.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
+- [`load` skipped a named object of S3 that was also a folder](named-object-is-skipped.md)
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [An export as NDJSON printed `_digest` without quotes](ndjson-exports-a-bare-digest.md)
 - [A constant `-0.0` gave wrong answers while two releases ran together](negative-zero-in-a-rolling-upgrade.md)
@@ -414,6 +437,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A load that another had overtaken was told to correct the file](overtaken-load-is-told-to-correct.md)
 - [A service's own cast ends the call if the library builds its object](own-cast-ends-the-call.md)
 - [A Top, Tally or List that the service filled was not ranked, cut or sorted](own-tallies-are-not-ordered.md)
+- [A packed twin makes a growing file look rotated](packed-twin-doubles-a-file.md)
 - [A wrong `additive` mark passed its check through a pair of rare rows](pair-of-rare-rows-passes-the-check.md)
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
@@ -457,6 +481,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A shared Python client returns another call's answer](python-client-mixes-answers.md)
 - [The Python client's `deploy` waited three minutes for a frozen node](python-deploy-stays-with-a-frozen-node.md)
 - [One refusal hangs a Python process pool](python-errors-hang-a-pool.md)
+- [The Python client sent an option of `None` as text](python-none-option.md)
 - [The Python client could not give the read of a stored result more time](python-reads-results-without-a-deadline.md)
 - [Repeating a Python insert under the key of its `Unknown` stores nothing](python-repeat-of-an-iterator.md)
 - [The Python client neither found nor deleted a key that it had stored](python-spells-a-key-in-two-ways.md)
@@ -472,6 +497,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
+- [Updates of a partition that was briefly detached are missed](reattached-partition-is-missed.md)
 - [`status` asked for a rebuild that the deploy refused](rebuild-is-refused-for-memory.md)
 - [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)
 - [A rebuilt node could lead before it was ready](rebuilt-node-leads-before-it-is-ready.md)
@@ -622,6 +648,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
 - [Small updates of wide rows, and small writes to many tables, took a node past its memory at every start](small-entries-outgrow-memory.md)
 - [A right join by `card * 24 + hour` got `wrong_join`](small-packed-key-is-refused.md)
+- [Three small misreadings of Parquet](small-parquet-misreadings.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
 - [A new source of PostgreSQL counted as current before its copy began](source-is-current-before-its-copy.md)
@@ -690,6 +717,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
+- [A truncation and a new default stopped a follower of PostgreSQL](truncation-and-a-default-stop-a-follower.md)
 - [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
@@ -702,6 +730,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
 - [One byte without a form in UTF-8 stopped a follower for good](unconvertible-byte-stops-a-follower.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
+- [A new unique index doubles a followed row](unique-index-doubles-a-row.md)
 - [A call without a key ran again each time that its node sent it again](unkeyed-call-runs-again.md)
 - [A join of unlike tables through a variable was published](unlike-tables-join-through-a-variable.md)
 - [A service that no node can load keeps a drain from ending](unloadable-service-stops-a-drain.md)
