@@ -1,16 +1,15 @@
-# A lone call with many large windows runs until its deadline
+# A lone call with many large windows scans until its deadline
 
-**Status:** Open.
+**Status:** Fixed.
 
-**Found by:** a reviewer of earlier fixes.
+**Found by:** the tester of [the lease for windows](windows-flood-memory.md), which caused it.
 
-**How it showed:** On a used node of 512 MiB, calls with 9 to 16 windows of 150,000 keys took a core until their deadline, and got 503 or
-504. Earlier they took under 2 s.
+**How it showed:** On an idle node with 512 MiB, calls with nine or more windows of 150,000 keys used a core until their deadline, and got `503` or `504`.
 
-**Cause:** By reading, an order that `WindowRoom` refuses drops its windows. Holding nothing, it is admitted again, and scans without bound.
+**Cause:** When the account's share of the moment refused an order's windows, it dropped them. Holding nothing and being alone, it was let in at once, and scanned them again.
 
-**Fix:** None has been tried. Without that room, such calls took a node to three times its memory, which is worse.
+**Fix:** A lone order keeps its windows and goes on. Those that could never fit still get `422`.
 
-**Test:** `test_a_lone_call_with_many_windows_gets_a_final_answer`, expected to fail.
+**Test:** `WindowRoom.ALoneOrderIsRefusedOnlyForGood`. `test_a_lone_call_with_many_windows_does_not_wait_for_itself` checks the node's peak, and can pass without the fix.
 
-**Cost:** None.
+**Cost:** Some windows of one order may have no lease. They shrink the share at the account's next review.

@@ -85,3 +85,10 @@ def test_a_lone_call_with_many_windows_gets_a_final_answer(start_cluster: StartC
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=170_000)
     for least in range(4):
         assert cluster.request("POST", "/services/app/growth", {"least": least}, headers=PATIENT).status in (200, 422)
+
+
+def test_a_lone_call_with_many_windows_does_not_wait_for_itself(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=150_000)
+    for least in range(6):
+        assert len(cluster.request("POST", "/services/app/growth", {"least": least}, headers=PATIENT).ok()) == 10
+    assert cluster.peak_mib(1) <= MEMORY_MIB

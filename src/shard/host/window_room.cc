@@ -18,6 +18,8 @@ Result<> WindowRoom::reserve(std::uint64_t held_bytes, std::size_t finished, std
   if (!room && holders_.use_count() == 1) {
     lease_.shrink_to(held_bytes);
     room = lease_.adopt(held_bytes);
+    // To drop them would only bring it here again. What it cannot lease shrinks the account's share instead.
+    if (!room && room.error().reason == kNoMemory) room = {};
   } else if (!room) {
     room = fail(Code::unavailable, kNoMemory, "the windows of other calls hold the node's memory");
   }

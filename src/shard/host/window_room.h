@@ -14,7 +14,8 @@ class WindowRoom {
  public:
   // The orders of a host share `holders`. Each one that has room holds a copy of it.
   using Holders = std::shared_ptr<const std::monostate>;
-  explicit WindowRoom(const Holders& holders) : holders_(holders) {}
+  explicit WindowRoom(const Holders& holders, MemoryAccount& account = MemoryAccount::of_process())
+      : holders_(holders), lease_(account) {}
 
   // For `finished` of `all` windows, which take `held_bytes`. With none finished, it goes by those before its last
   // refusal. After a refusal, the caller drops its windows.
