@@ -80,7 +80,6 @@ def test_calls_with_many_windows_stay_within_memory(start_cluster: StartCluster,
     assert cluster.peak_mib(1) <= MEMORY_MIB
 
 
-@pytest.mark.xfail(reason="a refused order drops its windows and scans again", raises=AssertionError, strict=False)
 def test_a_lone_call_with_many_windows_gets_a_final_answer(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=170_000)
     for least in range(4):
