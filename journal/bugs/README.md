@@ -9,12 +9,17 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rescue that did nothing ends the tokens](cancelled-rescue-ends-tokens.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [A file that only looks rotated is stored again](file-only-looks-rotated.md)
+- [A folder's number with an exponent is stored times 1,000](folder-with-an-exponent-is-multiplied.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A link below a `name=value` folder loses the values that it skips](link-below-a-folder-loses-a-value.md)
+- [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
 - [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
+- [A log that is packed to a reused name loses its opening rows](log-packed-to-a-reused-name-loses-rows.md)
 - [A lone call with many large windows runs until its deadline](lone-windows-never-answer.md)
+- [A long constant inside an expression misses its float](long-constant-in-an-expression-misses-its-float.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)

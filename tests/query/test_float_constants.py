@@ -1,5 +1,6 @@
 """A number in SQL stands for the float that the same digits in a file do."""
 
+import pytest
 from harness import Cluster
 from small_tables import create_with
 
@@ -10,3 +11,12 @@ def test_a_printed_float_finds_its_row(cluster: Cluster) -> None:
     for test in (f"= {score}", f"= {-score}", f"in ({score}, 7)", f"between {score} and {score}"):
         answer = cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table} where v {test}"})
         assert answer.ok() == {"rows": [{"n": 1}]}, test
+
+
+@pytest.mark.xfail(reason="the constant becomes another float", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("test", ["v = cast({} as double)", "v - {} = 0", "v = case when id = 1 then {} else v end"])
+def test_a_long_constant_keeps_its_value_in_an_expression(cluster: Cluster, test: str) -> None:
+    table, score = create_with(cluster, v="float64"), 0.1291863746695706
+    cluster.insert(table, [{"k": 1, "id": 1, "v": score}])
+    sql = f"select count(*) n from {table} where {test.format(score)}"
+    assert cluster.retrying("POST", "/v1/query", {"sql": sql}).ok() == {"rows": [{"n": 1}]}
