@@ -18,7 +18,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
 - [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
 - [A log that is packed to a reused name loses its opening rows](log-packed-to-a-reused-name-loses-rows.md)
-- [A lone call with many large windows runs until its deadline](lone-windows-never-answer.md)
 - [A long constant inside an expression misses its float](long-constant-in-an-expression-misses-its-float.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
@@ -361,6 +360,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A deep page of a `LocalTop` was refused once nodes were added](local-top-stops-fitting-on-more-nodes.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
+- [A lone call with many large windows scans until its deadline](lone-windows-never-answer.md)
 - [A list after `IN` was refused long before the body was full](long-list-is-refused-within-the-body-limit.md)
 - [One long record of a source made a partition unreadable on every replica](long-source-record-ruins-a-partition.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
