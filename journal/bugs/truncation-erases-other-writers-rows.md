@@ -14,4 +14,4 @@
 
 **Cost:** A byte in each write's entry, a field of the manifest, and one more round for a truncation. Whoever wants such rows erased now gives `--erase-other-rows`.
 
-Rows from before level 2 have no mark, nor have those that a restore has put into other partitions. A write between the question and the erasure is still erased.
+Rows from before level 2 have no mark. A write between the question and the erasure is still erased.

@@ -242,9 +242,10 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   return cutter.flush();
 }
 
-Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::map<TableId, Emptied> emptied,
-                     std::int64_t write_clock_us, StepSink& sink) {
+Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::vector<TableId> with_plain_rows,
+                     std::map<TableId, Emptied> emptied, std::int64_t write_clock_us, StepSink& sink) {
   ReplayStart start{.dropped = std::move(dropped)};
+  start.with_plain_rows.set(2, std::move(with_plain_rows));
   start.emptied.set(2, std::move(emptied));
   return sink(encode(Step{.write_clock_us = write_clock_us, .tables = std::move(tables), .start = std::move(start)}));
 }

@@ -17,8 +17,8 @@ enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources, 
 Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                        std::optional<LogIndex> began, StepSink& sink);
 // In place of those, for a cluster with another number of partitions: a first step, and then rows whose keys are new.
-Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::map<TableId, Emptied> emptied,
-                     std::int64_t write_clock_us, StepSink& sink);
+Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::vector<TableId> with_plain_rows,
+                     std::map<TableId, Emptied> emptied, std::int64_t write_clock_us, StepSink& sink);
 Result<> cut_rows(Owner owner, TableId table, Bytes rows, StepSink& sink);
 // A step that replays commands of the old partition's log.
 Result<> cut_commands(std::vector<Bytes> commands, StepSink& sink);

@@ -190,6 +190,30 @@ def test_a_truncation_spares_the_rows_of_a_client(start_cluster: StartCluster, s
         pair.await_equal(follower)
 
 
+@pytest.mark.parametrize("partitions", [1, 3, 8])
+def test_a_restored_table_knows_whether_a_client_wrote_rows(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path, partitions: int
+) -> None:
+    old = start_cluster(nodes=1, partitions=3)
+    mixed, sole = Pair(old, server), Pair(old, server)
+    for pair in (mixed, sole):
+        pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
+        with pair.follow() as follower:
+            pair.await_equal(follower)
+            follower.await_following()
+            follower.stop()
+    old.insert(mixed.name, [{"id": 99, "account": 9, "step": 9}])
+    old.cli("backup", tmp_path / "backup")
+    new = mixed.cluster = sole.cluster = start_cluster(nodes=1, partitions=partitions)
+    new.cli("restore", tmp_path / "backup")
+    for pair in (mixed, sole):
+        pair.run("truncate $; insert into $ values (1, 1, 2)")
+    with sole.follow() as follower:
+        sole.await_equal(follower)
+    assert "other clients wrote" in mixed.refusal()
+    assert len(stored(new, mixed.name)) == 21
+
+
 def test_a_table_that_is_swapped_for_another_stops_it(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)
     with pair.follow() as follower:

@@ -61,14 +61,19 @@ class Repartition::Run {
     const Contents& any = old_[PartitionId(0)];
     std::vector<PutTable> tables;
     for (const auto& [id, table] : any.tables) tables.push_back({id, table.version, table.rows.shape().schema});
+    std::set<TableId> with_plain_rows;  // Nothing tells which of a donor's rows those are.
     std::map<TableId, Emptied> emptied;
     for (const PartitionId donor : donors_) {
       for (const auto& [id, table] : old_[donor].tables) {
-        if (!table.emptied.is_left_out()) emptied[id] = std::max(emptied[id], *table.emptied);
+        // Every member is named, so that a new one does not compile until it has been thought of here.
+        const auto& [version, rows, floor, old_claims, sources, has_plain_rows, last_emptied] = table;
+        if (*has_plain_rows && rows.version().live_rows() > 0) with_plain_rows.insert(id);
+        if (!last_emptied.is_left_out()) emptied[id] = std::max(emptied[id], *last_emptied);
       }
     }
     TH_TRY(for_each_partition([&](PartitionId /*partition*/, StepSink& sink) {
-      return cut_opening(tables, {any.dropped.begin(), any.dropped.end()}, emptied, old_.clock_us(), sink);
+      return cut_opening(tables, {any.dropped.begin(), any.dropped.end()},
+                         {with_plain_rows.begin(), with_plain_rows.end()}, emptied, old_.clock_us(), sink);
     }));
     for (const PutTable& table : tables) {
       TH_TRY(move_rows(table.table));
