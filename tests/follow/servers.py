@@ -26,6 +26,16 @@ needs_postgres_18 = pytest.mark.skipif(
 )
 
 
+@contextlib.contextmanager
+def noting(describe: Callable[[], str]) -> Iterator[None]:
+    """Adds that text to a failure."""
+    try:
+        yield
+    except AssertionError as failure:
+        failure.add_note(describe())
+        raise
+
+
 class Postgres:
     """It refuses to run as root, and no other user can enter pytest's folders."""
 
@@ -90,6 +100,14 @@ class Postgres:
             assert "begun\n" in (psql.stdout or [])
             yield
             psql.communicate("commit;")
+
+    def describe(self) -> str:
+        """The end of its log, and what a follower may be waiting for."""
+        log = "\n".join((self._folder / "log").read_text().splitlines()[-30:])
+        views = ["pg_current_wal_flush_lsn() flushed, pg_current_wal_insert_lsn() inserted", "pg_replication_slots"]
+        views += ["pg_stat_replication", "pg_stat_activity where datname is not null", "pg_locks where not granted"]
+        command = [str(POSTGRES / "psql"), "-XA", self.url, *(f"--command=select * from {view}" for view in views)]
+        return f"{log}\n{subprocess.run(command, capture_output=True, text=True, check=False).stdout}"
 
     def rows(self, table: str) -> list[dict[str, Any]]:
         lines = self.run(f"select to_json(t) from {table} t").split("\n")
@@ -200,11 +218,8 @@ class Follower:
             assert self.process.poll() is None, self.said()
             return probe()
 
-        try:
+        with noting(self.said):
             eventually(holds)
-        except AssertionError as failure:
-            failure.add_note(self.said())
-            raise
 
     def await_following(self) -> None:
         self.until(lambda: "Following" in self.said())
@@ -245,7 +260,8 @@ def catches_up(cluster: Cluster, table: str, follower: Follower) -> bool:
         asked, report = time.time(), report_of(cluster, table)
         return report.get("copying") is False and asked - report["lag_us"] / 1e6 > changed
 
-    eventually(lambda: follower.process.poll() is not None or is_current())
+    with noting(follower.said), noting(lambda: json.dumps(report_of(cluster, table))):
+        eventually(lambda: follower.process.poll() is not None or is_current(), "the follower to catch up or stop")
     return follower.process.poll() is None
 
 

@@ -5,7 +5,7 @@ import random
 import pytest
 from harness import Cluster
 from pairs import PLAIN, Pair, server
-from servers import Postgres
+from servers import Postgres, noting
 
 __all__ = ["server"]
 
@@ -53,7 +53,7 @@ def test_the_table_equals_its_source_or_the_follower_stops(cluster: Cluster, ser
 
     flags: list[str] = []
     for _ in range(8):
-        with pair.follow(*flags) as first:
+        with noting(server.describe), pair.follow(*flags) as first:
             assert pair.catches_up(first), first.said()
             with pair.follow() as follower:
                 run(WRITES, 2)

@@ -1,13 +1,15 @@
 """A follower of PostgreSQL goes on only where it can prove that it has missed nothing."""
 
 import contextlib
+import os
 import shlex
+import signal
 from pathlib import Path
 
 import pytest
 from conftest import StartCluster
 from harness import Cluster
-from pairs import PLAIN, Pair, server
+from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, report_of
 
 __all__ = ["server"]
@@ -25,6 +27,37 @@ def test_a_restored_server_is_refused_however_long_its_log(cluster: Cluster, ser
     pair.run("insert into $ values (0, 2, 2); insert into $_other select n, 2, 2 from generate_series(1, 30000) n")
     with pair.follow() as follower:
         pair.check_broken(follower, "gone back to an earlier state")
+
+
+def test_an_idle_server_that_has_lost_a_half_stored_commit_is_refused(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (like $)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        server.take_snapshot()
+        assert pair.catches_up(follower)
+        # Like a kill, the bad row leaves a record that names this commit and stands before it.
+        pair.run("insert into $ select n, 1, nullif(n, 1) from generate_series(1, 1000) n")
+        assert "change 1 of the commit" in follower.failure()
+    server.restore_snapshot()
+    pair.run("insert into $_other select n, 2, 2 from generate_series(1, 500) n")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "gone back to an earlier state")
+
+
+def test_a_crash_that_shortens_the_log_holds_up_no_truncation(cluster: Cluster, server: Postgres) -> None:
+    definition = PARTITIONED.replace("text", "varchar(5)")
+    pair = migrated_unwatched(cluster, server, definition, "insert into $ values (2, 2, null); truncate $")
+    writer = int(server.run("select pid from pg_stat_activity where backend_type = 'walwriter'"))
+    os.kill(writer, signal.SIGSTOP)
+    try:
+        server.run("select pg_logical_emit_message(false, 'unflushed', repeat('x', 1000000))")
+        assert "--rejects" in pair.refusal()
+    finally:
+        os.kill(writer, signal.SIGKILL)
+        server.stop()
+        server.start()
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert pair.catches_up(follower), follower.said()
 
 
 def test_a_server_from_before_the_copy_is_refused(cluster: Cluster, server: Postgres) -> None:

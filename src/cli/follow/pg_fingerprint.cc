@@ -101,7 +101,7 @@ Result<PgFingerprint> PgCatalog::fingerprint_after(const PgFingerprint& before, 
   PgFingerprint after = fingerprint();
   after.layout = before.layout;
   after.doubts = before.doubts;
-  after.truncated_by = before.truncated_by;
+  after.truncated_by = std::min(before.truncated_by, written);  // A crash takes the unflushed end off the log.
   after.truncated_in = before.truncated_in;
   if (after.publication_hash != before.publication_hash)
     return broken_off("the publication of {} has been changed", table.name);

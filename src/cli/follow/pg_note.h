@@ -12,6 +12,7 @@ struct PgWitness {
   Lsn commit = 0;
   std::int64_t time_us = 0;
 
+  Lsn least_log_end() const { return time_us == 0 ? commit : commit + 1; }
   bool operator==(const PgWitness&) const = default;
 };
 

@@ -72,7 +72,10 @@ class Postgres {
     const std::optional<Lsn> start = TH_TRY(slot.start());
     if (!start) return broken_off("PostgreSQL has lost the slot {}", slot.name());
     const Lsn watched_from = std::max(note_.log_start, proof_.witness.time_us == 0 ? proof_.witness.commit : 0);
-    if (position() > end || *start < watched_from) return gone_back();
+    // The stream waits for each of these, and the log of an idle server never grows. The last two may be ahead of the
+    // position, as they are saved before it.
+    const Lsn known_end = std::max({position(), note_.copied, proof_.witness.least_log_end()});
+    if (known_end > end || *start < watched_from) return gone_back();
     if (position() != 0 && *start > position())
       return broken_off("the table stands at {}, and PostgreSQL's log starts at {}", spell_lsn(position()),
                         spell_lsn(*start));
