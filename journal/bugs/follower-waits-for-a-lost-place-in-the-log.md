@@ -5,8 +5,8 @@
 **Found by:** the seeded test of following PostgreSQL, on a busy machine.
 
 **How it showed:** A follower was killed just after it had read a commit, and the server was restored to before that commit. The next
-follower neither stopped nor became current, for as long as the server stayed idle. With random pauses between the test's statements, 4 of
-36 runs showed it.
+follower neither stopped nor became current, for as long as the server stayed idle. With random pauses between the test's statements, 5 of
+39 runs showed it.
 
 **Cause:** The witness is saved before its rows, so it can be ahead of the table's position. Only the position was compared with the end of
 the log, and the stream then waited for the log to reach the witness. Likewise the place by which a `TRUNCATE` must have come was saved from

@@ -1,6 +1,7 @@
 # Two text keys of PostgreSQL become one row
 
-**Status:** Open for times and booleans, and for a feed that 0.7.0 began until it is copied again. Fixed otherwise.
+**Status:** Open for a source whose keys already mix spellings when a follower takes over from 0.7.0, or restarts at level 1. Fixed
+otherwise.
 
 **Found by:** the export tester.
 
@@ -8,9 +9,15 @@
 
 **Cause:** The unique index there compares texts, and the key here their values.
 
-**Fix:** A text that a unique index has must be the plain spelling of its number, or it is a bad record. A time has no one spelling that
-most sources use. An old feed may have stored other spellings, whose changes must still find their rows.
+**Fix:** A text that a unique index has must be the plain spelling of its number, or it is a bad record. A time or a boolean has no one
+spelling that most sources use, so the first key settles it, and the proof keeps it (`PgKeySpellings`). A follower without a proof learns the
+spellings from the source's rows, those of an old feed's numbers too, and stops if two of them are one key already. Where those rows differ,
+both spellings must stay readable, and only a look-up of each new key could find a twin.
 
-**Test:** `test_two_texts_do_not_become_one_key` in `tests/follow/test_followed_values.py`. Its case of a time is expected to fail.
+**Test:** `test_two_texts_do_not_become_one_key` in `tests/follow/test_followed_values.py`, `KeySpellings.*`, and
+`test_a_follower_without_a_proof_lets_no_two_texts_become_one_key` in `tests/upgrades/test_old_feeds.py`, whose mixed case is expected to
+fail.
 
-**Cost:** A new copy of padded ids needs a column of strings, even if no two of them are equal.
+**Cost:** A new copy of padded ids, or of times in several offsets or layouts, needs a column of strings, even if no two of them are equal.
+A table with such a key is read once at a start without a proof. If its spellings are mixed, it is read again with a hash of each key in
+memory. The proof has a new field.

@@ -6,7 +6,7 @@ import pytest
 from harness import Cluster, eventually
 from pairs import Pair
 from pairs import server as postgres
-from servers import Kafka, Postgres, following
+from servers import Kafka, Postgres, catches_up, following
 from small_tables import create
 from test_follow_kafka import server as kafka
 
@@ -51,7 +51,7 @@ def test_a_later_zone_moves_no_key(cluster: Cluster, postgres: Postgres) -> None
     assert values(cluster, pair.name) == [["2026-03-01T00:00:00Z", seen]]
     assert "with --timezone=Europe/Paris" in pair.refusal("--timezone=Europe/Rome")
     with pair.follow("--timezone=Europe/Rome", "--copy-again") as follower:
-        follower.await_following()
+        assert catches_up(cluster, pair.name, follower)
     assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z", seen]]
     pair.run("delete from $")
     with pair.follow() as follower:
@@ -133,12 +133,8 @@ def test_a_float_keeps_the_digits_that_its_text_lacks(cluster: Cluster, postgres
         ("int64", "7", "007"),
         ("int32", "-8", " -8"),
         ("decimal(9,2)", "-0.50", "-0.5"),
-        pytest.param(
-            "timestamp",
-            "2026-03-01T01:00:00Z",
-            "2026-03-01T02:00:00+01:00",
-            marks=pytest.mark.xfail(reason="a time has many usual spellings", raises=AssertionError, strict=True),
-        ),
+        ("timestamp", "2026-03-01T01:00:00Z", "2026-03-01T02:00:00+01:00"),
+        ("bool", "yes", "Y"),
     ],
 )
 def test_two_texts_do_not_become_one_key(
@@ -207,7 +203,7 @@ def test_a_new_copy_keeps_the_zone(cluster: Cluster, postgres: Postgres, ends: b
     if ends:
         cluster.cli("follow", pair.name, postgres.url, "--end")
     with pair.follow("--copy-again") as follower:
-        follower.await_following()
+        assert catches_up(cluster, pair.name, follower)
     assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z"]]
 
 

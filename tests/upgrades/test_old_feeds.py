@@ -3,9 +3,11 @@
 import contextlib
 from pathlib import Path
 
+import pytest
 from broker import Broker
 from conftest import StartCluster
-from servers import following
+from harness import eventually
+from servers import Postgres, following
 from test_old_keys import upgrade
 
 OPTIONS = ("--epoch=ms", "--timezone=Europe/Berlin")
@@ -32,3 +34,36 @@ def test_an_old_topic_that_is_read_anew_doubles_no_row(start_cluster: StartClust
             follower.until(lambda: count(1))
             follower.stop()
     assert count(0) == 1
+
+
+MIXED = pytest.mark.xfail(reason="stored keys have both spellings", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("held", "refusal"),
+    [
+        ("(1, 'yes'), (2, 'no')", "could give the same key"),
+        ("(1, 'yes'), (2, 'yes'), (2, 'Y')", "are one value here"),
+        pytest.param("(1, 'yes'), (2, 'Y')", "could give the same key", marks=MIXED),
+    ],
+)
+def test_a_follower_without_a_proof_lets_no_two_texts_become_one_key(
+    start_cluster: StartCluster, tmp_path: Path, held: str, refusal: str
+) -> None:
+    cluster, token = upgrade(start_cluster, tmp_path, "old-feed")
+    columns = [{"name": "id", "type": "int64"}, {"name": "paid", "type": "bool"}]
+    schema = {"columns": columns, "partition_by": "id", "primary_key": ["id", "paid"]}
+    cluster.retrying("PUT", "/v1/tables/bills", schema, token=token).ok()
+
+    def has_last_row() -> bool:
+        return bool(cluster.retrying("GET", "/v1/tables/bills/rows?key=3", token=token).ok()["rows"])
+
+    with contextlib.closing(Postgres()) as server:
+        server.run(f"create table bills (id int, paid text, primary key (id, paid)); insert into bills values {held}")
+        with following(cluster, "bills", server.url, "--rejects=/dev/null", "--token", token) as follower:
+            follower.await_following()
+        with following(cluster, "bills", server.url, "--token", token) as follower:
+            eventually(lambda: follower.process.poll() or "Following" in follower.said())
+            server.run("insert into bills values (1, 'Y'), (3, 'yes')")
+            eventually(lambda: follower.process.poll() or has_last_row())
+            assert refusal in follower.said()

@@ -29,6 +29,7 @@ struct PgNote {
     Lsn read_ahead_to = 0;             // A stored row may be newer than the changes before here.
     std::optional<std::int64_t> rows;  // How many the source has by its log,
     Lsn counted_to = 0;                // after the commits before here.
+    PgKeySpellings keys;
   };
 
   std::string system;       // The server's identifier. It is empty until a copy begins.

@@ -1,5 +1,7 @@
 #include "cli/follow/pg_stream.h"
 
+#include <absl/hash/hash.h>
+
 #include "base/contains.h"
 #include "cli/follow/stored_values.h"
 #include "ingest/write/partition_key.h"
@@ -45,8 +47,8 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
       resumed_(follower.state().positions.at(0).major),
       awaits_witness_(notebook.proof.witness.time_us != 0 && start <= notebook.proof.witness.commit),
       sink_(follower, /*by_version=*/false, spell_position),
-      rows_(follower.table().schema(), options, encoding, types),
-      present_rows_(follower.table().schema(), options, encoding, types) {
+      rows_(follower.table().schema(), options, encoding, types, notebook.proof.keys),
+      present_rows_(follower.table().schema(), options, encoding, types, notebook.proof.keys) {
   if (notebook.proof.witness.commit == 0) first_witness_ = {start};
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
 }
@@ -349,6 +351,12 @@ Result<> PgStream::take(const pg::Truncate& truncate) {
 Result<> PgCopiedRows::arrange(std::string_view line) {
   pg::parse_copy_line(line_ = line, tuple_);
   return rows_.arrange(tuple_, std::nullopt, row_);
+}
+
+Result<std::optional<std::uint64_t>> PgCopiedRows::learn_key(std::string_view line) {
+  TH_TRY(arrange(line));
+  rows_.trust_keys();
+  return rows_.read_key(row_) ? std::optional(absl::HashOf(row_.values)) : std::nullopt;
 }
 
 Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition position) {

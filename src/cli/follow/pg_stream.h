@@ -12,13 +12,16 @@ namespace th::follow {
 class PgCopiedRows {
  public:
   // The arguments outlive it.
-  PgCopiedRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types)
-      : rows_(schema, options, encoding, types) {}
+  PgCopiedRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types,
+               PgKeySpellings& keys)
+      : rows_(schema, options, encoding, types, keys) {}
 
   void take_types_of(const PgRows& other) { rows_.take_types_of(other); }
   Result<> put(std::string_view line, ChangeSink& sink, FeedPosition position);
   // Otherwise put() rejects it.
   bool is_good(std::string_view line) { return arrange(line) && rows_.read(row_); }
+  // For a row that an earlier follower has read. Gives the hash of its key, unless that is bad.
+  Result<std::optional<std::uint64_t>> learn_key(std::string_view line);
 
  private:
   Result<> arrange(std::string_view line);

@@ -153,11 +153,13 @@ Result<> PgTable::check_publication(PgConnection& connection, const std::string&
       publication, name);
 }
 
-PgRows::PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types)
+PgRows::PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types,
+               PgKeySpellings& keys)
     : schema_(schema),
       encoding_(encoding),
       options_(options),
       types_(types),
+      keys_(keys),
       spellings_(types.by_column),
       cells_(options),
       width_(schema.columns.size()) {
@@ -226,6 +228,8 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
     if (!value) return bad_value("column {}: {}", column.name, value.error().detail);
     if (is_key && spelling == PgSpelling::text && types_.tells_rows_apart.at(position))
       TH_TRY(check_sole_spelling(column, field.text));
+    if (types_.converts_key(schema_, position))
+      TH_TRY(keys_.admit(column, field.text, std::get<std::int64_t>(*value), options_, may_be_stored_));
     row.values[position] = *value;
   } else if (!column.nullable) {
     return bad_value("column {}: there is no value, and the column is not nullable", column.name);

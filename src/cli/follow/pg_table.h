@@ -4,6 +4,7 @@
 
 #include "cli/follow/feed_options.h"
 #include "cli/follow/pg_encoding.h"
+#include "cli/follow/pg_key_spellings.h"
 #include "cli/follow/pg_messages.h"
 #include "cli/follow/pg_types.h"
 #include "ingest/formats/column_names.h"
@@ -69,11 +70,13 @@ class PgRows {
   };
 
   // The arguments outlive it. At first it expects the columns of the schema.
-  PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types);
+  PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types,
+         PgKeySpellings& keys);
 
   // For the tuples from now on.
   void describe(std::span<const pg::Relation::Column> columns);
   void take_types_of(const PgRows& other) { spellings_ = other.spellings_; }
+  void trust_keys() { may_be_stored_ = true; }
   // Sets the row's fields. `before` may have what an update has left out.
   Result<> arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const;
   // These give its fields their values: all, or only those of the primary key.
@@ -89,6 +92,8 @@ class PgRows {
   PgEncoding& encoding_;
   const ReadOptions& options_;
   const PgTypes& types_;
+  PgKeySpellings& keys_;
+  bool may_be_stored_ = false;         // Also a key that `keys_` would refuse.
   std::vector<PgSpelling> spellings_;  // By column.
   CellReader cells_;
   const ZoneDoubt zone_doubt_{options_};

@@ -72,20 +72,4 @@ Result<Value> read_value(CellReader& cells, const Column& column, std::string_vi
   return cells.read_number(column, text);
 }
 
-Result<> check_sole_spelling(const Column& column, std::string_view text) {
-  using enum ColumnType;
-  if (column.type != int32 && column.type != int64 && column.type != decimal) return {};
-  std::string digits(text);
-  std::erase(digits, '.');
-  if (std::int64_t units = 0; absl::SimpleAtoi(digits, &units)) {
-    std::string plain = fmt::format("{:0{}}", units, column.scale + (units < 0 ? 2 : 1));
-    if (column.scale > 0) plain.insert(plain.size() - column.scale, ".");
-    if (plain == text) return {};
-  }
-  return bad_value(
-      "column {}: the key {} is no plain number with {} decimals, so another text could give the same key. Keep such "
-      "keys in a column of strings",
-      column.name, quoted_text(text), int{column.scale});
-}
-
 }  // namespace th::follow

@@ -11,6 +11,11 @@ enum class PgSpelling : std::uint8_t { literal, text, bits, float4, float8 };
 struct PgTypes {
   static Result<PgTypes> read(PgConnection& connection, std::uint32_t table, const Schema& schema);
   PgSpelling spelling_of(std::uint32_t type) const;
+  // Whether unique texts there fill a key here that is no string.
+  bool converts_key(const Schema& schema, std::size_t position) const {
+    return tells_rows_apart.at(position) && by_column.at(position) == PgSpelling::text &&
+           schema.columns[position].type != ColumnType::string;
+  }
 
   std::map<std::uint32_t, PgSpelling> by_id;  // All but the literals.
   std::vector<PgSpelling> by_column;          // Here.
@@ -18,7 +23,5 @@ struct PgTypes {
 };
 
 Result<Value> read_value(CellReader& cells, const Column& column, std::string_view text, PgSpelling spelling);
-// Refuses all texts of a number but one, since two keys such as 7 and 007 must not become one.
-Result<> check_sole_spelling(const Column& column, std::string_view text);
 
 }  // namespace th::follow

@@ -28,6 +28,7 @@ class PgWatch {
         notebook_(notebook),
         census_(notebook.proof) {}
 
+  const PgCatalog& catalog() const { return catalog_; }
   PgCensus& census() { return census_; }
 
   bool is_due() const { return Clock::now() >= due_; }

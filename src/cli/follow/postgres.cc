@@ -1,5 +1,6 @@
 // Follows a table of PostgreSQL: makes a publication and a slot, copies the rows, and then hands over to PgStream.
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_replace.h>
 
 #include "base/codec.h"
@@ -101,6 +102,7 @@ class Postgres {
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
                   follower_.table().schema(), reading_, notebook_);
     TH_TRY(watch.look());
+    if (!proof_.keys.covers_stored_keys) TH_TRY(learn_keys(connection, watch.catalog(), encoding));
     if (proof_.witness.commit == 0) TH_TRY(slot.keep_start());
     const Lsn start = std::max(TH_TRY(slot.start()).value_or(0), std::min(position(), proof_.witness.commit));
     const auto publication =
@@ -111,6 +113,29 @@ class Postgres {
         spell_lsn(start), absl::StrReplaceAll(publication.at(0).at(0), {{"\"", "\"\""}, {"'", "''"}})));
     fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
     return PgStream(follower_, connection, table, reading_, encoding, types_, safe_, notebook_, watch, start).run();
+  }
+
+  // Where no proof tells how the stored keys were spelled, the source's rows do.
+  Result<> learn_keys(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding) {
+    const Schema& schema = follower_.table().schema();
+    bool converts = false;
+    for (std::size_t at = 0; at < schema.columns.size(); ++at) converts = converts || types_.converts_key(schema, at);
+    if (!converts) return {};
+    const auto scan = [&](auto take) -> Result<> {
+      std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
+      PgCopiedRows rows(schema, reading_, encoding, types_, proof_.keys);
+      while (const std::optional<std::string_view> line = TH_TRY(connection.next_line()))
+        if (const std::optional<std::uint64_t> key = TH_TRY(rows.learn_key(*line))) take(*key);
+      std::ignore = TH_TRY(connection.run("{}", PgEncoding::kConverted));
+      return {};
+    };
+    TH_TRY(scan([](std::uint64_t /*key*/) {}));
+    absl::flat_hash_set<std::uint64_t> keys;
+    bool has_twins = false;
+    if (proof_.keys.is_mixed()) TH_TRY(scan([&](std::uint64_t key) { has_twins |= !keys.insert(key).second; }));
+    if (has_twins) return broken_off("two texts in the key of {} are one value here", catalog.table.name);
+    proof_.keys.covers_stored_keys = true;
+    return {};
   }
 
   // A new slot gives a snapshot of the very moment at which its log starts. A copy that was cut short takes a later
@@ -132,6 +157,7 @@ class Postgres {
       proof_.rows = TH_TRY(catalog.count_rows(connection));
       proof_.counted_to = moment;
     }
+    if (!earlier) proof_.keys = {.covers_stored_keys = true};
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
@@ -145,15 +171,18 @@ class Postgres {
     ChangeSink sink(follower_, /*by_version=*/false, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the first copy", position.minor - 1);
     });
+    sink.note_ahead([this] { return notebook_.encoded(); });
     if (note_.clears) TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
     std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
-    PgCopiedRows rows(sink.schema(), reading_, encoding, types_);
+    PgCopiedRows rows(sink.schema(), reading_, encoding, types_, proof_.keys);
     for (std::uint64_t number = 1; const std::optional<std::string_view> line = TH_TRY(connection.next_line());) {
       TH_TRY(rows.put(*line, sink, {0, ++number}));
       TH_TRY(sink.send_if_due(/*idle=*/false));
     }
     std::ignore = TH_TRY(connection.run("COMMIT; {}", PgEncoding::kConverted));
     if (earlier) std::ignore = TH_TRY(connection.run("DROP_REPLICATION_SLOT {}_copy", slot.name()));
+    TH_TRY(sink.flush());
+    sink.note_ahead({});  // The copy has ended only once its last rows are stored.
     note_.copied = moment;
     sink.state().note = notebook_.encoded();
     if (!earlier) sink.reach(0, {moment, 0});

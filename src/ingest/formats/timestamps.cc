@@ -222,6 +222,19 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }
 
+Result<TimeParts> find_time_parts(std::string_view text, const ReadOptions& options) {
+  std::ignore = TH_TRY(parse_timestamp(text, options));
+  Cursor cursor{text};
+  std::ignore = TH_TRY(read_date(cursor, options));
+  if (cursor.take("Tt, ") == 0) return TimeParts{cursor.rest, cursor.rest};
+  cursor.skip(" ");
+  std::string_view clock = cursor.rest;
+  std::ignore = TH_TRY(read_clock(cursor, options));
+  cursor.skip(" ");
+  clock.remove_prefix(std::min(clock.find_first_not_of("0123456789:"), clock.size()));
+  return TimeParts{clock.substr(0, clock.find_first_not_of("0123456789.,")), cursor.rest};
+}
+
 Result<std::int64_t> parse_written_date(std::string_view text, const ReadOptions& options) {
   std::ignore = TH_TRY(parse_timestamp(text, options));
   Cursor cursor{text};

@@ -17,4 +17,11 @@ std::optional<int> parse_offset(std::string_view text);
 std::string format_timestamp(std::int64_t time_us);
 void append_timestamp(std::string& out, std::int64_t time_us);
 
+// Where the text of a time has its fraction of a second, with the mark, and its offset. An absent one is empty.
+struct TimeParts {
+  std::string_view fraction;
+  std::string_view offset;
+};
+Result<TimeParts> find_time_parts(std::string_view text, const ReadOptions& options);
+
 }  // namespace th

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "ingest/formats/cells.h"
+
+namespace th::follow {
+
+// Keeps two unique texts from becoming one key, as 01:00Z and 02:00+01:00 or `y` and `true` would. A text has traits,
+// such as its offset, or how it pads an hour of one digit. Two texts of one value have the same traits, and differ in
+// the form of at least one. The first text with a trait settles its form. Since no form changes, a text that is read
+// again gets the same verdict.
+struct PgKeySpellings {
+  // The text has been read as this value. If it `may_be_stored` already, it passes, and frees the traits in which it
+  // differs.
+  Result<> admit(const Column& column, std::string_view text, std::int64_t value, const ReadOptions& options,
+                 bool may_be_stored);
+  bool is_mixed() const {
+    return std::ranges::any_of(forms, [](const auto& form) { return form.second == 0; });
+  }
+
+  std::map<std::uint32_t, std::uint32_t> forms;  // By trait, both hashed. Zero allows any.
+  bool covers_stored_keys = false;
+};
+
+// Refuses all texts of a number but the plain one, which needs no memory of other keys.
+Result<> check_sole_spelling(const Column& column, std::string_view text);
+
+}  // namespace th::follow
