@@ -1,6 +1,6 @@
 # A dropped expression, or many new labels, stop a follower needlessly
 
-**Status:** Open for the labels. Fixed for the expression.
+**Status:** Open for labels that are in the key, or are renumbered within a look of a change that the follower stores. Fixed otherwise.
 
 **Found by:** the reviewer of the second fixes.
 
@@ -11,7 +11,8 @@ before the same one.
 looks like a renaming.
 
 **Fix:** A column may have stood further back by as many columns as the log lacks. A renumbering writes the same rows of `pg_enum` as two
-labels that swap names and swap back, so to go by the names would trade a stop for a wrong table.
+labels that swap names and swap back, so the changes before the look that finds it take the source's present rows. That is too late for
+those that are stored already, and to look before each transaction would load the source without pause.
 
-**Test:** `dropped_expression` in `tests/follow/test_postgres_backlogs.py`. `renumbered_labels` in `tests/follow/test_open_postgres_bugs.py`
-is expected to fail.
+**Test:** `dropped_expression`, `renumbered_labels` and `labels_swapped_and_back` in `tests/follow/test_postgres_backlogs.py`.
+`test_labels_may_be_renumbered_while_they_are_used` in `tests/follow/test_open_postgres_bugs.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A follower misses the renaming of a label that it never saw
 
-**Status:** Fixed.
+**Status:** Open for a label in the primary key. Fixed otherwise.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
@@ -8,12 +8,12 @@
 
 **Cause:** The fingerprint covers only the labels of the last look.
 
-**Fix:** Each label in the log, also within arrays and ranges, must be a present one. It and another must not both have been written by
-later transactions, as a name may then have passed between them. That goes by transaction ids, so it misses such an exchange by a
-transaction that began to write first.
+**Fix:** Each label in the log, also within arrays and ranges, must be a present one. If one look finds several new labels, a name may have
+passed between them, so an earlier change that uses one takes the source's present row. No row can be looked up by a doubtful key. There the
+follower stops if the label and another were written by later transactions, which misses an exchange by a transaction that began to write
+first. The catalog then equals that after two labels are added and one is used, which must not stop it.
 
 **Test:** `test_a_new_label_that_was_renamed_stops_it` in `tests/follow/test_postgres_migrations.py`, and the cases with labels in
-`tests/follow/test_postgres_backlogs.py`.
+`tests/follow/test_postgres_backlogs.py`. There `test_an_older_transaction_swaps_new_labels` is expected to fail for a key.
 
-**Cost:** A query in each look for each column of an enum. A needless stop if two labels are added after a transaction has begun to write,
-and that uses one.
+**Cost:** A query in each look for each column of an enum, and one for each doubtful change, whose row is ahead until the log has caught up.

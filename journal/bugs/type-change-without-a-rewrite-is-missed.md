@@ -9,9 +9,10 @@
 **Cause:** The fingerprint had no type.
 
 **Fix:** It has the function that spells the column's values. `varchar` and `text` count as one. The log names the type of each value, so a
-change that was undone shows too, unless that type has been dropped since.
+change that was undone shows too. A domain that has been dropped since is known by the name of its base, which the log has. Any other
+dropped type stops the follower.
 
-**Test:** `test_a_type_that_spells_the_same_bytes_otherwise_stops_it` in `tests/follow/test_postgres_migrations.py`, and `type_and_back` in
-`tests/follow/test_postgres_backlogs.py`.
+**Test:** `test_a_type_that_spells_the_same_bytes_otherwise_stops_it` in `tests/follow/test_postgres_migrations.py`, and `type_and_back`,
+`dropped_type_and_back` and `dropped_domain` in `tests/follow/test_postgres_backlogs.py`.
 
 **Cost:** Four bytes of the note for each column.

@@ -1,8 +1,6 @@
 """Open bugs of following PostgreSQL. See the README's known issues."""
 
 import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster
@@ -32,17 +30,9 @@ def test_a_table_that_gets_a_virtual_column_can_be_updated(cluster: Cluster, ser
 
 
 NEEDLESS = {
-    "renumbered_labels": (
-        "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
-        ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
-    ),
     "attached_and_filled": (
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
-    ),
-    "scratch_column": (
-        PLAIN.replace("note text, ", ""),
-        "alter table $ add tmp int; update $ set tmp = 1; alter table $ drop tmp; alter table $ add note text",
     ),
     "vacuum_of_short_values": (PARTITIONED.replace("text", "varchar(5)"), "vacuum (full, analyze) $"),
     "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
@@ -58,14 +48,15 @@ def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server
         assert pair.catches_up(follower), follower.said()
 
 
-@pytest.mark.xfail(reason="labels are ordered by transaction id", raises=AssertionError, strict=False)
-def test_an_older_transaction_may_use_a_new_label(cluster: Cluster, server: Postgres) -> None:
-    definition = "create type $_label as enum ('a');" + PLAIN.replace("text", "$_label")
-    pair = migrated_unwatched(cluster, server, definition, "update $ set step = 2")
-    with pair.follow() as follower, ThreadPoolExecutor() as pool:
+@pytest.mark.xfail(reason="labels were stored that no look had seen", raises=AssertionError, strict=False)
+def test_labels_may_be_renumbered_while_they_are_used(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(
+        cluster, server, definition="create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label")
+    )
+    step = (
+        "insert into $ values ({0}, 1, 1, 'z'); select pg_sleep(0.02); alter type $_label add value '{0}' before 'z';"
+    )
+    with pair.follow() as follower:
         follower.await_following()
-        older = pool.submit(pair.run, "begin; update $ set step = 3; select pg_sleep(1); update $ set note = 'b'; end")
-        time.sleep(0.4)
-        pair.run("alter type $_label add value 'b'; alter type $_label add value 'c'")
-        older.result()
+        pair.run("".join(map(step.format, range(30))))
         assert pair.catches_up(follower), follower.said()

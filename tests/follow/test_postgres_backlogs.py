@@ -1,9 +1,13 @@
 """Migrations that come and go while no follower looks at the catalog."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+
 import pytest
 from harness import Cluster
-from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
-from servers import Postgres, following
+from pairs import NOTED, PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
+from servers import Follower, Postgres, following
 
 __all__ = ["server"]
 
@@ -13,6 +17,13 @@ ODD_LABELS = r"""'a', '', 'NULL', 'empty', '"', 'b\', '{c, d}', '[e)', '""f'"""
 LABELS = f"create type $_label as enum ({ODD_LABELS}); create type $_span as range (subtype = $_label);"
 NEW_LABELS = "alter type $_label add value 'x'; alter type $_label add value 'y';"
 RENAME = "alter type $_label rename value 'x' to 'z';"
+SWAP_LABELS = f"{RENAME} alter type $_label rename value 'y' to 'x'; alter type $_label rename value 'z' to 'y'"
+
+
+def swap(one: str, other: str) -> str:
+    return "".join(f"alter table $ rename {old} to {new};" for old, new in [(one, "x"), (other, one), ("x", other)])
+
+
 UNSEEN = {
     "unlogged_reload": (
         PARTITIONED,
@@ -41,10 +52,6 @@ UNSEEN = {
         PARTITIONED,
         "truncate $; insert into $ values (1, 1, 1); alter table $ alter step type int using step + 1",
     ),
-    "added_filled_and_renamed": (
-        PLAIN.replace("note text, other int, ", ""),
-        "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
-    ),
     "label_in_a_range": (
         "create type $_label as enum ('a'); create type $_span as range (subtype = $_label);"
         + PLAIN.replace("text", "$_span"),
@@ -63,6 +70,28 @@ UNSEEN = {
         LABELS + PLAIN.replace("text", "$_label[]"),
         f"{NEW_LABELS} update $ set note = '{{a,x}}'; {RENAME}",
     ),
+    "unlogged_update_of_locked_rows": (
+        SHORT,
+        f"""begin; truncate $; {TWO_ROWS}; alter table $_old set unlogged; update $ set step = 2;
+        alter table $_old set logged; commit; select from $ for share""",
+    ),
+    "dropped_type_and_back": (
+        PLAIN.replace("text", "int"),
+        """create domain $_id as oid; alter table $ alter note type $_id; update $ set note = -1;
+        alter table $ alter note type int; drop domain $_id""",
+    ),
+    "key_swapped_beside_a_scratch_column": (
+        PLAIN.replace("id int,", "gone int, id int, twin int default 9,") + "; alter table $ replica identity full",
+        f"""alter table $ drop gone, add tmp int; {swap("id", "twin")} update $ set step = 2; {swap("id", "twin")}
+        alter table $ drop tmp""",
+    ),
+}
+# The log leaves these in doubt, and the source's rows have the answer.
+DOUBTFUL = {
+    "added_filled_and_renamed": (
+        PLAIN.replace("note text, other int, ", ""),
+        "alter table $ add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
+    ),
     "name_of_another_label": (
         LABELS + PLAIN.replace("text", "$_label"),
         f"{NEW_LABELS} update $ set note = 'x'; {RENAME} alter type $_label rename value 'y' to 'x'",
@@ -71,8 +100,29 @@ UNSEEN = {
         PLAIN.replace("note text, ", ""),
         "alter table $ drop other, add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
     ),
+    "scratch_column": (
+        PLAIN.replace("note text, ", ""),
+        "alter table $ add tmp int; update $ set tmp = 1; alter table $ drop tmp; alter table $ add note text",
+    ),
+    "swapped_beside_a_scratch_column": (
+        PLAIN.replace("note text, other int", "gone int, note text, other text default 'other'"),
+        f"""alter table $ drop gone, add tmp int; {swap("note", "other")} update $ set step = 2;
+        {swap("note", "other")} alter table $ drop tmp""",
+    ),
+    "renumbered_labels": (
+        "create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label"),
+        ";".join(f"alter type $_label add value 'u{n}' before 'z'" for n in range(30)),
+    ),
+    "labels_swapped_and_back": (
+        LABELS + NEW_LABELS + PLAIN.replace("text", "$_label"),
+        f"{SWAP_LABELS}; update $ set note = 'x'; {SWAP_LABELS}",
+    ),
 }
 HARMLESS = {
+    "dropped_domain": (
+        "create domain $_note as text;" + PLAIN.replace("text", "$_note"),
+        "update $ set note = 'x'; alter table $ alter note type text; drop domain $_note",
+    ),
     "odd_labels_in_arrays": (
         f"{LABELS} create domain $_list as $_label[];" + PLAIN.replace("text", "$_list"),
         f"""{NEW_LABELS} update $ set note = '[0:1][0:0]={{{{a}},{{null}}}}';
@@ -125,12 +175,49 @@ def test_a_harmless_change_between_two_looks_stops_nothing(cluster: Cluster, ser
         assert pair.catches_up(follower), follower.said()
 
 
-def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {TWO_ROWS}")
+@pytest.mark.parametrize("name", DOUBTFUL)
+def test_a_doubtful_change_takes_the_row_of_the_source(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *DOUBTFUL[name])
+    with pair.follow("--unknown-columns=ignore") as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+IN_THE_KEY = pytest.mark.xfail(reason="no row can be looked up by a doubtful key", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("key", [["account", "id"], pytest.param(["account", "id", "note"], marks=IN_THE_KEY)])
+def test_an_older_transaction_swaps_new_labels(cluster: Cluster, server: Postgres, key: list[str]) -> None:
+    schema = {**NOTED, "columns": [*NOTED["columns"][:3], {"name": "note", "type": "string"}], "primary_key": key}
+    pair = Pair(cluster, server, schema, LABELS + PLAIN.replace("text", "$_label"))
+    pair.run("alter table $ replica identity full")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run(NEW_LABELS)
+    with server.transaction(SWAP_LABELS.replace("$", pair.name)):
+        pair.run("insert into $ values (1, 1, 1, 'x')")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower) or "note" in key, follower.said()
+
+
+def follow_with_some_columns(pair: Pair) -> AbstractContextManager[Follower]:
     pair.run("""create role $ login replication; grant select (id, account, step, note) on $ to $;
         create publication $ for table $ with (publish_via_partition_root)""")
-    url = server.url.replace("admin", pair.name)
-    with following(cluster, pair.name, url, f"--publication={pair.name}") as follower:
+    return following(pair.cluster, pair.name, pair.server.url.replace("admin", pair.name), f"--publication={pair.name}")
+
+
+def test_a_role_with_some_columns_misses_no_unlogged_update(cluster: Cluster, server: Postgres) -> None:
+    definition, migration = UNSEEN["unlogged_update"]
+    pair = Pair(cluster, server, definition=definition)
+    with follow_with_some_columns(pair) as follower:
+        assert pair.catches_up(follower)
+        pair.run(migration)
+        assert not pair.catches_up(follower)
+        assert "--copy-again" in follower.failure()
+
+
+def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {TWO_ROWS}")
+    with follow_with_some_columns(pair) as follower:
         follower.await_following()
         pair.run("vacuum full $_old")
         assert pair.catches_up(follower), follower.said()
@@ -152,4 +239,16 @@ def test_rows_are_counted_rightly_beside_writes_and_kills(cluster: Cluster, serv
                 f"insert into $ values (20, {n}, 1); vacuum full $_next; select pg_sleep(0.01);" for n in range(100)
             )
         )
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_an_older_transaction_may_use_a_new_label(cluster: Cluster, server: Postgres) -> None:
+    definition = "create type $_label as enum ('a');" + PLAIN.replace("text", "$_label")
+    pair = migrated_unwatched(cluster, server, definition, "update $ set step = 2")
+    with pair.follow() as follower, ThreadPoolExecutor() as pool:
+        follower.await_following()
+        older = pool.submit(pair.run, "begin; update $ set step = 3; select pg_sleep(1); update $ set note = 'b'; end")
+        time.sleep(0.4)
+        pair.run("alter type $_label add value 'b'; alter type $_label add value 'c'")
+        older.result()
         assert pair.catches_up(follower), follower.said()

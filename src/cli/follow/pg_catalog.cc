@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/contains.h"
+#include "ingest/write/partition_key.h"
 
 namespace th::follow {
 namespace {
@@ -21,7 +22,7 @@ Result<> read_attributes(PgConnection& connection, PgCatalog& catalog) {
       "SELECT attname, quote_ident(attname), attnum, a.xmin, atthasmissing, (WITH RECURSIVE within(id) AS (SELECT "
       "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range r WHERE typtype IN "
       "('r', 'm') AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))])"
-      " FROM within JOIN pg_type ON oid = id) SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM within JOIN "
+      " FROM within JOIN pg_type ON oid = id) SELECT count(*) FROM within JOIN "
       "pg_enum e ON enumtypid = id), {}, row_number() OVER (ORDER BY attnum) - 1, attgenerated <> '', "
       "has_column_privilege(attrelid, attnum, 'SELECT'), atttypid FROM pg_attribute a WHERE attrelid = {} AND attnum > "
       "0 AND NOT "
@@ -31,10 +32,9 @@ Result<> read_attributes(PgConnection& connection, PgCatalog& catalog) {
   for (const auto& row : rows) {
     catalog.names.push_back(row.at(0));
     if (row.at(8) == "t") continue;
-    attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t",
-                          absl::StrSplit(row.at(5), ' ', absl::SkipEmpty()), row.at(6), parse_id(row.at(7)),
-                          row.at(9) == "t", parse_id(row.at(10))});
-    if (!row.at(5).empty()) attributes.back().values = TH_TRY(PgLabels::read(connection, attributes.back().type));
+    attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t", row.at(6),
+                          parse_id(row.at(7)), row.at(9) == "t", parse_id(row.at(10))});
+    if (row.at(5) != "0") attributes.back().values = TH_TRY(PgLabels::read(connection, attributes.back().type));
   }
   return {};
 }
@@ -89,10 +89,17 @@ Result<std::string> read_publication(PgConnection& connection, const PgTable& ta
 
 }  // namespace
 
-Result<bool> PgCatalog::Attribute::is_spelled_otherwise(PgConnection& connection, std::uint32_t other_type) const {
-  if (other_type == type) return false;
-  const std::string other = TH_TRY(connection.run("SELECT {}", spelling_of(std::to_string(other_type)))).at(0).at(0);
-  return !other.empty() && other != spelling;
+// A domain that has been dropped is known by the name of its base. Nothing is known of any other dropped type.
+Result<bool> PgCatalog::Attribute::is_spelled_otherwise(PgConnection& connection, const pg::Type& logged) const {
+  if (logged.id == type) return false;
+  const std::string base = fmt::format(
+      "(SELECT b.oid FROM pg_type b JOIN pg_namespace n ON n.oid = b.typnamespace WHERE nspname = {} AND b.typname = "
+      "{})",
+      TH_TRY(connection.literal(logged.schema.empty() ? "pg_catalog" : logged.schema)),
+      TH_TRY(connection.literal(logged.name)));
+  const auto found =
+      TH_TRY(connection.run("SELECT coalesce({}, {})", spelling_of(std::to_string(logged.id)), spelling_of(base)));
+  return found.at(0).at(0) != spelling;
 }
 
 // The text has ids of 64 bits, and the log their lower halves.
@@ -126,6 +133,8 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
   catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
   TH_TRY(read_attributes(connection, catalog));
   catalog.places = match_columns(schema, catalog.attributes, &Attribute::name);
+  for (const ColumnId id : schema.primary_key)
+    if (const auto place = catalog.places[position_of(schema, id)]) catalog.attributes[*place].is_key = true;
   TH_TRY(read_leaves(connection, catalog));
   return catalog;
 }

@@ -44,16 +44,25 @@ struct PgSnapshot {
 // fingerprints tell whether it may have. Its size does not depend on the number of partitions. See
 // docs/formats/sources.md.
 struct PgFingerprint {
+  // Of a column's enum, the oldest first.
+  struct Labels {
+    std::uint32_t count = 0;
+    std::uint32_t names_hash = 0;
+    std::uint32_t versions_hash = 0;
+    // Before this place in the log, all but the first `steady` may have had each other's names.
+    Lsn doubted_to = 0;
+    std::uint32_t steady = 0;
+  };
   struct Column {
     std::uint32_t number = 0;   // Its attnum.
     std::uint32_t version = 0;  // The xmin of its row in pg_attribute.
-    std::uint32_t labels = 0;   // How many its enum has,
-    std::uint32_t labels_hash = 0;
+    Labels labels;
     Lsn since = 0;  // Every change that is committed from here on has it.
     std::uint32_t spelling_hash = 0;
     std::uint32_t place = 0;          // No more columns stand before it,
     Lsn placed = 0;                   // in the changes that are committed from here on,
     std::uint32_t earlier_place = 0;  // and no more than this in those from `since` on.
+    Lsn named = 0;                    // It has its name in the changes that are committed from here on.
   };
   // A column that had no values when it was added or the table was copied, and is not followed so far.
   struct Blank {
@@ -93,6 +102,7 @@ struct PgFingerprint {
   // Unless it is zero, one transaction before here gave all partitions new files. Its log must have a TRUNCATE.
   Lsn truncated_by = 0;
   std::uint32_t truncated_in = 0;
+  bool trusts_labels = false;  // Rows have been stored with the names that labels had after this reading.
 };
 
 // One reading of the catalog. The connection stays in one REPEATABLE READ transaction for as long as it is used.
@@ -103,15 +113,15 @@ class PgCatalog {
     std::string spelled;  // For SQL.
     std::uint32_t number = 0;
     std::uint32_t version = 0;
-    bool fills_old_rows = false;      // It was added with a default.
-    std::vector<std::string> labels;  // Their versions, the oldest label first.
-    std::string spelling;             // The function that turns its values into text.
-    std::uint32_t place = 0;          // Among all columns but the dropped ones.
+    bool fills_old_rows = false;  // It was added with a default.
+    std::string spelling;         // The function that turns its values into text.
+    std::uint32_t place = 0;      // Among all columns but the dropped ones.
     bool is_readable = false;
     std::uint32_t type = 0;
     PgLabels values;
+    bool is_key = false;  // Here.
 
-    Result<bool> is_spelled_otherwise(PgConnection& connection, std::uint32_t other_type) const;
+    Result<bool> is_spelled_otherwise(PgConnection& connection, const pg::Type& logged) const;
   };
   struct Leaf {
     std::uint32_t id = 0;

@@ -22,9 +22,29 @@ std::uint64_t hash_of(Leaves leaves, auto field) {
   return hash;
 }
 
-std::uint32_t hash_of_labels(const PgCatalog::Attribute& attribute, std::size_t count) {
-  const auto labels = std::span(attribute.labels).first(std::min(count, attribute.labels.size()));
-  return hash_of(fmt::to_string(fmt::join(labels, " ")));
+// Of so many, which are the oldest.
+PgFingerprint::Labels sum_up(const PgLabels& labels, std::uint32_t most = UINT32_MAX) {
+  PgFingerprint::Labels sum;
+  for (const auto& [name, label] : labels.by_name) {
+    if (label.rank >= most) continue;
+    ++sum.count;
+    sum.names_hash += hash_of(fmt::format("{} {}", label.rank, name));
+    sum.versions_hash += hash_of(fmt::format("{} {}", label.rank, label.version));
+  }
+  return sum;
+}
+
+// It is empty if a stored row may have a label under a name that is no longer its own. PostgreSQL renumbers labels to
+// make room between two, which writes the same rows as two labels that swap names and swap back.
+std::optional<PgFingerprint::Labels> labels_after(const PgFingerprint::Labels& before, const PgLabels& labels,
+                                                  bool can_look_up, Lsn written) {
+  const PgFingerprint::Labels old = sum_up(labels, before.count);
+  const bool are_rewritten = old.versions_hash != before.versions_hash;
+  if (old.names_hash != before.names_hash || (are_rewritten && !can_look_up)) return std::nullopt;
+  PgFingerprint::Labels now = sum_up(labels);
+  now.doubted_to = are_rewritten || now.count > before.count + 1 ? written : before.doubted_to;
+  if (!are_rewritten) now.steady = before.doubted_to == 0 ? before.count : before.steady;
+  return now;
 }
 
 // Whether a partition with a new file has surely only been through VACUUM FULL, CLUSTER or SET TABLESPACE. Those keep
@@ -52,14 +72,19 @@ Result<bool> have_kept_their_values(PgConnection& connection, Leaves leaves, con
   return true;
 }
 
-// A rewrite fills the new file before it enters that in the catalog. After a TRUNCATE, later commands fill it. The
-// number of a command is lost where a row has an xmax.
-Result<bool> was_filled_first(PgConnection& connection, const PgCatalog::Leaf& leaf) {
-  if (!leaf.shows_versions) return false;
+Result<bool> has_pages(PgConnection& connection, const PgCatalog::Leaf& leaf) {
+  return connection.has_row("pg_relation_size({}) size WHERE size > 0", leaf.id);
+}
+
+// A rewrite fills the new file before it enters that in the catalog. After a TRUNCATE, later commands fill it. A lock
+// leaves a row the number of its command, but an unfinished update does not, so of the rows with an xmax only the first
+// is asked.
+Result<bool> may_have_been_filled_first(PgConnection& connection, const PgCatalog::Leaf& leaf) {
+  if (!leaf.shows_versions) return has_pages(connection, leaf);
   return connection.has_row(
-      "{0} AND xmin = '{1}' AND xmax = '0' AND cmin::text::int8 <= (SELECT min(cmin::text::int8) FROM pg_class WHERE "
-      "xmin = '{1}' AND xmax = '0' AND oid = ANY({2}::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = "
-      "{2})))",
+      "{0} AND xmin = '{1}' AND (xmax = '0' OR ctid = (SELECT min(ctid) FROM {0} AND xmin = '{1}')) AND "
+      "cmin::text::int8 <= (SELECT min(cmin::text::int8) FROM pg_class WHERE xmin = '{1}' AND xmax = '0' AND oid = "
+      "ANY({2}::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {2})))",
       leaf.rows, leaf.version, leaf.id);
 }
 
@@ -89,10 +114,8 @@ PgFingerprint PgCatalog::fingerprint() const {
     const std::optional<std::size_t> place = places[position];
     if (!place) continue;
     const Attribute& theirs = attributes[*place];
-    const auto labels = static_cast<std::uint32_t>(theirs.labels.size());
-    taken.columns[position] = {theirs.number, theirs.version,           labels,       hash_of_labels(theirs, labels),
-                               written,       hash_of(theirs.spelling), theirs.place, written,
-                               theirs.place};
+    taken.columns[position] = {theirs.number, theirs.version, sum_up(theirs.values), written, hash_of(theirs.spelling),
+                               theirs.place,  written,        theirs.place};
   }
   return taken;
 }
@@ -160,7 +183,10 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
     if (has_new_files && !keeps_toasts && theirs->version != old.version &&
         !TH_TRY(have_kept_their_values(connection, leaves, before)))
       return broken_off("the column {} of {} has been altered, and its rows written anew", theirs->spelled, table.name);
-    if (hash_of_labels(*theirs, old.labels) != old.labels_hash) return label_renamed(theirs->spelled, table);
+    const auto labels = labels_after(old.labels, theirs->values, !theirs->is_key && !before.trusts_labels, written);
+    if (!labels) return label_renamed(theirs->spelled, table);
+    now->second.labels = *labels;
+    now->second.named = theirs->version == old.version ? old.named : written;
     if (now->second.spelling_hash != old.spelling_hash)
       return broken_off("the column {} of {} has another type", theirs->spelled, table.name);
     now->second.since = old.since;
@@ -176,7 +202,8 @@ Result<> PgCatalog::compare_columns(const PgFingerprint& before, PgFingerprint& 
     if (theirs.number > before.last_column && !theirs.fills_old_rows && !has_new_files)
       after.blanks[theirs.number] = {theirs.version};
   }
-  for (const auto& [position, now] : after.columns) {
+  for (auto& [position, now] : after.columns) {
+    if (!before.columns.contains(position)) now.named = written;
     if (after.blanks.erase(now.number) > 0 || before.columns.contains(position)) continue;
     const Attribute& theirs = *std::ranges::find(attributes, now.number, &Attribute::number);
     TH_TRY(lock_rows(connection));
@@ -197,7 +224,7 @@ Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprin
     // No count would show that its rows were updated while it stood alone.
     if (TH_TRY(connection.has_row("{}", leaf.rows)))
       return broken_off("{} has been attached to {}, and has rows", leaf.name, table.name);
-    if (TH_TRY(connection.has_row("pg_relation_size({}) size WHERE size > 0", leaf.id))) ++after.doubts.gains;
+    if (TH_TRY(has_pages(connection, leaf))) ++after.doubts.gains;
   }
   // SET LOGGED looks like any rewrite. That makes a new table for the long values, unlike TRUNCATE and VACUUM FULL.
   const bool has_new_toasts = hash_of(known, &Leaf::toast) != before.toasts_hash;
@@ -213,7 +240,7 @@ Result<> PgCatalog::compare_partitions(const PgFingerprint& before, PgFingerprin
     if (keeps_toast || TH_TRY(has_stayed_empty(connection, leaf, before))) continue;
     if (std::exchange(together, leaf.version).value_or(leaf.version) != leaf.version ||
         !std::ranges::all_of(known, [&leaf](const Leaf& other) { return other.version == leaf.version; }) ||
-        TH_TRY(was_filled_first(connection, leaf)))
+        TH_TRY(may_have_been_filled_first(connection, leaf)))
       return broken_off("the partition {} has been truncated or written anew", leaf.name);
     after.truncated_in = leaf.version;
     after.truncated_by = written;

@@ -35,12 +35,12 @@ Result<PgLabels> PgLabels::read(PgConnection& connection, std::uint32_t type) {
       "WITH RECURSIVE within(id, layers) AS (SELECT {}::oid, '' UNION ALL SELECT greatest(typbasetype, typelem, "
       "(SELECT rngsubtype FROM pg_range r WHERE id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))), layers || "
       "translate(typtype::text, 'bd', 'a') FROM within JOIN pg_type ON oid = id) "
-      "SELECT layers, enumlabel, e.xmin FROM within JOIN pg_enum e ON enumtypid = id",
+      "SELECT layers, enumlabel, e.xmin FROM within JOIN pg_enum e ON enumtypid = id ORDER BY e.oid",
       type));
   PgLabels labels;
-  for (const auto& row : rows) {
+  for (std::uint32_t rank = 0; const auto& row : rows) {
     labels.layers = row.at(0);
-    labels.versions[row.at(1)] = parse_id(row.at(2));
+    labels.by_name[row.at(1)] = {rank++, parse_id(row.at(2))};
   }
   return labels;
 }

@@ -98,8 +98,10 @@ Message read_logged(Reader& reader) {
         truncate.relations.push_back(reader.number<std::uint32_t>());
       return truncate;
     }
+    case 'Y':
+      return Type{reader.number<std::uint32_t>(), std::string(reader.name()), std::string(reader.name())};
     default:
-      kind == 'Y' || kind == 'O' ? reader.skip_rest() : reader.refuse();
+      kind == 'O' ? reader.skip_rest() : reader.refuse();
       return Remark();
   }
 }
@@ -113,8 +115,10 @@ Result<Message> parse_message(std::string_view bytes) {
     message = Keepalive{reader.number<std::uint64_t>(), reader.time_us(), reader.number<char>() != 0};
   } else {
     if (!reader.takes('w')) reader.refuse();
-    reader.bytes(24);  // Two places in the log, and the time.
+    const auto place = reader.number<std::uint64_t>();
+    reader.bytes(16);  // The end of the log, and the time.
     message = read_logged(reader);
+    if (auto* const change = std::get_if<Change>(&message)) change->place = place;
   }
   if (reader.is_done()) return message;
   return fail(Code::failed, "postgres", "PostgreSQL has sent a message that is malformed or of an unknown kind");

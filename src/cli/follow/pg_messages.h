@@ -50,13 +50,20 @@ struct Change {
   bool is_update = false;
   std::optional<Tuple> before;
   std::optional<Tuple> after;
+  std::uint64_t place = 0;  // In the log. Its labels have the names that they had there.
 };
 struct Truncate {
   std::vector<std::uint32_t> relations;
 };
-struct Remark {};  // Of a type or an origin.
+// It comes before a Relation with a type that is not built in. A domain is named as its base.
+struct Type {
+  std::uint32_t id = 0;
+  std::string schema;  // Empty for pg_catalog.
+  std::string name;
+};
+struct Remark {};  // Of an origin.
 
-using Message = std::variant<Keepalive, Begin, Commit, Relation, Change, Truncate, Remark>;
+using Message = std::variant<Keepalive, Begin, Commit, Relation, Change, Truncate, Type, Remark>;
 Result<Message> parse_message(std::string_view bytes);
 
 // Lets the server forget its log before `released`, unless that is zero. It shuts down only once `released`, or else

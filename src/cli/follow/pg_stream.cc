@@ -176,10 +176,21 @@ Result<> PgStream::erase_gone_rows() {
   return {};
 }
 
+Result<> PgStream::convert(std::string& name) {
+  if (encoding_.changes(name)) name = TH_TRY(encoding_.to_utf8(name)).value_or("");
+  return {};
+}
+
+Result<> PgStream::take(pg::Type type) {
+  TH_TRY(convert(type.schema));
+  TH_TRY(convert(type.name));
+  watch_.note_type(type);
+  return {};
+}
+
 // The first change of a partition comes after a description of the table, and then one of the partition.
 Result<> PgStream::take(pg::Relation relation) {
-  for (pg::Relation::Column& column : relation.columns)
-    if (encoding_.changes(column.name)) column.name = TH_TRY(encoding_.to_utf8(column.name)).value_or("");
+  for (pg::Relation::Column& column : relation.columns) TH_TRY(convert(column.name));
   partition_.reset();
   if (std::exchange(follows_relation_, relation.id == table_.id) && relation.id != table_.id) partition_ = relation;
   if (relation.id != table_.id) return {};
@@ -201,10 +212,12 @@ Result<> PgStream::check_relations() {
   return stop_following(TH_TRY(watch_.check_names(relation_, begin_.commit)));
 }
 
-Result<> PgStream::check_values(const pg::Tuple& logged, const PgRows::Row& arranged) {
-  for (const auto& [place, error] : misread_)
-    if (logged.at(place).kind != pg::Field::Kind::null) return std::unexpected(error);
-  return watch_.check_labels(begin_, arranged.fields);
+Result<bool> PgStream::doubts_values(Lsn place, const pg::Tuple& logged, const PgRows::Row& arranged) {
+  const auto has_value = [&logged](std::size_t at) { return logged.at(at).kind != pg::Field::Kind::null; };
+  for (const auto& [at, error] : misread_.breaks)
+    if (has_value(at)) return std::unexpected(error);
+  return TH_TRY(watch_.doubts_labels(begin_, place, arranged.fields)) || begin_.commit < misread_.swapped_to ||
+         std::ranges::any_of(misread_.strays, has_value);
 }
 
 void PgStream::note_identity(const pg::Relation& relation) {
@@ -261,13 +274,13 @@ Result<> PgStream::take(const pg::Change& change) {
   if (change.before) TH_TRY(rows_.arrange(*change.before, std::nullopt, before_));
   if (change.after) TH_TRY(rows_.arrange(*change.after, change.before, after_));
   TH_TRY(check_identity(change));
-  if (change.before) TH_TRY(check_values(*change.before, before_));
-  if (change.after) TH_TRY(check_values(*change.after, after_));
+  if (change.before) std::ignore = TH_TRY(doubts_values(change.place, *change.before, before_));
+  const bool is_doubtful = change.after && TH_TRY(doubts_values(change.place, *change.after, after_));
   if (change.after) watch_.note_values(relation_, *change.after, begin_.commit);
-  return apply(change, first, second);
+  return apply(change, is_doubtful, first, second);
 }
 
-Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosition second) {
+Result<> PgStream::apply(const pg::Change& change, bool is_doubtful, FeedPosition first, FeedPosition second) {
   const Result<> old_key = change.before ? rows_.read_key(before_) : Result<>();
   const Result<> row = change.after ? rows_.read(after_) : Result<>();
   TH_TRY(rows_.check_options());
@@ -287,14 +300,14 @@ Result<> PgStream::apply(const pg::Change& change, FeedPosition first, FeedPosit
     return {};
   }
   const bool is_in_step = can_patch();  // To read the source, or to reject a row, ends that.
-  const bool needs_source = puts && !after_.kept.empty() && (erases || !old_key || !is_in_step);
+  const bool needs_source = puts && (is_doubtful || (!after_.kept.empty() && (erases || !old_key || !is_in_step)));
   const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
       needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
   // A later change of the row may be rejected, which would leave it under no key.
   const bool may_vanish =
       needs_source && erases && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
-  if (may_vanish && is_in_step && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
+  if (may_vanish && is_in_step && !is_doubtful && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (needs_source) {
     TH_TRY(put_present_row(present, second));
@@ -311,7 +324,8 @@ bool PgStream::can_patch() {
          begin_.commit >= notebook_.proof.read_ahead_to;
 }
 
-// Only the source has the long values that the log lacks. It may have changed the row since, so the whole row is taken.
+// Only the source has the values that the log lacks or leaves in doubt. It may have changed the row since, so the whole
+// row is taken.
 Result<> PgStream::put_present_row(const std::optional<std::string>& line, FeedPosition position) {
   if (!line) return sink_.add({erase, 0, position}, after_.values);
   return present_rows_.put(*line, sink_, position);

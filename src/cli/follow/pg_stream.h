@@ -64,15 +64,18 @@ class PgStream {
   Result<> take(pg::Relation relation);
   Result<> take(const pg::Change& change);
   Result<> take(const pg::Truncate& truncate);
+  Result<> take(pg::Type type);
   static Result<> take(const pg::Remark& /*remark*/) { return {}; }
   // All that was committed before `lsn` has been read.
   Result<> pass(Lsn lsn);
+  Result<> convert(std::string& name);
   Result<> check_relations();
-  Result<> check_values(const pg::Tuple& logged, const PgRows::Row& arranged);
+  // It is true if the log may give a column outside the key a wrong value.
+  Result<bool> doubts_values(Lsn place, const pg::Tuple& logged, const PgRows::Row& arranged);
   Result<> check_identity(const pg::Change& change) const;
   Result<> stop_following(std::span<const std::uint32_t> dropped_columns);
   void note_identity(const pg::Relation& relation);
-  Result<> apply(const pg::Change& change, FeedPosition first, FeedPosition second);
+  Result<> apply(const pg::Change& change, bool is_doubtful, FeedPosition first, FeedPosition second);
   bool can_patch();
   Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
   Result<bool> move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to);

@@ -10,17 +10,14 @@ constexpr int kTimesIdle = 10;
 constexpr Duration kLongestGap = 5s;
 constexpr std::size_t kMostLooks = 100'000;
 
-// For a name to pass from one label to another, both must have been written after the transaction that used it.
-bool keeps_its_labels(std::string_view value, const pg::Begin& begin, const PgLabels& labels, const PgSnapshot& now) {
-  if (labels.versions.empty()) return true;
-  const auto is_later = [&](const auto& label) {
-    return precedes(begin.transaction, label.second) && now.sees(label.second);
+// For a name to pass from one label to another, both must have been written after the change that used it. The ids of
+// transactions only show which began to write first.
+bool seems_renamed(const PgLabels::Label& used, const pg::Begin& begin, const PgLabels& labels, const PgSnapshot& now) {
+  const auto is_later = [&](const PgLabels::Label& label) {
+    return precedes(begin.transaction, label.version) && now.sees(label.version);
   };
-  return std::ranges::all_of(labels.named_in(value), [&](const std::string& name) {
-    const auto label = labels.versions.find(name);
-    return label != labels.versions.end() &&
-           (!is_later(*label) || std::ranges::count_if(labels.versions, is_later) == 1);
-  });
+  return is_later(used) &&
+         std::ranges::count_if(labels.by_name, [&](const auto& one) { return is_later(one.second); }) > 1;
 }
 
 // Repeats a transaction that begins with kYieldLocks until it has got its locks.
@@ -102,18 +99,42 @@ bool PgWatch::has_partition(std::uint32_t id) const {
   return std::ranges::binary_search(catalog_.leaves, id, {}, &PgCatalog::Leaf::id);
 }
 
-Result<> PgWatch::check_labels(const pg::Begin& begin, const pg::Tuple& row) {
-  for (std::size_t position = 0; position < row.size(); ++position) {
-    const auto is_sure = [&] {
-      const std::optional<std::size_t> place = catalog_.places.at(position);
-      return !place || row[position].kind != pg::Field::Kind::text ||
-             keeps_its_labels(row[position].text, begin, catalog_.attributes[*place].values, catalog_.snapshot);
-    };
-    if (is_sure()) continue;
-    TH_TRY(look_after(begin));
-    if (!is_sure()) return label_renamed(schema_.columns[position].name, table_);
+Result<bool> PgWatch::doubts_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row) {
+  bool doubts = false;
+  for (std::uint32_t position = 0; position < row.size(); ++position) {
+    if (row[position].kind != pg::Field::Kind::text) continue;
+    Naming naming = judge_labels(begin, place, position, row[position].text);
+    if (naming != Naming::sure) {
+      TH_TRY(look_after(begin));
+      naming = judge_labels(begin, place, position, row[position].text);
+    }
+    if (naming == Naming::changed) return label_renamed(schema_.columns[position].name, table_);
+    doubts = doubts || naming == Naming::doubtful;
   }
-  return {};
+  return doubts;
+}
+
+// A row cannot be looked up by a doubtful key.
+PgWatch::Naming PgWatch::judge_labels(const pg::Begin& begin, Lsn place, std::uint32_t position,
+                                      std::string_view value) {
+  const std::optional<std::size_t> at = catalog_.places.at(position);
+  std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
+  if (!at || !fingerprint || !fingerprint->columns.contains(position) ||
+      catalog_.attributes[*at].values.by_name.empty())
+    return Naming::sure;
+  const PgCatalog::Attribute& theirs = catalog_.attributes[*at];
+  const PgFingerprint::Labels& known = fingerprint->columns.at(position).labels;
+  Naming naming = Naming::sure;
+  for (const std::string& name : theirs.values.named_in(value)) {
+    const auto label = theirs.values.by_name.find(name);
+    if (label == theirs.values.by_name.end()) return Naming::changed;
+    const bool is_suspect = seems_renamed(label->second, begin, theirs.values, catalog_.snapshot);
+    if (is_suspect && theirs.is_key) return Naming::changed;
+    const bool is_unwatched = place < known.doubted_to && label->second.rank >= known.steady;
+    if ((is_suspect || is_unwatched) && !theirs.is_key) naming = Naming::doubtful;
+  }
+  if (!has_seen(begin)) fingerprint->trusts_labels = true;
+  return naming;
 }
 
 void PgWatch::note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit) {
@@ -132,6 +153,7 @@ void PgWatch::note_values(const pg::Relation& relation, const pg::Tuple& row, Ls
 
 Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, const pg::Tuple& key) {
   TH_TRY(await_visible(after));
+  if (notebook_.proof.fingerprint) notebook_.proof.fingerprint->trusts_labels = true;
   std::vector<std::string> tests;
   for (const ColumnId id : schema_.primary_key) {
     const std::size_t position = position_of(schema_, id);

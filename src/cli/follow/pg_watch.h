@@ -15,8 +15,12 @@ class PgWatch {
     std::vector<std::uint32_t> dropped;           // The positions here of followed columns that the table has lost.
     std::optional<PgFingerprint::Layout> layout;  // Unless the fingerprint has the same.
   };
-  // By place in the log, the break that a value there shows.
-  using Misread = std::map<std::size_t, Error>;
+  // What a description of the table says against the values at its places.
+  struct Misread {
+    std::map<std::size_t, Error> breaks;
+    std::set<std::size_t> strays;  // A value there may belong to a followed column that had another name.
+    Lsn swapped_to = 0;            // In commits before here, a followed name may have meant another column.
+  };
 
   // The other arguments outlive it.
   PgWatch(PgConnection connection, const PgTable& table, const Schema& schema, const ReadOptions& options,
@@ -36,8 +40,10 @@ class PgWatch {
   Result<> look();
   // The same, unless the last look has seen this transaction.
   Result<> look_after(const pg::Begin& begin);
-  // A label may have been added and renamed between two looks. The row has the columns of the table here.
-  Result<> check_labels(const pg::Begin& begin, const pg::Tuple& row);
+  // A label may have been added and renamed between two looks. It is true if only the source's row can tell. The row
+  // has the columns of the table here, and `place` is that of its change.
+  Result<bool> doubts_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row);
+  void note_type(const pg::Type& type) { types_[type.id] = type; }
   // The log has been read up to here. Gives the latest look that this has caught up with, once.
   std::optional<Look> reach(Lsn lsn);
 
@@ -53,6 +59,9 @@ class PgWatch {
   Result<std::optional<std::string>> read_row(const pg::Begin& after, const pg::Tuple& key);
 
  private:
+  enum class Naming : std::uint8_t { sure, doubtful, changed };
+
+  Naming judge_labels(const pg::Begin& begin, Lsn place, std::uint32_t position, std::string_view value);
   Result<> try_look();
   bool has_seen(const pg::Begin& begin) const;
   Result<> await_visible(const pg::Begin& begin);
@@ -65,6 +74,7 @@ class PgWatch {
   PgCatalog catalog_;
   PgCensus census_;
   std::deque<Look> looks_;
+  std::map<std::uint32_t, pg::Type> types_;
   Lsn visible_ = 0;  // The last commit that was waited for.
   Clock::time_point due_;
 };

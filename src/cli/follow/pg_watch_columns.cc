@@ -6,6 +6,10 @@
 namespace th::follow {
 namespace {
 
+std::unexpected<Error> name_passed_on(std::string_view name, const PgTable& table) {
+  return broken_off("the name {} has not always meant the same column of {}", name, table.name);
+}
+
 std::size_t last_place(const PgFingerprint::Column& column, Lsn commit) {
   if (commit < column.since) return column.number - 1;
   return commit >= column.placed ? column.place : column.earlier_place;
@@ -48,8 +52,7 @@ Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& rela
       dropped.push_back(position);
     } else if (!place || !is_followed || *place > last_place(column->second, commit) ||
                (now && !can_have_stood_at(catalog_, *now, relation, *place, layout))) {
-      return broken_off("the name {} has not always meant the same column of {}", schema_.columns[position].name,
-                        table_.name);
+      return name_passed_on(schema_.columns[position].name, table_);
     }
   }
   return dropped;
@@ -57,22 +60,34 @@ Result<std::vector<std::uint32_t>> PgWatch::check_names(const pg::Relation& rela
 
 Result<PgWatch::Misread> PgWatch::find_misread(const pg::Relation& relation, Lsn commit) {
   const auto then = match_columns(schema_, relation.columns, &pg::Relation::Column::name);
-  const PgFingerprint::Layout old = notebook_.proof.fingerprint.value_or(PgFingerprint()).layout;
+  const PgFingerprint known = notebook_.proof.fingerprint.value_or(PgFingerprint());
+  const PgFingerprint::Layout& old = known.layout;
+  const bool has_grown = commit < old.since || catalog_.last_column > old.last_column;
   Misread misread;
-  for (std::size_t position = 0; position < then.size(); ++position) {
+  for (std::uint32_t position = 0; position < then.size(); ++position) {
     const std::optional<std::size_t> place = then[position];
     const std::optional<std::size_t> now = catalog_.places.at(position);
     if (!now) continue;
     const PgCatalog::Attribute& theirs = catalog_.attributes[*now];
-    const auto add = [&](std::size_t at, std::string_view what) {
-      misread.emplace(
-          at, broken_off("the column {} of {} got values under another {}", theirs.spelled, table_.name, what).error());
-    };
-    if (place && TH_TRY(theirs.is_spelled_otherwise(connection_, relation.columns[*place].type))) add(*place, "type");
+    if (place) {
+      const std::uint32_t type = relation.columns[*place].type;
+      if (TH_TRY(theirs.is_spelled_otherwise(connection_, types_.contains(type) ? types_[type] : pg::Type{type})))
+        misread.breaks.emplace(
+            *place,
+            broken_off("the column {} of {} got values under another type", theirs.spelled, table_.name).error());
+    }
+    // Its place proves its name, unless a column before it has been dropped and a new one has made up for that.
+    if (const auto column = known.columns.find(position); place && has_grown && column != known.columns.end() &&
+                                                          commit < column->second.named &&
+                                                          last_place(column->second, commit) > theirs.place) {
+      if (theirs.is_key) return name_passed_on(schema_.columns[position].name, table_);
+      misread.swapped_to = std::max(misread.swapped_to, column->second.named);
+    }
     if (place || commit < old.since || theirs.number <= old.last_column) continue;
     for (std::size_t at = *now; at < std::min<std::size_t>(theirs.number, relation.columns.size()); ++at) {
       const std::string& name = relation.columns[at].name;
-      if (!old.has_name(name) && !contains(std::span(catalog_.names).first(theirs.place), name)) add(at, "name");
+      if (!old.has_name(name) && !contains(std::span(catalog_.names).first(theirs.place), name))
+        misread.strays.insert(at);
     }
   }
   return misread;

@@ -152,6 +152,7 @@ class Postgres {
     TH_TRY(catalog.lock_rows(connection));
     std::optional<PgFingerprint>& fingerprint = proof_.fingerprint;
     fingerprint = fingerprint ? TH_TRY(catalog.fingerprint_after(*fingerprint, connection)) : catalog.fingerprint();
+    fingerprint->trusts_labels = true;  // COPY spells them by the present catalog.
     fingerprint->blanks = TH_TRY(catalog.find_blanks(connection));
     if (!earlier || !proof_.rows) {
       proof_.rows = TH_TRY(catalog.count_rows(connection));
