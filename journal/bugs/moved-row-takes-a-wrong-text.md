@@ -10,8 +10,8 @@ then.
 **Cause:** [The fix of a vanishing row](moved-row-vanishes-on-a-later-reject.md) trusted a stored row that may have missed a change or been
 read ahead.
 
-**Fix:** The stored row is taken only if `can_patch` held before the move.
+**Fix:** The stored row is taken only if it has surely not been rejected or read ahead.
 
 **Test:** `test_a_moved_row_takes_no_wrong_text` in `tests/follow/test_postgres_long_texts.py`.
 
-**Cost:** After any reject, such a row is again missing until its next good update.
+**Cost:** Any other such row is again missing until its next good update.

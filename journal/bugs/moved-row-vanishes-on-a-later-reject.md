@@ -1,6 +1,7 @@
 # A moved row vanishes when a later update of it is rejected
 
-**Status:** Open after any earlier reject, under a retention, and once another row has been read ahead. Fixed otherwise.
+**Status:** Open for a row that was itself rejected or read ahead before, after some hundreds of such rows, and after a reject from before
+the proof. Fixed otherwise.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
@@ -9,12 +10,13 @@
 **Cause:** The follower left the old key, and read the text from the source's present row, which it then rejected.
 
 **Fix:** If the source's row is bad or gone, the row moves with the log's values and its stored long texts. That reads nothing ahead, so the
-next move can do the same. The stored row is used only [while it is surely right](moved-row-takes-a-wrong-text.md). To know that after a
-reject would take a list of all rejected keys, which a note cannot hold. The row is then missing until its next good update, and listed
-among the rejects. So it is if the follower may not read the table here, or is killed within that batch.
+next move can do the same. The stored row is used only [while it is surely right](moved-row-takes-a-wrong-text.md), for which the proof has
+Bloom filters of the keys that were rejected or read ahead. The text of such a row may be in neither table nor in the rest of the log. It is
+then missing until its next good update, and listed among the rejects. So it is if the follower may not read the table here, or is killed
+within that batch.
 
-**Test:** `test_a_moved_row_outlasts_a_later_rejected_update` in `tests/follow/test_postgres_long_texts.py`.
-`test_a_moved_row_outlasts_rejects_before_and_after` is expected to fail.
+**Test:** `test_a_moved_row_outlasts_*` and `test_a_stale_text_is_known_after_a_restart` in `tests/follow/test_postgres_long_texts.py`. The
+case `own_reject` is expected to fail.
 
 **Cost:** With `--rejects`, a flush and a scan of one partition for each such move. A backlog that moved 3,000 long rows twice
-took 43 s, against 2.3 s before.
+took 43 s, against 2.3 s before. The filters take up to 1 KiB of the note.

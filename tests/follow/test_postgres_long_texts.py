@@ -11,7 +11,7 @@ from exports import table_rows
 from feeds import stored
 from harness import PATIENCE_S, Cluster
 from pairs import NOTED, PLAIN, Pair, server
-from servers import Postgres
+from servers import Postgres, catches_up
 
 __all__ = ["server"]
 
@@ -57,16 +57,42 @@ def test_a_moved_row_outlasts_a_later_rejected_update(
         assert pair.catches_up(follower)
 
 
-@pytest.mark.xfail(reason="after a reject no stored text is trusted", raises=AssertionError, strict=True)
-def test_a_moved_row_outlasts_rejects_before_and_after(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+EARLIER = {
+    "reject": "insert into $ values (9, 9, null)",
+    "read_ahead": "insert into $ values (8, 8, 1, repeat('two', 1000)); update $ set account = 9 where id = 8",
+    "own_reject": "update $ set step = null; update $ set step = 1",
+}
+OWN = pytest.mark.xfail(reason="the stored text may be stale", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "retention_s"),
+    [("reject", 0), ("read_ahead", 0), ("reject", 86400), pytest.param("own_reject", 0, marks=OWN)],
+)
+def test_a_moved_row_outlasts_rejects_before_and_after(
+    cluster: Cluster, server: Postgres, earlier: str, retention_s: int
+) -> None:
+    schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "seen", "type": "timestamp"}], "order_by": "seen"}
+    schema |= {"retention_s": retention_s} if retention_s else {}
+    pair = Pair(cluster, server, schema, LONG.replace("other int", "seen timestamptz default now()"))
+    pair.run("insert into $ values (1, 1, 1, repeat('old', 1000))")
     with pair.follow() as follower:
         follower.await_following()
-    pair.run("""insert into $ values (9, 9, null); update $ set account = 2; update $ set step = null;
+    pair.run(f"""{EARLIER[earlier]}; update $ set account = 2 where id = 1; update $ set step = null where id = 1;
         insert into $ values (3, 1, 1)""")
     with pair.follow("--rejects=/dev/null") as follower:
-        follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
-    assert (1, 2, 1) in stored(cluster, pair.name)
+        assert catches_up(cluster, pair.name, follower)
+    assert (1, 2, 1, "old" * 1000) in [row[:4] for row in table_rows(cluster, pair.name)]
+
+
+def test_a_stale_text_is_known_after_a_restart(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    stale, move = OUT_OF_STEP["stale"].split(";")
+    for backlog in ("", stale, f"{move}; update $ set step = null"):
+        pair.run(backlog)
+        with pair.follow("--rejects=/dev/null") as follower:
+            assert catches_up(cluster, pair.name, follower)
+    assert not table_rows(cluster, pair.name)
 
 
 def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, server: Postgres) -> None:

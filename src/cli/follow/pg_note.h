@@ -3,6 +3,7 @@
 #include "base/level.h"
 #include "cli/follow/follower.h"
 #include "cli/follow/pg_catalog.h"
+#include "cli/follow/pg_stale_keys.h"
 
 namespace th::follow {
 
@@ -30,6 +31,7 @@ struct PgNote {
     std::optional<std::int64_t> rows;  // How many the source has by its log,
     Lsn counted_to = 0;                // after the commits before here.
     PgKeySpellings keys;
+    std::optional<PgStaleKeys> stale;  // Unless rows went stale before there was a proof.
   };
 
   std::string system;       // The server's identifier. It is empty until a copy begins.

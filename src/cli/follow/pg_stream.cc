@@ -107,6 +107,10 @@ Result<> PgStream::take(const pg::Begin& begin) {
     awaits_witness_ = false;
   }
   begin_ = begin;
+  if (std::optional<PgStaleKeys>& stale = notebook_.proof.stale; begin.commit >= notebook_.proof.read_ahead_to) {
+    if (stale) stale->read_ahead = {};
+    if (!stale && sink_.state().rejected == 0) stale.emplace();
+  }
   growth_ = {begin.transaction};
   position_ = {begin.commit, 0};
   return begin.commit >= copied_ ? erase_gone_rows() : Result<>();
@@ -294,20 +298,22 @@ Result<> PgStream::apply(const pg::Change& change, bool is_doubtful, FeedPositio
   const bool has_new_key = puts || (change.after && rows_.read_key(after_));
   const bool erases =
       change.before && old_key && !(has_new_key && same_key(sink_.schema(), before_.values, after_.values));
+  if (has_new_key && !puts) mark_stale(&PgStaleKeys::rejected);
   if (is_within_copy()) {
     if (erases) gone_.insert(key_of(before_));
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
-  const bool is_in_step = can_patch();  // To read the source, or to reject a row, ends that.
-  const bool needs_source = puts && (is_doubtful || (!after_.kept.empty() && (erases || !old_key || !is_in_step)));
+  const bool needs_source = puts && (is_doubtful || (!after_.kept.empty() && (erases || !old_key || !can_patch())));
+  const bool can_move = needs_source && erases && !is_doubtful && is_in_step(before_);  // To read the source ends that.
   const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
       needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
   // A later change of the row may be rejected, which would leave it under no key.
-  const bool may_vanish =
-      needs_source && erases && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
-  if (may_vanish && is_in_step && !is_doubtful && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
+  const bool may_miss =
+      needs_source && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
+  if (may_miss && can_move && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
+  if (needs_source) mark_stale(may_miss && present ? &PgStaleKeys::rejected : &PgStaleKeys::read_ahead);
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (needs_source) {
     TH_TRY(put_present_row(present, second));
@@ -316,6 +322,17 @@ Result<> PgStream::apply(const pg::Change& change, bool is_doubtful, FeedPositio
   }
   sink_.reach(0, second);
   return {};
+}
+
+void PgStream::mark_stale(PgStaleKeys::Filter PgStaleKeys::* filter) {
+  if (std::optional<PgStaleKeys>& stale = notebook_.proof.stale)
+    ((*stale).*filter).add(PgStaleKeys::key_of(sink_.schema(), after_.values));
+}
+
+// Whether the row that is stored under this key, if any, is surely the one that this transaction met.
+bool PgStream::is_in_step(const PgRows::Row& row) {
+  const std::optional<PgStaleKeys>& stale = notebook_.proof.stale;
+  return can_patch() || (stale && !stale->may_have(PgStaleKeys::key_of(sink_.schema(), row.values)));
 }
 
 // Whether each stored row is surely the one that this transaction met: none has missed a change, expired or run ahead.

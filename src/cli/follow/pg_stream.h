@@ -76,6 +76,9 @@ class PgStream {
   Result<> stop_following(std::span<const std::uint32_t> dropped_columns);
   void note_identity(const pg::Relation& relation);
   Result<> apply(const pg::Change& change, bool is_doubtful, FeedPosition first, FeedPosition second);
+  // The key is that of the new row.
+  void mark_stale(PgStaleKeys::Filter PgStaleKeys::* filter);
+  bool is_in_step(const PgRows::Row& row);
   bool can_patch();
   Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
   Result<bool> move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to);

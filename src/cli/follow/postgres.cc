@@ -158,7 +158,10 @@ class Postgres {
       proof_.rows = TH_TRY(catalog.count_rows(connection));
       proof_.counted_to = moment;
     }
-    if (!earlier) proof_.keys = {.covers_stored_keys = true};
+    if (!earlier) {
+      proof_.keys = {.covers_stored_keys = true};
+      proof_.stale.emplace();
+    }
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
