@@ -95,6 +95,16 @@ TEST_F(PathsTest, ASmallClusterIsAskedDirectly) {
   EXPECT_EQ(receivers(split()).size(), 12);
 }
 
+TEST_F(PathsTest, ByDefaultRelaysBeginAtFourHundredHosts) {
+  limits = Limits();
+  form(399);
+  EXPECT_EQ(receivers(split()).size(), 399);
+  targets = {};
+  wanted.clear();
+  form(400);
+  EXPECT_EQ(receivers(split()).size(), 20);
+}
+
 TEST_F(PathsTest, ALateWavePollsThroughHostsThatLed) {
   form(100);
   for (Paths::Wanted& one : wanted) one.host = NodeId((one.host.value - 1) / 3 * 3 + 1);  // The others are dead.

@@ -248,21 +248,24 @@ void Waves::watch() {
   const Instant now = env_.loop.now();
   absl::flat_hash_set<NodeId> silent;
   absl::flat_hash_set<NodeId> halting;
-  std::size_t lately_asked = 0;
+  Instant all_silent_since;
   for (auto& [node, host] : hosts_) {
-    lately_asked += host.owes_reply() || now - host.heard <= env_.limits.doubt_host_after ? 1 : 0;
     if (!host.owes_reply()) continue;
     if (now - host.heard > env_.limits.doubt_host_after) {
       silent.insert(node);
+      all_silent_since = std::max(all_silent_since, host.heard);
       host.mistrusted_until = now + env_.limits.give_up_host_after;
     } else if (now < host.mistrusted_until) {
       halting.insert(node);
     }
   }
-  // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
-  // So their connections get the time in which they would break.
-  const bool near_home = silent.size() > std::max(kFewHosts, lately_asked * 3 / 4);
   if (!silent.empty()) {
+    // When most hosts seem silent at once, the fault is nearer to home, and asking them all again would only add to it.
+    // So their connections get the time in which they would break. A host that has answered during the silence speaks
+    // against that, also if no later call has asked it.
+    const std::size_t asked = std::ranges::count_if(
+        hosts_, [&](const auto& each) { return each.second.owes_reply() || each.second.heard > all_silent_since; });
+    const bool near_home = silent.size() > std::max(kFewHosts, asked * 3 / 4);
     found_silence_at_ = now;
     lose(silent, [&](const Ask& ask) {
       const Duration silence = now - hosts_[ask.host].heard;

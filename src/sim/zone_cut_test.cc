@@ -6,12 +6,15 @@
 namespace th::sim {
 namespace {
 
+// The parameter is relay_from_hosts.
+class ACutBetweenTwoZones : public testing::TestWithParam<std::uint64_t> {};
+
 // Calls are so few that the coordinators have forgotten the cut when the next comes.
-TEST(ACutBetweenTwoZones, CostsALoneCallThroughRelaysLessThanItsDeadline) {
+TEST_P(ACutBetweenTwoZones, CostsALoneCallLessThanItsDeadline) {
   constexpr std::uint32_t kZones = 3;
   constexpr NodeId kDoor{3};  // In the zone that reaches both.
   Stage stage(1, {.nodes = 51, .gateways = 3, .partitions = 96, .zones = kZones});
-  stage.bed.world().limits().relay_from_hosts = 48;
+  stage.bed.world().limits().relay_from_hosts = GetParam();
   ASSERT_TRUE(stage.set_up());
   Testbed& bed = stage.bed;
   bed.world().run_for(10s);
@@ -29,6 +32,8 @@ TEST(ACutBetweenTwoZones, CostsALoneCallThroughRelaysLessThanItsDeadline) {
   }
   EXPECT_EQ(bed.verdict().violation(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRelays, ACutBetweenTwoZones, testing::Values(48, Limits().relay_from_hosts));
 
 }  // namespace
 }  // namespace th::sim

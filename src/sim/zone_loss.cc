@@ -26,7 +26,7 @@ class Trial {
         stage_(
             trial.seed,
             {.nodes = trial.hosts + kGateways, .gateways = kGateways, .partitions = 4 * trial.hosts, .zones = kZones}) {
-    world_.limits().relay_from_hosts = 48;
+    if (trial.forces_relays) world_.limits().relay_from_hosts = 48;
   }
 
   Result<ZoneLoss> run() {

@@ -17,6 +17,7 @@ struct ZoneTrial {
   std::uint32_t lost_gateways = 1;  // One or two, of four.
   ZoneFault fault = ZoneFault::cut_off;
   unsigned calls_per_s = 100;
+  bool forces_relays = true;  // By default, so few hosts are asked directly.
 };
 
 struct ZoneLoss {
