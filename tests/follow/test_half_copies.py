@@ -61,9 +61,10 @@ def test_it_lasts_through_a_restart_and_a_restore(
     pair.cluster.start(1)
     pair.cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) from {other.name}"}).ok()
     assert count(pair) is None
-    pair.cluster = start_cluster(nodes=1, partitions=3)
-    pair.cluster.cli("restore", tmp_path / "backup")
-    assert count(pair) is None
+    for partitions in (3, 5):
+        pair.cluster = start_cluster(nodes=1, partitions=partitions)
+        pair.cluster.cli("restore", tmp_path / "backup")
+        assert count(pair) is None
     with pair.follow() as follower:
         assert pair.catches_up(follower)
     assert count(pair) == 20

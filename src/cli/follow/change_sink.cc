@@ -106,6 +106,11 @@ Result<> ChangeSink::finish(const Result<>& outcome) {
   return outcome;
 }
 
+Result<> ChangeSink::abandon(const Result<>& outcome) {
+  if (await_sending()) std::ignore = follower_.save(follower_.state());
+  return outcome;
+}
+
 Result<> ChangeSink::start_sending() {
   TH_TRY(await_sending());
   if (before_sending_) TH_TRY(failure_ = before_sending_());

@@ -48,6 +48,8 @@ class ChangeSink {
   Result<> flush();
   // The same, and saves the state, unless FeedState::sent has not been reached. It gives the outcome of the reading.
   Result<> finish(const Result<>& outcome);
+  // Sends no more changes, and gives `outcome`. If it can, it saves the position of those that have been stored.
+  Result<> abandon(const Result<>& outcome);
 
  private:
   using RowTimes = std::map<std::pair<std::uint32_t, FeedPosition>, std::int64_t>;

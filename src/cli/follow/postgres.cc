@@ -177,6 +177,18 @@ class Postgres {
     });
     sink.note_ahead([this] { return notebook_.encoded(); });
     if (note_.clears) TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
+    if (const Result<> copied = copy_rows(connection, catalog, encoding, sink); !copied) return sink.abandon(copied);
+    TH_TRY(sink.flush());
+    sink.note_ahead({});  // The copy has ended only once its last rows are stored.
+    note_.copied = moment;
+    sink.state().note = notebook_.encoded();
+    if (!earlier) sink.reach(0, {moment, 0});
+    TH_TRY(sink.finish({}));
+    if (earlier) std::ignore = TH_TRY(connection.run("DROP_REPLICATION_SLOT {}_copy", slot.name()));
+    return {};
+  }
+
+  Result<> copy_rows(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding, ChangeSink& sink) {
     std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
     PgCopiedRows rows(sink.schema(), reading_, encoding, types_, proof_.keys);
     for (std::uint64_t number = 1; const std::optional<std::string_view> line = TH_TRY(connection.next_line());) {
@@ -184,13 +196,7 @@ class Postgres {
       TH_TRY(sink.send_if_due(/*idle=*/false));
     }
     std::ignore = TH_TRY(connection.run("COMMIT; {}", PgEncoding::kConverted));
-    if (earlier) std::ignore = TH_TRY(connection.run("DROP_REPLICATION_SLOT {}_copy", slot.name()));
-    TH_TRY(sink.flush());
-    sink.note_ahead({});  // The copy has ended only once its last rows are stored.
-    note_.copied = moment;
-    sink.state().note = notebook_.encoded();
-    if (!earlier) sink.reach(0, {moment, 0});
-    return sink.finish({});
+    return {};
   }
 
   Follower& follower_;
