@@ -10,6 +10,6 @@
 
 **Fix:** The node remembers such files. A purge removes them, and fails if it cannot.
 
-**Test:** `test_a_purge_removes_a_key_file_that_could_not_be_removed_before`.
+**Test:** `test_a_purge_or_a_scrub_removes_a_key_file_that_could_not_be_removed_before`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 **Fix:** It is recognised by a message in the module's memory, which every release of the SDK has.
 
-**Test:** `test_a_stripped_module_of_an_earlier_sdk_is_named` in `tests/upgrades/test_earlier_sdks.py`.
+**Test:** `test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named` in `tests/upgrades/test_earlier_sdks.py`.
 
 **Cost:** One search of the initial memory at each load; not measured.

@@ -1,7 +1,8 @@
 """A frozen leader wakes after a clone of its machine has taken a write, and a witness of its old term still follows it.
 
 Commit b4b186c then published its stale partial. On a slow machine the witness may hear of the election after all,
-and the calls are right for a simpler reason.
+and the calls are right for a simpler reason. Such a run makes every check, and then counts as skipped. The simulator's
+`Twins` meet the case in every run.
 """
 
 import contextlib
@@ -140,8 +141,10 @@ def payments(txn: int, accounts: Iterable[int]) -> list[dict[str, Any]]:
     return [{"txn_id": txn, "account_id": account, **rest} for account in accounts]
 
 
-def write_past_the_witness(machines: Machines, witness: int, elector: int, rows: list[dict[str, Any]]) -> None:
-    """The witness must answer the clone, and then miss its election. So their link opens one way at a time."""
+def write_past_the_witness(machines: Machines, witness: int, elector: int, rows: list[dict[str, Any]]) -> bool:
+    """The witness must answer the clone, and then miss its election. So their link opens one way at a time.
+
+    False if the write needed all links."""
 
     def close(*closed: int) -> None:
         machines.holds = lambda source, sink, _lane: (source, sink) == closed or {source, sink} == {witness, elector}
@@ -149,11 +152,12 @@ def write_past_the_witness(machines: Machines, witness: int, elector: int, rows:
     for _ in range(6):
         close(LEADER, witness)
         if machines.ask(elector, "POST", "/v1/tables/activity/rows", rows, 600).status == 200:
-            return
+            return True
         close(witness, LEADER)
         time.sleep(0.2)
     machines.heal()  # By now the other leaders are about to step down, so no stale call could be complete.
     machines.insist(elector, "POST", "/v1/tables/activity/rows", rows)
+    return False
 
 
 def test_no_call_counts_the_partial_of_a_leader_whose_clone_has_run(machines: Machines) -> None:
@@ -183,7 +187,7 @@ def test_no_call_counts_the_partial_of_a_leader_whose_clone_has_run(machines: Ma
     machines.start(CLONE, LEADER)
     eventually(lambda: machines.ask(CLONE, "GET", "/healthz").status == 200)
     time.sleep(0.2)  # For its greetings with the witness, which would time out by turns.
-    write_past_the_witness(machines, witness, elector, payments(2, [account]))
+    is_past = write_past_the_witness(machines, witness, elector, payments(2, [account]))
 
     machines.holds = lambda source, sink, lane: lane != CALLS_LANE and {source, sink} <= set(HOSTS)
     machines.kill(CLONE)
@@ -199,3 +203,5 @@ def test_no_call_counts_the_partial_of_a_leader_whose_clone_has_run(machines: Ma
         machines.kill(host)
         machines.start(host, host)
     assert [count_through(gateway) for gateway in GATEWAYS] == [ROWS + 1] * 3
+    if not is_past:
+        pytest.skip("the witness heard of the election")

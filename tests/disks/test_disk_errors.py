@@ -118,13 +118,21 @@ def test_the_result_store_goes_on_after_seconds_of_failed_writes(noise, calls, s
         body = {"seed": next(seeds), "size": 20000}
         return cluster.request("POST", "/services/noise/noise", body, headers={"Tallyhost-Deadline-Ms": "1000"})
 
+    def failures() -> int:
+        return cluster.log(1).count(f"failed on purpose: {call}")
+
+    def await_a_failure_beyond(count: int) -> None:
+        eventually(lambda: try_a_call() and failures() > count, "the store to meet the fault")
+
     cluster = start_cluster(nodes=1, partitions=1)
     cluster.deploy("noise", noise)
     seeds = itertools.count(1000)
     for turn in range(3):
         answers = [ask(cluster, 100 * turn + seed) for seed in range(100)]
+        met = failures()
         with calls.failing(call, number, "*/results/*.sst"):
             cluster.request("DELETE", f"/v1/calls/{answers[0].headers['tallyhost-call-id']}")  # It asks for a flush.
+            await_a_failure_beyond(met)
             end = time.monotonic() + 4
             while time.monotonic() < end:
                 try_a_call()

@@ -15,6 +15,7 @@ PLAIN = "create table $ (id int, account int, step int, note text, other int, pr
 PARTITIONED = f"""{PLAIN} partition by range (id); create table $_old partition of $ for values from (0) to (5);
     create table $_new partition of $ for values from (5) to (50);
     create table $_next partition of $ for values from (50) to (100)"""
+IGNORE = "--unknown-columns=ignore"  # A source that has `other` and lacks `note` looks misspelled.
 TWO_ROWS = "insert into $ (id, account, step) values (1, 1, 1), (6, 1, 1)"
 NOTED = {**MOVING, "columns": [*MOVING["columns"], {"name": "note", "type": "string", "nullable": True}]}
 
@@ -69,9 +70,10 @@ class Pair:
             assert self.catches_up(mended), mended.said()
 
 
-def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str) -> Pair:
+def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str, *flags: str) -> Pair:
+    """`flags` are for the follower that makes the copy."""
     pair = Pair(cluster, server, definition=f"{definition}; {TWO_ROWS}")
-    with pair.follow("--unknown-columns=ignore") as follower:
+    with pair.follow(*flags) as follower:
         follower.await_following()
     pair.run(migration)
     return pair

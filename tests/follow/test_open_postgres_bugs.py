@@ -44,7 +44,7 @@ NEEDLESS = {
 @pytest.mark.parametrize("name", NEEDLESS)
 def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
-    with pair.follow(*["--unknown-columns=ignore"] * (name == "scratch_column")) as follower:
+    with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 
 

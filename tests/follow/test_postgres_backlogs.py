@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 
 import pytest
 from harness import Cluster
-from pairs import NOTED, PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
+from pairs import IGNORE, NOTED, PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
 from servers import Follower, Postgres, following
 
 __all__ = ["server"]
@@ -99,10 +99,12 @@ DOUBTFUL = {
     "dropped_added_and_renamed": (
         PLAIN.replace("note text, ", ""),
         "alter table $ drop other, add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
+        IGNORE,
     ),
     "scratch_column": (
         PLAIN.replace("note text, ", ""),
         "alter table $ add tmp int; update $ set tmp = 1; alter table $ drop tmp; alter table $ add note text",
+        IGNORE,
     ),
     "swapped_beside_a_scratch_column": (
         PLAIN.replace("note text, other int", "gone int, note text, other text default 'other'"),
@@ -136,6 +138,7 @@ HARMLESS = {
     "last_column_replaced": (
         PLAIN.replace("note text, ", ""),
         "update $ set other = 1; alter table $ drop other, add note text; update $ set note = 'x'",
+        IGNORE,
     ),
     "earlier_column_added_again": (
         PLAIN.replace("note text", "gone int, note text"),
@@ -163,7 +166,7 @@ HARMLESS = {
 @pytest.mark.parametrize("name", UNSEEN)
 def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *UNSEEN[name])
-    with pair.follow("--unknown-columns=ignore") as follower:
+    with pair.follow(IGNORE) as follower:
         assert not pair.catches_up(follower)
         assert "--copy-again" in follower.failure()
 
@@ -178,7 +181,7 @@ def test_a_harmless_change_between_two_looks_stops_nothing(cluster: Cluster, ser
 @pytest.mark.parametrize("name", DOUBTFUL)
 def test_a_doubtful_change_takes_the_row_of_the_source(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *DOUBTFUL[name])
-    with pair.follow("--unknown-columns=ignore") as follower:
+    with pair.follow(IGNORE) as follower:
         assert pair.catches_up(follower), follower.said()
 
 

@@ -97,7 +97,9 @@ def test_a_table_with_a_key_adopts_a_file_whose_rows_have_gone_on_request(upgrad
     assert "--some-gone" in upgraded.cli("source", "adopt", "keyed", file, check=False).stderr
     upgraded.cli("source", "adopt", "keyed", file, "--some-gone")
     assert load(upgraded, "keyed", write(file, TILL_A + "1,bun\n")) == (1, 3)
+    assert items(upgraded, "keyed") == ["bun"]
     assert load(upgraded, "keyed", file, "--resend") == (2, 2)
+    assert items(upgraded, "keyed") == ["bun", "coffee", "tea"]
 
 
 def test_an_old_body_is_not_stored_again_whether_or_not_it_has_grown(upgraded: Cluster) -> None:

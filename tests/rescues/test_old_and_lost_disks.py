@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Ports, eventually, tallyhost, vouched_by_mistake
+from conftest import StartCluster
+from harness import Cluster, Ports, eventually, tallyhost, vouched_by_mistake
 
 SCHEMA = {
     "columns": [{"name": "account", "type": "int64"}, {"name": "id", "type": "int64"}],
@@ -194,8 +195,7 @@ def first_rows_served(cluster):
     return None
 
 
-def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boot_memory):
-    """The survivors cannot tell a dead node from one that is cut off, and has a write that an old disk has lost."""
+def rebooted_without_node_3(start_cluster: StartCluster, boot_memory: Path) -> Cluster:
     cluster = start_cluster(partitions=1)
     cluster.create_table("t", SCHEMA)
     write(cluster, 1)
@@ -203,6 +203,17 @@ def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boo
     shutil.rmtree(boot_memory)
     cluster.start(1)
     cluster.start(2)
+    return cluster
+
+
+@pytest.mark.xfail(reason="an old disk would look the same", raises=AssertionError, strict=True)
+def test_a_reboot_while_one_node_is_gone_needs_no_operator(start_cluster: StartCluster, boot_memory: Path) -> None:
+    assert first_rows_served(rebooted_without_node_3(start_cluster, boot_memory))
+
+
+def test_a_group_serves_after_a_reboot_while_one_node_is_gone(start_cluster, boot_memory):
+    """The survivors cannot tell a dead node from one that is cut off, and has a write that an old disk has lost."""
+    cluster = rebooted_without_node_3(start_cluster, boot_memory)
     assert first_rows_served(cluster) is None
     cluster.cli(*advised(cluster, r"declare-lost[ \d]+"), "--yes")
     assert first_rows_served(cluster)

@@ -66,6 +66,12 @@ def test_a_repeat_after_a_new_column_doubles_no_row(upgraded: tuple[Cluster, str
     assert cluster.retrying("POST", "/v1/tables/plain/rows", [{"a": a} for a in range(100)], token=token).ok()
     eventually(lambda: rows_of_all(cluster, token) >= 106 + SALES)
     assert rows_of_all(cluster, token) == 106 + SALES  # Three tables had two rows each.
+    for table, texts in (("early", [None, None]), ("late", ["x", "y"])):
+        sql = f"select a, z, _row, _digest, count(*) as n from {table} group by a, z, _row, _digest order by a"
+        rows = cluster.retrying("POST", "/v1/query", {"sql": sql}, token=token).ok()["rows"]
+        assert [(row["a"], row["z"], row.pop("n")) for row in rows] == [(1, texts[0], 1), (2, texts[1], 1)]
+        deletion = {"headers": {"Idempotency-Key": f"undo {table}"}, "token": token}
+        assert cluster.retrying("POST", f"/v1/tables/{table}/deletions", rows, **deletion).ok() == {"deleted": 2}
 
 
 def test_a_repeat_that_is_now_read_more_strictly_gets_its_first_counts(upgraded: tuple[Cluster, str]) -> None:
