@@ -14,7 +14,7 @@ Release 0.7.0 has revision 5. A new deploy of a module of an earlier revision is
 
 The rest cannot be mended from outside. A cut number, a write through a dangling reference or a filter that was left out happens inside the guest, and what reaches the host is a well-formed partial or plan that a right service could have made. A top without `keep` looks like a tally, and is ranked inside the reducer. The module is optimised code, so the SDK in it cannot be replaced. The only outcome without a wrong answer is to refuse every call of such a service. That would stop all right services at an upgrade, which must keep running.
 
-**Test:** `EarlierSdks.*`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/sdk/test_service_checks.py`. `test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named`.
+**Test:** `EarlierSdks.*`, and `test_services_of_an_earlier_release_are_compiled_again_and_named` in `tests/sdk/test_service_checks.py`. `test_a_service_of_an_earlier_sdk_computes_as_it_did_and_is_named`. `test_a_service_of_an_earlier_sdk_cuts_no_number` is expected to fail.
 
 **Cost:** The partials of such guests are read once more.
 

@@ -11,7 +11,7 @@ A floor that names an uncommitted entry of a voter that dies just after a reboot
 
 **Fix:** None. `status` names the node, and `declare-lost` ends the wait.
 
-**Test:** `test_a_group_serves_after_a_reboot_while_one_node_is_gone` checks that the group waits, and that the command which `status` prints ends the wait.
+**Test:** `test_a_group_serves_after_a_reboot_while_one_node_is_gone` checks that the group waits, and that the command which `status` prints ends the wait. `test_a_reboot_while_one_node_is_gone_needs_no_operator` is expected to fail.
 
 **Cost:** Availability, until the operator acts.
 

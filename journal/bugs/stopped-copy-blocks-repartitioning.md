@@ -4,11 +4,11 @@
 
 **Found by:** giving the test of half copies its restore into five partitions back.
 
-**How it showed:** A copy from PostgreSQL had ended at a bad row. The restore of a later backup was refused with `source_under_way`, and advised
+**How it showed:** A copy from PostgreSQL had ended at a bad row, or by `SIGTERM`. The restore of a later backup was refused with `source_under_way`, and advised
 to stop the followers, though none ran.
 
 **Cause:** A batch's position is saved with the next batch. The streams of PostgreSQL and Kafka save the last one when they end, and a copy did so
-only when it succeeded. `SIGTERM` takes the same way out as a bad row.
+only when it succeeded.
 
 **Fix:** A copy that ends early saves the position of what it has stored.
 

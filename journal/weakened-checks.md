@@ -1,0 +1,86 @@
+# Checks and promises that had become weaker
+
+A model that had written none of these changes compared each test with its earlier form, and each page with the others. Putting the old cases
+back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for-a-silent-zone.md), and
+[a stopped copy](bugs/stopped-copy-blocks-repartitioning.md). Each changed system test then passed 20 runs of 20, eight at a time on four cores.
+
+## Tests, from b837c4a to 3032c238
+
+| Test or case | Verdict |
+|---|---|
+| Three tests that forced relays on | **Restored.** Both tests of zones also run under the default, and one failed until the system was fixed. `PathsTest` checks 399 and 400 hosts |
+| `test_a_repeat_after_a_new_column_doubles_no_row` | **Restored.** It only counted rows. It now checks their values and deletes them. It names them by `_row` and `_digest`, since 0.7.0 no longer finds a keyed body by its content |
+| A stripped module of an earlier SDK | **Restored,** and it passes |
+| `test_a_service_of_an_earlier_sdk_cuts_no_number` | **Restored** as the expected failure that it was. The number is cut inside the module |
+| A reboot while a node is gone | **Restored** as an expected failure, beside the test of `declare-lost`. [No safe fix exists](bugs/reboot-waits-for-a-dead-node.md) |
+| Wrong joins | `test_joins_in_a_cluster.py` asks a cluster again. The join by another column is an expected failure: [the function says so](shapes.md) |
+| Rows that a longer retention saved, after a plain backup | Strict again, in `test_a_restore_erases_no_row_unasked` |
+| Writes that are sent again after a plain backup | Not restored. 0.7.0 withdrew that procedure for [the archive](archive.md), under which `tests/archive` has its cases |
+| `strtol`, and `value_or` of a `long` | Strict again, in `test_the_library_does_not_cut_a_number_to_a_long` |
+| Doubles that the library cuts; the largest fee | The old tests were wrong. They refused what the same C++ computes on every machine |
+| `Fork.AsLargeAsTheGroupSetsNoSoundReplicaAside` | It was an expected failure that asked for a choice between two histories that look alike. `Fork.AsLargeAsTheGroupRaisesTheAlarmAndOverwritesNothing` has the same steps |
+| Forks, and the survivor beside a lost disk, which vouch | As strict. Without the operator's word the node waits and no fork arises, which `test_old_and_lost_disks.py` checks. Only the survivor's test was compared line by line |
+| A deletion that goes to every partition | As strict: `test_a_deletion_does_not_send_the_whole_body_to_every_partition` has the same rows and bound. The deletion of 116 million rows was not run again |
+| Files of earlier releases | `test_no_file_is_loaded_until_the_old_ones_are_adopted` checks the refusal that took the place of guessing |
+| A row with the header's names | `test_a_value_may_be_the_name_of_a_column` runs without the option, and is expected to fail |
+| Oversized rows, on cores of their own | As strict. The bodies, refusals and bound on memory are unchanged |
+| `test_the_result_store_goes_on_after_seconds_of_failed_writes` | **Stricter.** Its four seconds now begin once a write has failed, which took a second. The hang that it looks for is still a race |
+| `test_outdated_leader.py` | **Stricter.** A run whose write needed all links counts as skipped, after all its checks. None of 20 did. A witness that hears of the election in another way still goes unnoticed, and the simulator's `Twins` have no such race |
+| `test_calls_that_have_failed_leave_no_work_on_the_hosts` | Unchanged; [the system was fixed](bugs/withdrawn-function-runs-on.md) |
+| c557541f had no test | It has `SheetSum.FindsAStringThatGetsItsCodeWhileTheSheetIsMade` |
+| A rebuilt node that leads early | One function decides both conditions. Still [no test fails without that](bugs/rebuilt-node-leads-before-it-is-ready.md) |
+| Bursts and `detour` on starved cores; the deadline test; the differential seeds | Not run again |
+| Tests that `bugs/` names and that are gone | Two names are corrected. The other pages say which change replaced their mechanism |
+
+## Tests since 3032c238
+
+| Test | Verdict |
+|---|---|
+| A half copy in five partitions | **Restored,** and the system fixed |
+| `migrated_unwatched` | **Restored.** Only the three cases whose source looks misspelled give `--unknown-columns=ignore` |
+| The harness's `status()` and `metric()` | **Restored** to the admin's token. None of 832 tests that were watched used the fall-back. A test that wants the secret's token passes it |
+| `attached_and_filled` | Still an expected failure, and a known issue. It had passed only under a rule that [lost updates](bugs/reattached-partition-is-missed.md). Its steps and assertion are unchanged |
+| `test_earlier_files.py` | The old count expected erased rows to return, which was a bug. **Stricter** now: it also checks the rows before and after `--resend` |
+| `test_other_partitions.py`, `time_zones_test.cc` | Stricter: every old assertion stays, with new cases |
+| `test_old_keys.py` | As strict. Deleting eight rows proves them stored, as eight duplicates did |
+| `test_neighbours.py` | As strict. A helper moved to the harness, and the bound is the same |
+| `test_racing_loads.py` | As strict. A trace of both programs shows one more listing before the record is changed, so each test holds back the same request |
+| `test_sources.py` | It is 0.7.0's again. The refusal that it expected in between turned away a log that the user had called rotated |
+
+## Contradictions
+
+| Id | The one thing that the pages say |
+|---|---|
+| Z1, S4 | A partial holds rows if its service keeps them, and labels go to every host. `call_bytes` bounds both |
+| Z2, S5 | 2,000 calls a second on 40 billion rows is a target that is missed. The pages agreed already |
+| Z3 | A retry gets the identical result for `result_retention`, and then `410`. Only the README's summary lacks the period |
+| Z4, V1 | Recovery needs no operator, but for two kinds of reboot. Keeping the stronger promise would serve an old disk |
+| Z5, W7 | Versions only rise under writes. A followed table equals its source, also where that lowers one |
+| Z6 | A partition that is down stops the writes that have rows or their key in it. The stronger promise has its expected failure |
+| Z7, V9 | Data and backups open in later releases. A service that loops over two inputs needs a rebuild. Only the changelog's first line says more |
+| Z8 | The stronger one: during an upgrade either release's command serves. Each restored the other's backup of a 0.7.0 cluster |
+| Z9 | A ready node is warm, or has tried for `slicing_patience`, which can be raised |
+| Z10 | A successor has warm caches |
+| Z11, M2 | Expiry and `restore --to` depend on the time of day |
+| Z12, M1 | No limit costs exactness or durability, and some set periods. Hundreds of tables can pass `memory`, which is an open bug |
+| Z13 | An export has each row once, but for one that a follower moves meanwhile, which is a known issue |
+| Z14, W11 | The stronger one: half a last value is refused, and erased rows stay gone. A pipe needs `--source` to be repeated |
+| Z15, S2 | Overload keeps the goodput, but for storms of dear calls or of instant retries. An early retry is held |
+| Z16 | An archive holds every moment since its start or the last purge, but for breaks |
+| Z17 | Deploys, restores and upgrades need the toolchain |
+| Z18 | Slices take 1,280 MiB, as in `limits.h` |
+
+## The other weaker promises
+
+These were judged by reading. The pages agree on each, and none excuses a wrong answer.
+
+| Id | Verdict |
+|---|---|
+| K9 | No mark is read, so none can be wrong. That is stronger than an audit |
+| W2 | A table that is made again is another table. The guarantees now say so |
+| C2, C3 | The catalog's keys must be bounded, and a deploy must compile first. Both bounds are stated |
+| R2 | Without the hash of a deleted key, a late write would bring the erased row back |
+| R3 | b4b186c had the two passes too. Files that may be the only copy stay, since durability comes first, and a purge removes them |
+| V5 | A node that cannot read its log stops and changes nothing. Going on could drop the last copy |
+| V8 | A full node gives up one copy so that erasure holds. The other replicas keep the rows |
+| P1 | It never was stronger: b4b186c had the same five attempts and `patience_s` |
