@@ -1,7 +1,5 @@
 #include "query/plan/terms.h"
 
-#include <charconv>
-
 #include "query/run/calendar.h"
 #include "query/run/evaluator.h"
 #include "query/sql/refusal.h"
@@ -14,6 +12,7 @@ using abi::Wide;
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
 constexpr Level kLevelOfSignedZeros = 2;
+constexpr Level kLevelOfNearestReals = 2;
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
 
@@ -38,11 +37,7 @@ bool has_place_for(Type type, Type constant) {
 std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
   Int128 value = comparable(constant.value.value_or(0), constant.type);
   if (type == kReal && constant.type != kReal) {
-    // As a stored float was read. A division would round twice.
-    const std::string text = fmt::format("{}e-{:d}", value, constant.type.scale);
-    double nearest = 0;
-    std::from_chars(text.data(), text.data() + text.size(), nearest);
-    value = ordered(nearest);
+    value = ordered(nearest_real(value, constant.type.scale));
   } else if (constant.type.scale > type.scale) {
     const Int128 unit = power_of_ten(constant.type.scale - type.scale);
     return {-floor_divide(-value, unit), floor_divide(value, unit)};
@@ -128,7 +123,11 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
   const Type from = this->type(id);
   if (from == type) return id;
   if (from.kind == Kind::unknown) return constant({type});
-  if (from.kind == Kind::exact && type == kReal) return add({.op = Op::to_real, .type = type, .args = {id}});
+  if (from.kind == Kind::exact && type == kReal) {
+    // All hosts must make the same float of one value. A constant is converted here.
+    const bool is_nearest = level_ >= kLevelOfNearestReals || terms_[id].op == Op::constant;
+    return add({.op = Op::to_real, .type = type, .args = {id}, .low = {is_nearest ? 1 : 0}});
+  }
   const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
   if (!rescales && (from.kind != Kind::date || type.kind != Kind::time))
     return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));

@@ -1,6 +1,7 @@
 #include "query/run/evaluator.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "query/run/calendar.h"
 
@@ -176,6 +177,8 @@ class Step {
     const auto each = [&](auto compute) {
       fill([&](std::size_t at) { return cell_of(compute(real_of(a[at]), b != nullptr ? real_of(b[at]) : 0)); });
     };
+    if (term_.op == Op::to_real && term_.low.low == 1)
+      return fill([&](std::size_t at) { return cell_of(nearest_real(a[at], types_[0].scale)); });
     if (types_[0].kind != Kind::real) {
       const auto a_unit = static_cast<long double>(power_of_ten(types_[0].scale));
       const auto b_unit = static_cast<long double>(power_of_ten(types_[1].scale));
@@ -319,6 +322,18 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 
 std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow", "a value of the query passes 64 bits in a row, or 120 bits in a group");
+}
+
+double nearest_real(Int128 value, int scale) {
+  constexpr Int128 kExactBelow = Int128{1} << 53U;
+  constexpr int kMostExactZeros = 22;
+  if (scale == 0 || (value > -kExactBelow && value < kExactBelow && scale <= kMostExactZeros))
+    return static_cast<double>(value) / static_cast<double>(power_of_ten(scale));
+  fmt::memory_buffer text;
+  fmt::format_to(fmt::appender(text), "{}e-{}", value, scale);
+  double nearest = 0;
+  std::from_chars(text.begin(), text.end(), nearest);
+  return nearest;
 }
 
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {

@@ -79,7 +79,7 @@ enum class Op : std::uint8_t {
   constant,   // `low`, or its one text.
   null,
   // With one.
-  to_real,
+  to_real,       // To the nearest float if `low` is 1, and else to it or a neighbour.
   round,         // To `high` digits after the point, in the Rounding `low`.
   within,        // From `low` to `high`, both included.
   listed,        // In `list` or `texts`, which ascend.
