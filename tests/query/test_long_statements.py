@@ -35,3 +35,20 @@ def test_comparisons_may_fill_the_statement(orders: Cluster) -> None:
     assert count_where(orders, f"{mixed} or id>139000") == 3
     assert count_where(orders, f"not ({mixed})") == 2
     assert count_where(orders, f"not ({mixed} or id=null)") == 0
+
+
+def test_a_long_chain_may_have_a_comparison_that_is_a_key(orders: Cluster) -> None:
+    def counts(key: str, having: str) -> list[int]:
+        answer = ask(orders, f"select count(*) as n from orders group by {key} having {having} order by n")
+        return [row["n"] for row in answer.ok()["rows"]]
+
+    never = " or ".join(f"count(*)={n}" for n in range(900, 1300))
+    always = " and ".join(f"sum(shop)<>{n}" for n in range(900, 1200))
+    assert counts("id=1", f"{never} or n=3") == [3]
+    assert counts("id=1", f"id=1 or {never}") == [1]
+    assert counts("id<>1", f"{always} and id<>1") == [3]
+    ids = " or ".join(f"id={n}" for n in range(200))
+    assert counts(ids, ids) == [1]
+    assert counts(f"not ({ids})", f"not ({ids})") == [3]
+    refused = ask(orders, f"select count(*) from orders group by id=1 having id=2 or {never}")
+    assert "must be in GROUP BY" in refused.json()["detail"]

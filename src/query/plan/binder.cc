@@ -259,6 +259,15 @@ class Binder {
 
   // `x = 1 or x = 2` becomes a list, and so does `x <> 1 and x <> 2`. Each comparison would take three terms or four.
   Result<TermId> bind_long_chain(const Syntax& chain, Place place) {
+    const TermId term = TH_TRY(bind_as_lists(chain, place, Subjects::any));
+    if (!place.clause.empty() || parts_of_keys_.contains(term) || grouped(term)) return term;
+    // After GROUP BY x = 1, a group has a value for that comparison, but none for x.
+    return bind_as_lists(chain, place, Subjects::of_groups);
+  }
+
+  enum class Subjects : std::uint8_t { any, of_groups };
+
+  Result<TermId> bind_as_lists(const Syntax& chain, Place place, Subjects subjects) {
     const bool any = chain.kind == Form::any;
     std::vector<TermId> links;
     std::map<TermId, std::vector<std::vector<Constant>>> lists;  // By subject.
@@ -269,6 +278,10 @@ class Binder {
       const TermId subject = item ? TH_TRY(bind(link.args[1 - side], place)) : 0;
       if (!item || terms_.constant_at(subject)) {
         links.push_back(TH_TRY(bind(link, place)));
+        continue;
+      }
+      if (subjects == Subjects::of_groups && !grouped(subject)) {
+        links.push_back(TH_TRY(grouped(TH_TRY(bind(link, place)))));
         continue;
       }
       auto& own = lists[subject];
