@@ -1,6 +1,6 @@
 # A deploy under another name lifts the check of a table's order
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -9,8 +9,9 @@ then answered by the new order.
 
 **Cause:** `former_orders` is kept by module, and a deploy erases the whole entry.
 
-**Fix:** None has been tried.
+**Fix:** The orders are kept for each version. A deploy makes a version that has none, and erases nothing. A rollback inherits those of the
+version that it returns to.
 
-**Test:** `test_a_table_made_again_in_another_order_changes_no_answer` with a twin, expected to fail.
+**Test:** `test_a_table_made_again_in_another_order_changes_no_answer`, with a twin and with a rollback.
 
-**Cost:** None.
+**Cost:** The field of level 2 has another key.

@@ -107,7 +107,7 @@ Result<> check_filters(const abi::Manifest& manifest, const std::string& table, 
 
 // The table may have been dropped and made differently since the deploy.
 Result<> check_order(const CallScope& scope, const std::string& table, const Schema& schema) {
-  const auto tables = scope.catalog->former_orders->find(scope.version->artifact);
+  const auto tables = scope.catalog->former_orders->find(VersionMark::of(*scope.version));
   if (tables == scope.catalog->former_orders->end() || !tables->second.contains(table)) return {};
   const RowOrder& former = tables->second.at(table);
   const RowOrder now = row_order(schema);

@@ -80,6 +80,18 @@ struct ServiceVersion {
   std::int64_t deployed_us = 0;
 };
 
+// Tells a version from all others, also from those of other services with the same .wasm.
+struct VersionMark {
+  static VersionMark of(const ServiceVersion& version) {
+    return {version.artifact, version.number, version.deployed_us};
+  }
+  auto operator<=>(const VersionMark&) const = default;
+
+  Digest artifact{};
+  std::uint32_t number = 0;
+  std::int64_t deployed_us = 0;
+};
+
 struct ServiceInfo {
   std::vector<ServiceVersion> versions;  // The latest few, oldest first. The last is live.
   std::uint64_t changed_at = 0;          // The version of the catalog that made it so.
@@ -244,9 +256,8 @@ struct Catalog {
   Since<2, std::vector<std::string>> held_tables;
   Since<2, std::uint32_t> token_endings;  // How often a rescue has ended the tokens. See DeclareLost.
   Since<2, Epoch> unarchived_purge;       // When the latest purge ended that found no archive running.
-  // As `former_keys`, the order of one key's rows in each dropped table. A deploy of the .wasm accepts the present
-  // ones.
-  Since<2, std::map<Digest, std::map<std::string, RowOrder>>> former_orders;
+  // For a version that has outlived tables, the order of one key's rows in each. A rollback inherits them.
+  Since<2, std::map<VersionMark, std::map<std::string, RowOrder>>> former_orders;
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }

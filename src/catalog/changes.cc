@@ -79,22 +79,30 @@ void note_former_key(Catalog& catalog, const std::string& table, const Schema& s
   catalog.former_keys = std::move(listed);
 }
 
+void keep_orders_of_listed_versions(Catalog& catalog, decltype(Catalog::former_orders)::Wrapped orders) {
+  decltype(orders) listed;
+  for (const auto& [name, service] : catalog.services) {
+    for (const ServiceVersion& version : service.versions) listed.insert(orders.extract(VersionMark::of(version)));
+  }
+  catalog.former_orders.set(catalog.level, std::move(listed));
+}
+
 // A service cannot say in which order it needs a key's rows, so it means the one that the table had at its deploy.
 void note_former_order(Catalog& catalog, const std::string& table, const Schema& schema) {
   auto orders = *catalog.former_orders;
-  std::erase_if(orders, [listed = catalog.artifacts()](const auto& each) { return !listed.contains(each.first); });
   for (const auto& [name, service] : catalog.services) {
     for (const ServiceVersion& version : service.versions) {
-      if (contains(version.tables, table)) orders[version.artifact].emplace(table, row_order(schema));
+      if (contains(version.tables, table)) orders[VersionMark::of(version)].emplace(table, row_order(schema));
     }
   }
-  catalog.former_orders.set(catalog.level, std::move(orders));
+  keep_orders_of_listed_versions(catalog, std::move(orders));
 }
 
-void accept_present_orders(Catalog& catalog, const Digest& artifact) {
+void inherit_former_orders(Catalog& catalog, const ServiceVersion& earlier, const ServiceVersion& heir) {
   auto orders = *catalog.former_orders;
-  orders.erase(artifact);
-  catalog.former_orders.set(catalog.level, std::move(orders));
+  if (const auto found = orders.find(VersionMark::of(earlier)); found != orders.end())
+    orders[VersionMark::of(heir)] = found->second;
+  keep_orders_of_listed_versions(catalog, std::move(orders));
 }
 
 Result<> run(Catalog& catalog, const RemoveTable& remove) {
@@ -126,9 +134,9 @@ Result<> run(Catalog& catalog, const ActivateService& activate) {
   TH_TRY(check_keepers(catalog, activate.stored_on));
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
   catalog.ever_deployed = true;
-  if (!activate.rolls_back_to) accept_present_orders(catalog, activate.version.artifact);
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;
   versions.emplace_back(activate.version).number = number;
+  if (activate.rolls_back_to) inherit_former_orders(catalog, *activate.rolls_back_to, versions.back());
   if (versions.size() > kServiceVersionsKept) versions.erase(versions.begin());
   return {};
 }

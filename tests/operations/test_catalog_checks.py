@@ -26,10 +26,7 @@ TH_ROUTE("POST /last", Last);
 """
 
 
-BY_MODULE = pytest.mark.xfail(reason="former orders are kept by module", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("has_twin", [False, pytest.param(True, marks=BY_MODULE)])
+@pytest.mark.parametrize("has_twin", [False, True])
 def test_a_table_made_again_in_another_order_changes_no_answer(
     start_cluster: StartCluster, tmp_path: Path, has_twin: bool
 ) -> None:
@@ -61,6 +58,8 @@ def test_a_table_made_again_in_another_order_changes_no_answer(
     make_table("amount")
     cluster.deploy("app", tmp_path / "app.wasm")
     assert cluster.call("app/last", {}).ok() == 500
+    cluster.cli("service", "rollback", "app", 1)
+    assert "deploy the service again" in cluster.call("app/last", {}).json()["detail"]
 
 
 def test_the_catalog_does_not_outgrow_a_message(start_cluster: StartCluster) -> None:
