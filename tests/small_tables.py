@@ -34,7 +34,7 @@ def values(cluster: Cluster, table: str, column: str = "v") -> list[Any]:
     return [row[column] for row in sorted(stored(cluster, table), key=lambda row: row["id"])]
 
 
-def refusal(cluster: Cluster, table: str, path: Path, *flags: str) -> str:
+def refusal(cluster: Cluster, table: str, path: Path | str, *flags: str) -> str:
     done = cluster.cli("load", table, path, *flags, check=False)
     assert done.returncode == 1, done.stdout + done.stderr
     return done.stderr

@@ -1,6 +1,6 @@
 # A link below a `name=value` folder loses the values that it skips
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** a tester of the fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The check of links runs only if the typed path has no such folder.
 
-**Fix:** None has been tried. Give the real path.
+**Fix:** Every column that a folder of the absolute or the real path names must be named in the typed path too.
 
-**Test:** `test_a_link_below_a_folder_loses_no_value`, expected to fail.
+**Test:** `test_a_link_below_a_folder_loses_no_value`.
 
-**Cost:** None.
+**Cost:** `load month=1 --folders=columns` within `year=2026` is refused if the table has `year`, even if the files have it too. The whole path loads.

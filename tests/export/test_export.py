@@ -12,7 +12,7 @@ import pytest
 from exports import EVERY_TYPE, as_exact, draw_row, example, read, run_line, table_rows, without_times
 from harness import Cluster
 from object_server import ObjectServer
-from small_tables import create, create_with, values
+from small_tables import create, create_with, refusal, values
 from tills import TILL_A, load, long_file, schema
 
 Filled = tuple[str, list[dict[str, Any]]]
@@ -195,6 +195,12 @@ def test_an_export_to_s3_loads_back(cluster: Cluster, filled: Filled, s3: Object
     assert table_rows(cluster, copy) == as_exact(EVERY_TYPE, rows)
 
 
+def put_objects(s3: ObjectServer, place: str, objects: dict[str, bytes]) -> None:
+    for name, content in objects.items():
+        with s3.files().open_output_stream(f"{place.removeprefix('s3://')}/{name}") as stream:
+            stream.write(content)
+
+
 def test_an_object_in_s3_is_a_source(cluster: Cluster, s3: ObjectServer, whole: Path, tmp_path: Path) -> None:
     table, place = create(cluster, schema()), s3.place()
     objects = {
@@ -204,13 +210,21 @@ def test_an_object_in_s3_is_a_source(cluster: Cluster, s3: ObjectServer, whole: 
         "lake/_delta_log/0.json": b"{}",
         "lake/a.parquet": next(whole.glob("*.parquet")).read_bytes(),
     }
-    for name, content in objects.items():
-        with s3.files().open_output_stream(f"{place.removeprefix('s3://')}/{name}") as stream:
-            stream.write(content)
+    put_objects(s3, place, objects)
     assert load(cluster, table, f"{place}/tills/a b+c.csv") == (3, 0)
     assert load(cluster, table, f"{place}/tills") == (4500, 3)
     assert "none.csv" in cluster.cli("load", table, f"{place}/none.csv", check=False).stderr
     assert "--live-files" in cluster.cli("load", table, f"{place}/lake", check=False).stderr
+
+
+def test_live_files_in_s3_lose_no_partition_value(cluster: Cluster, s3: ObjectServer, tmp_path: Path) -> None:
+    table, place, flags = create_with(cluster, v="string"), s3.place(), ("--live-files", "--folders=columns")
+    duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
+    objects = {f"{folder}/a.parquet": (tmp_path / "a.parquet").read_bytes() for folder in ("Xq", "v=DE")}
+    put_objects(s3, place, objects | {f"_delta_log/{0:020}.json": b'{"metaData": {"partitionColumns": ["v"]}}'})
+    assert "partition values" in refusal(cluster, table, f"{place}/Xq", *flags)
+    cluster.cli("load", table, f"{place}/v=DE", *flags)
+    assert values(cluster, table) == ["DE"]
 
 
 def test_the_manuals_example(cluster: Cluster, tmp_path: Path) -> None:

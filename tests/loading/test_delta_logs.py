@@ -5,19 +5,33 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from harness import Cluster, eventually
 from servers import following
 from small_tables import create_with, refusal, values
+
+TEXT, TEXTS = pa.string(), pa.map_(pa.string(), pa.string())
+VECTOR = pa.struct({"storageType": TEXT, "cardinality": pa.int64()})
+FILE = pa.struct({"path": TEXT, "partitionValues": TEXTS, "size": pa.int64(), "deletionVector": VECTOR})
+METADATA = pa.struct({"id": TEXT, "partitionColumns": pa.list_(TEXT), "configuration": TEXTS})
+CHECKPOINT = pa.schema({"add": FILE, "remove": FILE, "metaData": METADATA, "sidecar": pa.struct({"path": TEXT})})
+FORMS = ["single", "parts", "sidecars"]
 
 
 def commit(root: Path, **action: object) -> None:
     log = root / "_delta_log"
     log.mkdir(exist_ok=True)
-    (log / f"{len(list(log.iterdir())):020}.json").write_text(json.dumps(action))
+    version = max((int(file.name[:20]) + 1 for file in log.glob("0*")), default=0)
+    (root / ".commit").write_text("\n".join(json.dumps({kind: body}) for kind, body in action.items()))
+    (root / ".commit").rename(log / f"{version:020}.json")
 
 
 def add(root: Path, name: str, row: int, **partition: str) -> None:
     commit(root, add={"path": name, "partitionValues": partition})
+    put(root, name, row)
+
+
+def put(root: Path, name: str, row: int) -> None:
     pq.write_table(pa.table({"k": [1], "id": [row]}), root / ".new")
     (root / name).parent.mkdir(exist_ok=True)
     (root / ".new").rename(root / name)
@@ -45,3 +59,84 @@ def test_a_follower_takes_later_commits(cluster: Cluster, tmp_path: Path) -> Non
         eventually(lambda: values(cluster, table, "id") == [1], "the first file")
         add(tmp_path, "b.parquet", 2)
         eventually(lambda: values(cluster, table, "id") == [1, 2], "the second file")
+
+
+def checkpoint(root: Path, form: str, metadata: dict[str, object], *files: dict[str, object]) -> None:
+    """At version 10. The commits up to it have been cleaned away."""
+    head: dict[str, object] = {"metaData": {"id": "a", **metadata}}
+    forms: dict[str, dict[str, list[dict[str, object]]]] = {
+        "single": {"$.parquet": [*files, head]},
+        "parts": {f"$.{1:010}.{2:010}.parquet": [*files], f"$.{2:010}.{2:010}.parquet": [head]},
+        "sidecars": {
+            "$.80a0-83e8.parquet": [head, {"sidecar": {"path": "s.parquet"}}],
+            "_sidecars/s.parquet": [*files],
+        },
+    }
+    for name, actions in forms[form].items():
+        path = root / "_delta_log" / name.replace("$", f"{10:020}.checkpoint")
+        path.parent.mkdir(exist_ok=True)
+        pq.write_table(pa.Table.from_pylist(actions, CHECKPOINT), path, row_group_size=2, store_schema=False)
+
+
+def test_live_files_lose_no_partition_value(cluster: Cluster, tmp_path: Path) -> None:
+    add(tmp_path, "Xq/a.parquet", 1, v="FR")
+    table = create_with(cluster, v="string")
+    assert "partition values" in refusal(cluster, table, tmp_path, "--folders=columns", "--live-files")
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_mapping_that_only_a_checkpoint_has_is_refused(cluster: Cluster, tmp_path: Path, form: str) -> None:
+    checkpoint(tmp_path, form, {"configuration": {"a": "b", "delta.columnMapping.mode": "name"}})
+    add(tmp_path, "a.parquet", 1)
+    for flags in ([], ["--live-files"]):
+        assert "column names" in refusal(cluster, create_with(cluster), tmp_path, *flags)
+
+
+def test_a_partition_value_that_only_a_checkpoint_has_is_not_lost(cluster: Cluster, tmp_path: Path) -> None:
+    file = {"path": "Xq/a.parquet", "partitionValues": {"v": "FR"}}
+    checkpoint(tmp_path, "single", {"partitionColumns": ["v"]}, {"add": file})
+    put(tmp_path, "Xq/a.parquet", 1)
+    assert "partition values" in refusal(cluster, create_with(cluster, v="string"), tmp_path, "--live-files")
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_checkpoint_tells_which_files_are_live(cluster: Cluster, tmp_path: Path, form: str) -> None:
+    table = create_with(cluster)
+    add(tmp_path, "0.parquet", 0)  # A commit that is gone has removed it.
+    for row in range(1, 5):
+        put(tmp_path, f"{row}.parquet", row)
+    holed = {"path": "3.parquet", "deletionVector": {"storageType": "u"}}
+    added: list[dict[str, object]] = [{"add": file} for file in ({"path": "1.parquet"}, {"path": "2.parquet"}, holed)]
+    checkpoint(tmp_path, form, {}, *added, {"remove": {"path": "4.parquet"}})
+    commit(tmp_path, remove={"path": "2.parquet"})
+    (tmp_path / f"_delta_log/{11:020}.checkpoint.{1:010}.{2:010}.parquet").touch()  # Its writer has died.
+    for row in (0, 2, 3, 4):
+        assert "deleted or replaced" in refusal(cluster, table, tmp_path / f"{row}.parquet")
+    cluster.cli("load", table, tmp_path / "1.parquet")
+    assert values(cluster, table, "id") == [1]
+
+
+def test_a_follower_waits_for_a_files_commit(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    add(tmp_path, "a.parquet", 1)
+    put(tmp_path, "aborted.parquet", 9)
+    put(tmp_path, "b.parquet", 2)
+    add(tmp_path, "c.parquet", 3)
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: values(cluster, table, "id") == [1, 3])
+        commit(tmp_path, add={"path": "b.parquet"})
+        follower.until(lambda: values(cluster, table, "id") == [1, 2, 3])
+        assert follower.said().count("aborted.parquet: it is left out") == 1
+
+
+def test_a_follower_stops_when_a_loaded_file_is_rewritten(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    add(tmp_path, "a.parquet", 1)
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: values(cluster, table, "id") == [1])
+        commit(tmp_path, add={"path": "b.parquet"}, remove={"path": "a.parquet"})
+        put(tmp_path, "b.parquet", 2)
+        assert "only appends" in follower.failure()
+    with following(cluster, table, tmp_path) as follower:
+        assert "deleted or replaced" in follower.failure()
+    assert values(cluster, table, "id") == [1]

@@ -1,4 +1,5 @@
-// Each job (jobs.h) reads the Parquet file on standard input for `tallyhost load`. With `write` first, see writing.h.
+// Each job (jobs.h) reads the Parquet file on standard input for `tallyhost load`. With `write` first, see writing.h,
+// and with `nested`, nested.h.
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
@@ -24,6 +25,7 @@
 #include <vector>
 
 #include "jobs.h"
+#include "nested.h"
 #include "spelling.h"
 #include "writing.h"
 
@@ -201,6 +203,7 @@ arrow::Status run(std::span<char*> targets) {
   // microseconds drop digits. So they are read in both units.
   ARROW_ASSIGN_OR_RAISE(const auto reader, open_reader(file, arrow::TimeUnit::MICRO));
   if (targets.empty()) return describe(*reader);
+  if (std::string_view(targets[0]) == "nested") return write_nested(*reader, targets.subspan(1));
   std::unique_ptr<FileReader> finer;
   const parquet::arrow::SchemaManifest& manifest = reader->manifest();
   if (targets.size() != manifest.schema_fields.size() + 1) return arrow::Status::IOError("its columns have changed");

@@ -8,6 +8,7 @@
 #include "cli/follow/follower.h"
 #include "cli/follow/late_file.h"
 #include "cli/load/file_sender.h"
+#include "cli/load/lake_tables.h"
 #include "cli/load/open_sources.h"
 #include "cli/load/places.h"
 #include "cli/printing.h"
@@ -54,6 +55,8 @@ struct Watched {
   Clock::time_point next_hash;
   std::optional<Applied> applied;  // Unless it has changed since that was found out.
   Applied applied_before;          // The same before its latest rows were sent.
+  // What the log of its Delta table said at its last check: live or uncommitted.
+  std::optional<std::pair<load::DeltaFile, load::Liveness>> in_delta;
 };
 
 // A file has been rotated or removed under the loader's hands, or another loader has come between.
@@ -128,6 +131,7 @@ class Folder {
       if (!file.loaded) file.applied_before = {};
       file.is_due = std::exchange(file.stamp, stamp) != stamp || file.is_due || Clock::now() >= file.look_again;
       look_for_edits(file);
+      TH_TRY(look_for_commits(path, file));
       if (file.is_due) due.emplace(stamp.times, path);
     }
     files_ = std::move(present);
@@ -146,6 +150,17 @@ class Folder {
     }
     file.is_hashed = true;
     file.next_hash = Clock::now() + kPausesForAHash * (Clock::now() - began);
+  }
+
+  // A commit that takes a loaded file away may add another with the same rows, which must not be sent.
+  static Result<> look_for_commits(const std::string& path, Watched& file) {
+    if (!file.in_delta || TH_TRY(file.in_delta->first.liveness()) == file.in_delta->second) return {};
+    file.is_due = true;
+    if (file.in_delta->second == load::Liveness::uncommitted) return {};
+    return fail(Code::bad_request, "lake_table",
+                "{}: its Delta table has deleted or rewritten rows of this file, and only appends can be followed; "
+                "export the table to plain files",
+                path);
   }
 
   // Whether the order of rows decides which values stay.
@@ -245,6 +260,7 @@ class Folder {
     if (!all_good || std::ranges::any_of(files, [](const auto& named) { return named.file.has_bad_rows(); }))
       TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
+    for (auto& [path, file] : files_) TH_TRY(look_for_commits(path, file));
     if (is_ordered()) TH_TRY(check_order(files));
     const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, read_otherwise_, ends_));
     std::uint64_t new_rows = 0;
@@ -290,7 +306,14 @@ class Folder {
     if (rest != Rest::nothing) unfinished_.insert(path);
     if (rest == Rest::being_written)
       file.look_again = Clock::now() + kReportInterval + kPausesForAScan * (Clock::now() - began);
-    if (waits(checked)) return std::nullopt;
+    // Newer files do not wait for it, since its commit may never come.
+    const bool is_uncommitted = !checked && !earlier && checked.error().reason == load::kUncommitted;
+    const bool needs_log = is_uncommitted || (checked && checked->parquet() && !reading_.file.live_files);
+    file.in_delta.reset();
+    if (const auto place = needs_log ? load::DeltaFile::at(path) : std::nullopt)
+      file.in_delta = {*place, is_uncommitted ? load::Liveness::uncommitted : load::Liveness::live};
+    if (is_uncommitted) fmt::print(stderr, "{}: it is left out until its Delta log lists it\n", printable(path));
+    if (waits(checked) || is_uncommitted) return std::nullopt;
     if (checked && checked->snapshot().inode() != file.stamp.inode) return replaced(path);
     if (!checked && !reading_.sifts && checked.error().reason == "bad_row")
       checked.error().detail += ". To set such records aside and go on, give --rejects FILE";

@@ -10,20 +10,25 @@
 #include "cli/load/places.h"
 #include "ingest/formats/column_names.h"
 #include "ingest/formats/encoding.h"
+#include "ingest/formats/numbers.h"
 #include "ingest/formats/records.h"
 
 namespace th::load {
 namespace {
 
-// Without a table, any name may become a column's.
-bool lies_in_a_columns_folder(const std::string& path, const Schema* table) {
+// A relative path or a link may skip folders, of which `given` are the rest. Without a table, any name may become a
+// column's, unless the path has chosen some.
+bool skips_a_columns_folder(const std::string& path, const FolderValues& given, const Schema* table) {
   std::error_code ignored;
   FolderValues above = folder_values(std::filesystem::absolute(path, ignored).lexically_normal().string());
   above.merge(folder_values(std::filesystem::canonical(path, ignored).string()));
-  if (table == nullptr) return !above.empty();
+  if (table == nullptr) return given.empty() && !above.empty();
   const ColumnNames names(*table);
-  return std::ranges::any_of(
-      above, [&](const auto& folder) { return names.find(folder.first) || names.fits_several(folder.first); });
+  return std::ranges::any_of(above, [&](const auto& folder) {
+    const auto column = names.find(folder.first);
+    if (!column) return names.fits_several(folder.first) && !given.contains(folder.first);
+    return std::ranges::none_of(given, [&](const auto& one) { return names.find(one.first) == column; });
+  });
 }
 
 // Writers spell a number with a point there, but a text as it is, and the path does not say which it was.
@@ -32,8 +37,7 @@ Result<> check_points(const FolderValues& values, const Schema& table) {
   for (const auto& [name, text] : values) {
     const auto at = names.find(name);
     if (!at || !text || table.columns[*at].type == ColumnType::string) continue;
-    const std::size_t point = text->find_first_not_of("+-0123456789");
-    if (point == std::string::npos || (*text)[point] != '.' || text->size() != point + 4) continue;
+    if (!text->contains('.') || !parse_numeral(*text, '.') || !parse_numeral(*text, ',')) continue;
     return fail(Code::bad_request, "ambiguous",
                 "the point in its folder {}={} may be a decimal one; rename the folder with a comma or without the "
                 "point, or set folders=ignore if the file has that column",
@@ -70,7 +74,7 @@ void FileOptions::follow(Query recorded) {
 }
 
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
-  if (input.parquet && path != "-" && !live_files) TH_TRY(check_live(path));
+  if (input.parquet && path != "-") TH_TRY(check_lake_file(path, live_files));
   Query query = read;
   std::error_code not_local;  // A link may have another name than its file.
   query.merge(exports::options_for(std::filesystem::canonical(path, not_local).string()));
@@ -82,13 +86,14 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   const bool turns_back = !is_s3(path) && path.contains("/../");
   const std::string direct = turns_back ? std::filesystem::path(path).lexically_normal().string() : path;
   const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(direct);
-  if (folders == "columns" && values.empty() && path != "-" && lies_in_a_columns_folder(path, table)) {
-    return fail(Code::bad_request, "ambiguous",
-                "only the folders in its path count, and it has none such as country=DE/, though it lies in one; give "
-                "its whole path, or set folders=ignore");
+  if (folders == "columns" && path != "-" && !is_s3(path) && skips_a_columns_folder(path, values, table)) {
+    return fail(
+        Code::bad_request, "ambiguous",
+        "only the folders in its path count, but it also lies in one such as country=DE/ that the path skips; give "
+        "its whole path without links, or set folders=ignore");
   }
   const auto mark = query.find("decimal_mark");
-  if (input.parquet && folders == "columns" && table != nullptr && mark != query.end() && mark->second == "comma")
+  if (folders == "columns" && table != nullptr && mark != query.end() && mark->second == "comma")
     TH_TRY(check_points(values, *table));
   if (!values.empty()) query["folders"] = direct.substr(0, direct.rfind('/') + 1);
   const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };

@@ -52,5 +52,7 @@ std::unique_ptr<Stream> gunzip(std::unique_ptr<Stream> packed);
 std::unique_ptr<Stream> unzstd(std::unique_ptr<Stream> packed);
 // Runs tallyhost-parquet on a descriptor that can seek.
 Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOptions parquet);
+// The same for the nested fields at paths such as add.path, as NDJSON.
+Result<std::unique_ptr<Stream>> convert_nested(int descriptor, std::vector<std::string> paths);
 
 }  // namespace th::load

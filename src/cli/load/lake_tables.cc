@@ -1,13 +1,9 @@
 #include "cli/load/lake_tables.h"
 
 #include <algorithm>
-#include <charconv>
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <mutex>
-#include <nlohmann/json.hpp>
-#include <set>
 
 #include "cli/load/places.h"
 #include "ingest/formats/read_options.h"
@@ -25,108 +21,62 @@ bool has_iceberg_metadata(const fs::path& folder) {
       [](const fs::directory_entry& entry) { return entry.path().string().ends_with(".metadata.json"); });
 }
 
-// The log spells a path as a URI, from the table's folder.
-std::string unescape(std::string_view uri) {
-  std::string path;
-  for (; !uri.empty(); uri.remove_prefix(1)) {
-    unsigned char byte = 0;
-    const bool escaped = uri.size() > 2 && uri.front() == '%' &&
-                         std::from_chars(uri.begin() + 1, uri.begin() + 3, byte, 16).ptr == uri.begin() + 3;
-    path += escaped ? static_cast<char>(byte) : uri.front();
-    if (escaped) uri.remove_prefix(2);
-  }
-  return path;
-}
-
-struct DeltaLog {
-  std::set<std::string> live;
-  std::set<std::string> unlabelled;  // Files with a partition value that their path lacks.
-  bool maps_columns = false;         // The names in its files need not be the table's.
-  fs::file_time_type changed_at;
-};
-
-void note_layout(const nlohmann::json& action, DeltaLog& log) {
-  const auto at = [&](const char* place) {
-    const nlohmann::json::json_pointer pointer(place);
-    return action.contains(pointer) ? action[pointer] : nlohmann::json();
-  };
-  const auto mode = at("/metaData/configuration/delta.columnMapping.mode");
-  if (action.contains("metaData")) log.maps_columns = !mode.is_null() && mode != "none";
-  const auto values = at("/add/partitionValues");
-  if (!values.is_object()) return;
-  const std::string name = unescape(action["add"].value("path", ""));
-  const FolderValues in_path = folder_values(name);
-  for (const auto& value : values.items()) {
-    if (!in_path.contains(value.key())) log.unlabelled.insert(name);
-  }
-}
-
-// The files that the log's commits have added whole, and not removed. Files in two folders may have one name.
-// The actions of one commit have no order, and it may remove a file with one deletion vector and add it with another.
-DeltaLog read_delta_log(const fs::path& log) {
+// A folder's time is coarse, so a local log is also read again if its next commit is there. One in S3 is read once.
+Result<std::shared_ptr<const DeltaLog>> log_of(const std::string& table) {
+  static std::mutex mutex;
+  static std::map<std::string, std::pair<fs::file_time_type, std::shared_ptr<const DeltaLog>>> known;
+  const std::scoped_lock lock(mutex);
+  const std::string folder = table + "/_delta_log";
+  auto& [changed_at, log] = known[folder];
   std::error_code ignored;
-  const auto changed_at = fs::last_write_time(log, ignored);
-  std::set<fs::path> commits;
-  for (const fs::directory_entry& entry : fs::directory_iterator(log, ignored)) {
-    if (entry.path().extension() == ".json") commits.insert(entry.path());
+  const fs::file_time_type time = fs::last_write_time(folder, ignored);
+  if (!log || changed_at != time || fs::exists(fmt::format("{}/{:020}.json", folder, log->next_version), ignored)) {
+    log = std::make_shared<const DeltaLog>(TH_TRY(DeltaLog::read(folder)));
+    changed_at = time;
   }
-  DeltaLog found{.changed_at = changed_at};
-  for (const fs::path& commit : commits) {
-    std::ifstream lines(commit);
-    if (!lines) return {};
-    std::set<std::string> added;
-    for (std::string line; std::getline(lines, line);) {
-      const auto action = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
-      if (!action.is_object()) return {};
-      note_layout(action, found);
-      for (const std::string kind : {"add", "remove"}) {
-        if (!action.contains(kind) || !action[kind].is_object()) continue;
-        const std::string name = unescape(action[kind].value("path", ""));
-        found.live.erase(name);
-        if (!action[kind].value("deletionVector", nlohmann::json()).is_null()) continue;
-        added.erase(name);
-        if (kind == "add") added.insert(name);
-      }
-    }
-    found.live.merge(added);
-  }
-  return found;
+  return log;
 }
 
-std::unexpected<Error> in_a_lake(const std::string& folder) {
-  return fail(Code::bad_request, "lake_table",
+std::unexpected<Error> in_a_lake(const std::string& folder, const char* reason = "lake_table") {
+  return fail(Code::bad_request, reason,
               "{} is a Delta, Hudi or Iceberg table, and this file may hold rows that were deleted or replaced; "
               "export the table to plain files, or give --live-files if these hold only its present rows",
               folder);
 }
 
-Result<> check_in_delta(const fs::path& folder, const std::string& name) {
-  static std::map<fs::path, DeltaLog> logs;
-  const fs::path path = folder / "_delta_log";
-  DeltaLog& log = logs[path];
-  std::error_code ignored;
-  if (!log.live.contains(name) || log.changed_at != fs::last_write_time(path, ignored)) log = read_delta_log(path);
-  if (log.maps_columns || log.unlabelled.contains(name)) {
-    return fail(Code::bad_request, "lake_table",
-                "{} is a Delta table, and only its log has this file's {}; export the table to plain files",
-                folder.string(), log.maps_columns ? "column names" : "partition values");
+Result<> check_layout(const DeltaLog& log, const DeltaFile& file) {
+  const FolderValues in_path = folder_values(file.name);
+  const auto is_in_path = [&](const std::string& column) { return in_path.contains(column); };
+  if (!log.maps_columns && std::ranges::all_of(log.partition_columns, is_in_path)) return {};
+  return fail(Code::bad_request, "lake_table",
+              "{} is a Delta table, and only its log has this file's {}; export the table to plain files", file.folder,
+              log.maps_columns ? "column names" : "partition values");
+}
+
+Result<> check_local(const std::string& path, bool is_called_live) {
+  if (const std::optional<DeltaFile> file = DeltaFile::at(path)) {
+    const auto log = TH_TRY(log_of(file->folder));
+    TH_TRY(check_layout(*log, *file));
+    const Liveness liveness = is_called_live ? Liveness::live : log->liveness_of(file->name);
+    if (liveness == Liveness::uncommitted) return in_a_lake(file->folder, kUncommitted);
+    if (liveness == Liveness::doubtful) return in_a_lake(file->folder);
   }
-  if (!log.live.contains(name)) return in_a_lake(folder);
-  return {};
-}
-
-Result<> check_local(const fs::path& file, const fs::path& inner) {
+  if (is_called_live) return {};
   std::error_code ignored;
-  const fs::path folder = inner.parent_path();
-  if (fs::exists(folder / "_delta_log", ignored)) return check_in_delta(folder, file.lexically_relative(folder));
-  if (fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder)))
-    return in_a_lake(folder);
+  for (fs::path inner = fs::weakly_canonical(path, ignored); inner.has_relative_path(); inner = inner.parent_path()) {
+    const fs::path folder = inner.parent_path();
+    if (fs::exists(folder / ".hoodie", ignored) || (inner.filename() == "data" && has_iceberg_metadata(folder)))
+      return in_a_lake(folder);
+  }
   return {};
 }
 
-// No log is read there. A folder that may not be listed counts as a plain one, unless a Delta log shows by name.
-Result<> check_remote(const std::string& path) {
+// No log vouches for a file there. A folder that may not be listed counts as a plain one, unless a Delta log shows by
+// name.
+Result<> check_remote(const std::string& path, bool is_called_live) {
+  static std::mutex mutex;
   static std::map<std::string, std::vector<std::string>> listed;
+  const std::scoped_lock lock(mutex);
   for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1)) {
     const std::string folder = path.substr(0, end);
     if (!listed.contains(folder)) {
@@ -141,24 +91,33 @@ Result<> check_remote(const std::string& path) {
       if (has_log) listed[folder] = {"_delta_log"};
     }
     const auto has = [&](std::string_view name) { return std::ranges::binary_search(listed[folder], name); };
-    if (has("_delta_log") || has(".hoodie") || (has("metadata") && path.substr(end).starts_with("/data/")))
-      return in_a_lake(folder);
+    const bool is_lake =
+        has("_delta_log") || has(".hoodie") || (has("metadata") && path.substr(end).starts_with("/data/"));
+    if (is_lake && !is_called_live) return in_a_lake(folder);
+    if (!has("_delta_log")) continue;
+    auto log = log_of(folder);
+    if (!log && log.error().reason == kS3Forbids) return {};
+    return check_layout(*TH_TRY(std::move(log)), {folder, path.substr(end + 1)});
   }
   return {};
 }
 
 }  // namespace
 
-Result<> check_live(const std::string& path) {
-  static std::mutex known_lakes;
-  const std::scoped_lock lock(known_lakes);
-  if (is_s3(path)) return check_remote(path);
+Result<> check_lake_file(const std::string& path, bool is_called_live) {
+  return is_s3(path) ? check_remote(path, is_called_live) : check_local(path, is_called_live);
+}
+
+std::optional<DeltaFile> DeltaFile::at(const std::string& path) {
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);
-  for (fs::path inner = file; inner.has_relative_path(); inner = inner.parent_path()) {
-    TH_TRY(check_local(file, inner));
+  for (fs::path folder = file; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    if (fs::exists(folder / "_delta_log", ignored)) return DeltaFile{folder, file.lexically_relative(folder)};
   }
-  return {};
+  return std::nullopt;
 }
+
+Result<Liveness> DeltaFile::liveness() const { return TH_TRY(log_of(folder))->liveness_of(name); }
 
 }  // namespace th::load

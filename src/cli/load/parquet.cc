@@ -78,4 +78,9 @@ Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOption
   return input;
 }
 
+Result<std::unique_ptr<Stream>> convert_nested(int descriptor, std::vector<std::string> paths) {
+  paths.insert(paths.begin(), "nested");
+  return Converter::start(descriptor, paths, 0);
+}
+
 }  // namespace th::load
