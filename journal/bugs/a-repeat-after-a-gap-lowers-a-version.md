@@ -1,6 +1,6 @@
 # A repeated message after a gap lowers a row's version
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the reviewer of the Kafka fixes, at 119b36a8.
 
@@ -9,8 +9,14 @@
 **Cause:** The gap may have hidden a delete without a version, and a new follower knows no earlier message of the key whose presence would disprove that.
 
 **Fix:** At its first gap, a follower reads up to 500,000 messages before its positions again, and so has [the same proof](a-commit-marker-turns-version-by-off.md) for their keys as one that has run all along.
-If the topic has no earlier message of the key, a dropped delete and a commit marker look alike, since librdkafka does not tell which offsets were markers. To read a whole topic at each start would delay the follower without bound.
+That first fix failed if the topic had no earlier message of the key.
 
-**Test:** `test_a_repeat_after_a_stop_and_a_gap_is_stale`. `test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired` shows the rest, and is expected to fail.
+So a gap is now read again, with aborted messages. librdkafka hands out no marker, but `rd_kafka_consume_callback` returns after each, with the position moved past it.
+A gap whose offsets are all still there has hidden nothing.
 
-**Cost:** That reading, once in a run, for a compacted topic with gaps whose table has a `version_by` and whose deletes have no version.
+If compaction has truly dropped unread offsets and the key's earlier messages, a repeat and a row that was deleted and born again leave the same log. No rule is right for both, and the later message wins.
+
+**Test:** `test_a_repeat_after_a_stop_and_a_gap_is_stale`, `test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired`. `test_markers_hide_no_dropped_delete_beside_them` guards the other outcome.
+
+**Cost:** The first reading, once in a run, for a compacted topic with gaps whose table has a `version_by` and whose deletes have no version.
+While a follower catches up with a compacted topic of transactions, it reads the messages twice, and makes one more fetch for each abort. librdkafka calls that function deprecated.

@@ -72,6 +72,10 @@ class Log:
         self.messages[self.end] = (key, head + checked)
         self.end += 1
 
+    def commit(self) -> None:
+        self.add(bytes(6), struct.pack(">hh", 0, 1), IN_TRANSACTION | CONTROL)
+        self.open_since = None
+
     def abort(self) -> None:
         assert self.open_since is not None
         self.add(bytes(6), bytes(4), IN_TRANSACTION | CONTROL)

@@ -14,6 +14,7 @@ from test_follow_kafka import UNCHANGED
 from test_kafka_history import VERSIONED, add_rows, broker, change
 
 __all__ = ["broker"]
+OTHER = (8, 8, 8)
 
 
 def add_after_a_gap(log: Log, value: Any, key: Any) -> None:
@@ -23,11 +24,15 @@ def add_after_a_gap(log: Log, value: Any, key: Any) -> None:
 
 
 @pytest.mark.parametrize("steps", [(2, 3, 2), (3, 1, 2)])
-def test_a_gap_lets_no_repeated_version_in(cluster: Cluster, broker: Broker, steps: tuple[int, ...]) -> None:
+@pytest.mark.parametrize("compacted", [0, 1])
+def test_a_gap_lets_no_repeated_version_in(
+    cluster: Cluster, broker: Broker, steps: tuple[int, ...], compacted: int
+) -> None:
     table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
     url = broker.create(table, policy="compact")
     (log,) = broker.topics[table]
     for step in steps:
+        log.end += compacted
         add_after_a_gap(log, change("u", step), KEY)
     add_rows(log, [9])
     with following(cluster, table, url) as follower:
@@ -67,7 +72,8 @@ def test_no_gap_stops_it_within_the_lag_of_compaction(
         follower.until(lambda: LAST in stored(cluster, table))
 
 
-def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Broker) -> None:
+@pytest.mark.parametrize("compacted", [0, 1])
+def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Broker, compacted: int) -> None:
     table = create(cluster, VERSIONED)
     url = broker.create(table, policy="compact")
     (log,) = broker.topics[table]
@@ -75,11 +81,60 @@ def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Brok
     with following(cluster, table, url) as follower:
         follower.until(lambda: stored(cluster, table))
         follower.stop()
+    log.end += compacted
     add_after_a_gap(log, change("u", 2), KEY)
     add_rows(log, [9])
     with following(cluster, table, url) as follower:
         follower.until(lambda: LAST in stored(cluster, table))
     assert stored(cluster, table) == [(1, 7, 3), LAST]
+
+
+def add_transactions(log: Log) -> None:
+    for step in range(30):
+        log.add(as_object(OTHER), {"id": 8}, flags=IN_TRANSACTION)
+        (log.commit if step % 7 else log.abort)()
+
+
+def test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(change("c", 3), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        follower.stop()
+    log.first = 1
+    del log.messages[0]
+    add_transactions(log)
+    add_after_a_gap(log, change("u", 2), KEY)
+    add_rows(log, [9])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 3), OTHER, LAST]
+
+
+@pytest.mark.parametrize("markers_first", [False, True])
+def test_markers_hide_no_dropped_delete_beside_them(cluster: Cluster, broker: Broker, markers_first: bool) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(change("c", 3), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        follower.stop()
+    add_transactions(log)
+    for is_marker in (markers_first, not markers_first):
+        if is_marker:
+            log.add(b"aborted", flags=IN_TRANSACTION)
+            log.abort()
+        else:
+            log.end += 1  # The delete.
+    log.add(change("c", 2), KEY)
+    del log.messages[0]
+    add_rows(log, [9])
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: LAST in stored(cluster, table))
+    assert stored(cluster, table) == [(1, 7, 2), OTHER, LAST]
 
 
 def test_a_raised_compaction_lag_hides_no_gap(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:

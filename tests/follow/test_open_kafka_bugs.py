@@ -6,30 +6,11 @@ from feeds import stored
 from harness import Cluster, eventually
 from servers import following, report_of
 from small_tables import create
-from test_debezium_events import KEY, LAST, noted, with_columns
+from test_debezium_events import KEY, noted, with_columns
 from test_follow_kafka import UNCHANGED
-from test_kafka_history import VERSIONED, add_rows, broker, change
-from test_kafka_transactions import add_after_a_gap
+from test_kafka_history import broker
 
 __all__ = ["broker"]
-
-
-@pytest.mark.xfail(reason="the gap may have had a delete", raises=AssertionError, strict=True)
-def test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired(cluster: Cluster, broker: Broker) -> None:
-    table = create(cluster, VERSIONED)
-    url = broker.create(table, policy="compact")
-    (log,) = broker.topics[table]
-    log.add(change("c", 3), KEY)
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: stored(cluster, table))
-        follower.stop()
-    log.first = 1
-    del log.messages[0]
-    add_after_a_gap(log, change("u", 2), KEY)
-    add_rows(log, [9])
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: LAST in stored(cluster, table))
-    assert stored(cluster, table) == [(1, 7, 3), LAST]
 
 
 @pytest.mark.xfail(reason="a gap within a short lag is taken for a transaction's", raises=AssertionError, strict=False)

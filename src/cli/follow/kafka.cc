@@ -16,6 +16,7 @@
 #include "cli/follow/kafka_missing_rows.h"
 #include "cli/follow/kafka_order.h"
 #include "cli/follow/kafka_rejects.h"
+#include "cli/follow/kafka_transactions.h"
 #include "cli/follow/kafka_versions.h"
 #include "cli/follow/stored_values.h"
 #include "ingest/formats/bad_input.h"
@@ -104,7 +105,7 @@ std::unexpected<Error> lacks_row() {
 struct Topic {
   Gaps gaps;
   std::unique_ptr<KafkaConsumer> watcher;
-  std::unique_ptr<KafkaConsumer> prover;  // For History.
+  std::unique_ptr<KafkaConsumer> prover;  // For History and Transactions.
   bool has_caught_up = false;
   HighestVersions versions;
   std::function<Result<std::unique_ptr<KafkaConsumer>>()> open_consumer;  // Of committed messages.
@@ -202,12 +203,13 @@ class Session {
   Result<> pass(const KafkaConsumer::Message& message) {
     const std::uint32_t lane = message.partition;
     const std::uint64_t next = sink_.state().positions.at(lane).major;
-    if (message.offset > next &&
-        TH_TRY(gaps_.may_hide_changes({lane, next, message.offset, message.time_ms}, sink_.state()))) {
+    const Gaps::Gap gap{lane, next, message.offset, message.time_ms};
+    if (message.offset > next && TH_TRY(gaps_.may_hide_changes(gap, sink_.state()))) {
       const bool is_live = topic_.has_caught_up && Duration(wall_time_us() - sink_.state().current_us) < kLiveLag;
       // A replaced message lies before its successor, and matters only to rows that are stored.
       const bool has_stored = sink_.state().changes > 0 || history_.has_witnesses();
-      if (!is_live && !message.is_end && has_stored) last_gap_us_ = wall_time_us();
+      if (!is_live && !message.is_end && has_stored && (last_gap_us_ || !TH_TRY(transactions_.fill(gap))))
+        last_gap_us_ = wall_time_us();
     }
     if (!message.is_end) history_.note(message);
     if (!message.is_end) TH_TRY(take(message));
@@ -469,6 +471,7 @@ class Session {
   History history_;
   JsonEvents events_;
   RowOrder order_;
+  Transactions transactions_{*topic_.prover};
   ChangeSink sink_;
   std::optional<std::int64_t> last_gap_us_;  // When it was met, while Note::may_lack_changes holds.
   Clock::time_point next_whole_proof_ = Clock::now() + kWholeProofInterval;

@@ -33,6 +33,7 @@ Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings setting
                      {"enable.auto.commit", "false"},
                      {"topic.auto.commit.enable", "false"},
                      {"enable.partition.eof", "true"},
+                     {"consume.callback.max.messages", "1"},
                      {"isolation.level", sees == Sees::all ? "read_uncommitted" : "read_committed"}})
     settings[name] = value;
   settings.erase("group.id");
@@ -176,6 +177,39 @@ Result<std::map<std::uint32_t, KafkaConsumer::Trace>> KafkaConsumer::peek(const 
     stop(partition);
   }
   return found;
+}
+
+// The library hands out no marker, but moves its position past each. Only this call of it returns after a single one.
+Result<KafkaConsumer::Stretch> KafkaConsumer::unbroken_stretch(std::uint32_t partition, std::uint64_t first,
+                                                               std::uint64_t end) {
+  const auto number = static_cast<std::int32_t>(partition);
+  if (rd_kafka_consume_start(topic_.get(), number, static_cast<std::int64_t>(first)) != 0)
+    return failure(rd_kafka_last_error());
+  const absl::Cleanup stop = [&] { rd_kafka_consume_stop(topic_.get(), number); };
+  const Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy> list(
+      rd_kafka_topic_partition_list_new(1));
+  const std::int64_t& position =
+      rd_kafka_topic_partition_list_add(list.get(), rd_kafka_topic_name(topic_.get()), number)->offset;
+  rd_kafka_position(client_.get(), list.get());
+  Stretch stretch{first};
+  while (stretch.end < end) {
+    std::optional<rd_kafka_resp_err_t> event;  // A marker has none.
+    const auto note = [](rd_kafka_message_t* message, void* out) {
+      *static_cast<decltype(event)*>(out) = message->err;
+    };
+    if (rd_kafka_consume_callback(topic_.get(), number, kAskTimeoutMs, note, &event) <= 0)
+      return failure(RD_KAFKA_RESP_ERR__TIMED_OUT);
+    if (event == RD_KAFKA_RESP_ERR__PARTITION_EOF || event == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) break;
+    if (event && *event != RD_KAFKA_RESP_ERR_NO_ERROR) return failure(*event);
+    const std::int64_t before = position;
+    rd_kafka_position(client_.get(), list.get());
+    const bool is_next = position != before && std::cmp_equal(position, stretch.end + 1);
+    if (!is_next && event) break;
+    if (!is_next) continue;  // An earlier fetch may have left markers in the queue.
+    if (!event) stretch.markers.push_back(stretch.end);
+    ++stretch.end;
+  }
+  return stretch;
 }
 
 std::unexpected<Error> KafkaConsumer::failure(rd_kafka_resp_err_t code) {

@@ -57,6 +57,14 @@ class KafkaConsumer {
   // The first message from each of these on, where there is one. No partition may have been started.
   Result<std::map<std::uint32_t, Trace>> peek(const Starts& starts);
 
+  struct Stretch {
+    std::uint64_t end = 0;
+    std::vector<std::uint64_t> markers;  // The offsets that end a transaction, ascending.
+  };
+  // How far the log has every offset from `first` on, as a message or a marker. It reads up to `end` at most. For a
+  // consumer that sees all messages. No partition may have been started.
+  Result<Stretch> unbroken_stretch(std::uint32_t partition, std::uint64_t first, std::uint64_t end);
+
  private:
   std::unexpected<Error> failure(rd_kafka_resp_err_t code);
 

@@ -22,7 +22,7 @@ class History {
     bool operator==(const State&) const = default;
   };
 
-  // The consumer reads uncommitted messages too, and nothing else uses it.
+  // The consumer reads uncommitted messages too, and has no partition started.
   History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions);
 
   void note(const KafkaConsumer::Message& message);
