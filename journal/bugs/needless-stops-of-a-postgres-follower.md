@@ -14,7 +14,8 @@ values. The log does not name a subtransaction. Telling a vacuum from a truncati
 
 **Fix:** [The census](../postgres-proofs.md) shows that no row came or went, and an unchanged table of long values that nothing was
 rewritten. A rewrite for another column leaves the same catalog and rows as one that changes a followed value or ends an unlogged spell.
-Only a comparison of all rows could tell them apart.
+Only a comparison of all rows could tell them apart. To take the source's present row, as for a doubtful name, does not help: the log
+names no row that a rewrite or an attachment has changed.
 
 **Test:** `test_a_harmless_change_between_two_looks_stops_nothing` and `test_a_role_with_some_columns_outlasts_a_vacuum` in
 `tests/follow/test_postgres_backlogs.py`. `test_a_change_that_only_looks_harmful_stops_nothing` in `tests/follow/test_open_postgres_bugs.py`

@@ -91,12 +91,17 @@ def test_a_gap_in_the_publication_is_a_break(cluster: Cluster, server: Postgres,
         pair.check_broken(follower, "the publication", flag)
 
 
+def cut_short(cluster: Cluster, server: Postgres) -> Pair:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(1, 60000) n")
+    assert "row 60000 of the first copy" in pair.refusal()
+    return pair
+
+
 def test_a_backup_from_within_the_copy_needs_the_log_since(
     start_cluster: StartCluster, server: Postgres, tmp_path: Path
 ) -> None:
-    pair = Pair(start_cluster(nodes=1), server)
-    pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(1, 60000) n")
-    assert "row 60000 of the first copy" in pair.refusal()
+    pair = cut_short(start_cluster(nodes=1), server)
     pair.cluster.cli("backup", tmp_path / "backup")
     end = server.run(f"delete from {pair.name} where id > 10; select pg_current_wal_lsn()")
     slots = f"pg_replication_slots join pg_publication_tables on pubname = slot_name and tablename = '{pair.name}'"
@@ -106,6 +111,27 @@ def test_a_backup_from_within_the_copy_needs_the_log_since(
     pair.cluster.cli("restore", tmp_path / "backup")
     with pair.follow() as follower:
         pair.check_broken(follower, "PostgreSQL's log starts at")
+
+
+def test_a_restore_to_between_two_tries_of_the_copy_is_refused(cluster: Cluster, server: Postgres) -> None:
+    pair = cut_short(cluster, server)
+    server.take_snapshot()
+    pair.run("update $ set id = -id")
+    assert "of the first copy" in pair.refusal()
+    server.restore_snapshot()
+    pair.run("delete from $ where id > 10")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "a second try")
+
+
+def test_restarts_before_and_after_a_second_try_stop_nothing(cluster: Cluster, server: Postgres) -> None:
+    pair = cut_short(cluster, server)
+    pair.run("delete from $ where id > 10")
+    for _ in range(2):
+        server.stop()
+        server.start()
+        with pair.follow() as follower:
+            assert pair.catches_up(follower), follower.said()
 
 
 def test_a_renamed_table_stays_the_same_source(cluster: Cluster, server: Postgres) -> None:

@@ -30,6 +30,7 @@ struct PgNote {
     Lsn read_ahead_to = 0;             // A stored row may be newer than the changes before here.
     std::optional<std::int64_t> rows;  // How many the source has by its log,
     Lsn counted_to = 0;                // after the commits before here.
+    std::string server_start;          // At the last try of the copy, unless that was the first.
     PgKeySpellings keys;
     std::optional<PgStaleKeys> stale;  // Unless rows went stale before there was a proof.
   };

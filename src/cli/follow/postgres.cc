@@ -11,6 +11,10 @@
 namespace th::follow {
 namespace {
 
+Result<std::string> read_server_start(PgConnection& connection) {
+  return TH_TRY(connection.run("SELECT pg_postmaster_start_time()")).at(0).at(0);
+}
+
 class Postgres {
  public:
   Postgres(Follower& follower, std::string table, ReadOptions reading, Client watcher)
@@ -85,6 +89,15 @@ class Postgres {
     return fail(Code::conflict, kSourceGap, "{}", proof_.broken);
   }
 
+  // A later try of the copy stores rows of commits that have no witness until the log has been read up to its moment.
+  // So long, only a server that has kept running has surely not lost them.
+  Result<> check_later_try(PgConnection& connection) const {
+    const bool is_witnessed = note_.copied != 0 && position() >= note_.copied;
+    if (proof_.server_start.empty() || is_witnessed || proof_.server_start == TH_TRY(read_server_start(connection)))
+      return {};
+    return broken_off("PostgreSQL has been restarted or restored during a second try of the copy");
+  }
+
   // The values that have been passed over do not come again. The last batch of an earlier follower may be stored too.
   void forget_filled_blanks() {
     if (!proof_.fingerprint) return;
@@ -95,6 +108,7 @@ class Postgres {
   }
 
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
+    TH_TRY(check_later_try(connection));
     forget_filled_blanks();
     types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
@@ -158,7 +172,9 @@ class Postgres {
       proof_.rows = TH_TRY(catalog.count_rows(connection));
       proof_.counted_to = moment;
     }
-    if (!earlier) {
+    if (earlier) {
+      proof_.server_start = TH_TRY(read_server_start(connection));
+    } else {
       proof_.keys = {.covers_stored_keys = true};
       proof_.stale.emplace();
     }
