@@ -1,10 +1,11 @@
 """No one reads a table from the time that `--copy-again` empties it until it is whole."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster
+from harness import TALLYHOST, Cluster
 from pairs import Pair, server
 from servers import Postgres, report_of
 
@@ -37,6 +38,17 @@ def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, ser
     assert cluster.request("GET", f"/v1/tables/{pair.name}/rows?key=15").status == 503
     with pair.follow() as follower:
         assert pair.catches_up(follower)
+        assert count(pair) == 20
+
+
+def test_the_table_answers_once_its_follower_says_that_it_follows(cluster: Cluster, server: Postgres) -> None:
+    pair = half_copied(cluster, server)
+    command = [str(TALLYHOST), "follow", pair.name, server.url, "--copy-again", "--dir", str(cluster.dir)]
+    for _ in range(3):
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
+            assert follower.stderr
+            assert any(line.startswith("Following") for line in follower.stderr)
+            follower.kill()
         assert count(pair) == 20
 
 

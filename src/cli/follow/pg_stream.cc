@@ -53,7 +53,12 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
 }
 
+void PgStream::announce() const {
+  fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(resumed_));
+}
+
 Result<> PgStream::run() {
+  if (!sink_.state().copying) announce();
   const Result<> outcome = read();
   const Result<> finished = sink_.finish(outcome);
   return !outcome && outcome.error().reason == kSourceGap ? outcome : finished;
@@ -140,7 +145,10 @@ Result<> PgStream::pass(Lsn lsn) {
   if (ends_copy && notebook_.note.clears) TH_TRY(follower_.end_copy());
   sink_.state().copying = false;
   sink_.state().current_us = look->time_us;
-  return ends_copy ? sink_.flush() : Result<>();
+  if (!ends_copy) return {};
+  TH_TRY(sink_.flush());
+  announce();
+  return {};
 }
 
 // A column that its source lacks is null in every row.

@@ -55,6 +55,8 @@ class PgStream {
  private:
   using Key = std::vector<std::variant<std::int64_t, std::string>>;
 
+  // Only once the copy is whole: until then a stop leaves the table unreadable.
+  void announce() const;
   Result<> read();
   Result<> look();
   Result<> report(bool at_once);

@@ -125,7 +125,6 @@ class Postgres {
     std::ignore = TH_TRY(connection.run(
         R"(START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '"{}"'))", slot.name(),
         spell_lsn(start), absl::StrReplaceAll(publication.at(0).at(0), {{"\"", "\"\""}, {"'", "''"}})));
-    fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
     return PgStream(follower_, connection, table, reading_, encoding, types_, safe_, notebook_, watch, start).run();
   }
 
