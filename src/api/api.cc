@@ -147,6 +147,22 @@ void pass_epochs(EpochClock& epochs, Exchange& exchange) {
   };
 }
 
+// What one cluster has told a client does not hold in another that takes over its address, such as its restore.
+Result<> keep_to_one_cluster(ClusterId cluster, Exchange& exchange) {
+  if (!cluster) return {};
+  std::string own = std::to_string(cluster.value);
+  if (exchange.request.header("tallyhost-cluster").value_or(own) != own) {
+    return fail(
+        Code::conflict, "other_cluster",
+        "the command began with another cluster than the one that answers now; check the URLs and run it again");
+  }
+  exchange.respond = [own = std::move(own), respond = std::move(exchange.respond)](HttpResponse response) mutable {
+    response.headers.emplace_back("Tallyhost-Cluster", std::move(own));
+    respond(std::move(response));
+  };
+  return {};
+}
+
 bool lacks_access(const Error& refusal) {
   return refusal.code == Code::unauthenticated || refusal.code == Code::forbidden;
 }
@@ -318,6 +334,7 @@ void Api::dispatch(Exchange exchange, Copy copy) {
   const std::shared_ptr<std::string> audit_line = audit(endpoint, exchange);
   Result<> handled = check_size(request.body.size(), endpoint, parts.env.limits);
   if (handled) handled = check_nothing_ignored(exchange, endpoint);
+  if (handled && !is_call(endpoint)) handled = keep_to_one_cluster(parts.cluster.catalog()->cluster, exchange);
   if (handled) handled = endpoint.handler(parts, exchange);
   if (handled) return;
   if (!audit_line && (lacks_access(handled.error()) || endpoint.handler == call_service))

@@ -20,12 +20,19 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr std::string_view kClusterHeader = "tallyhost-cluster";
+
 // Of all this process's writes. With it, a backup that has a source's position has the rows before that position.
 std::atomic<std::uint64_t> latest_epoch;
 
+// Zero if it has none.
+std::uint64_t number_in(const HttpResponse& response, std::string_view header) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(std::string(header_value(response.headers, header).value_or("")), &number) ? number : 0;
+}
+
 void note_epoch(const HttpResponse& response) {
-  std::uint64_t epoch = 0;
-  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-epoch").value_or("")), &epoch)) return;
+  const std::uint64_t epoch = number_in(response, "tallyhost-epoch");
   for (std::uint64_t known = latest_epoch; known < epoch && !latest_epoch.compare_exchange_weak(known, epoch);) {
   }
 }
@@ -159,6 +166,7 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
     return fail(Code::bad_request, "usage", "give one token with --token-file, --token or TALLYHOST_TOKEN");
   }
   client.token_ = full.token;
+  client.cluster_ = full.cluster;
   client.current_ = first_node % client.nodes_.size();
   return client;
 }
@@ -179,7 +187,9 @@ bool Client::frozen(Duration timeout) {
   return !answer && (answer.error().reason == "timeout" || answer.error().reason == "silent");
 }
 
-Result<HttpResponse> Client::deliver(const HttpRequest& request, Duration timeout) {
+Result<HttpResponse> Client::deliver(HttpRequest& request, Duration timeout) {
+  if (const std::uint64_t cluster = *cluster_; cluster != 0 && !request.header(kClusterHeader))
+    request.headers.emplace_back(kClusterHeader, std::to_string(cluster));
   std::optional<Error> passing;  // It counts for more than that another node is down.
   for (std::size_t tried = 1;; ++tried) {
     const bool last = tried == nodes_.size();
@@ -191,6 +201,7 @@ Result<HttpResponse> Client::deliver(const HttpRequest& request, Duration timeou
     }
     auto response = node.http.send(request, timeout, [this] { return nodes_.size() > 1 && frozen(kLateProbeTimeout); });
     if (response) note_epoch(*response);
+    if (std::uint64_t none = 0; response) cluster_->compare_exchange_strong(none, number_in(*response, kClusterHeader));
     if (!response || is_passing_refusal(*response)) move_on();
     if (response || !sent_nothing(response.error())) return response;
     if (!is_down(response.error())) passing = response.error();

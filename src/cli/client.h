@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -16,6 +18,8 @@ struct ClientOptions {
   std::string token_file;
   std::string ca;
   bool no_tls = false;  // Lets the token travel in plain text off loopback.
+  // The id of the first cluster that answered. Any other refuses the clients of these options and of their copies.
+  std::shared_ptr<std::atomic<std::uint64_t>> cluster = std::make_shared<std::atomic<std::uint64_t>>(0);
 };
 
 // Talks to a cluster's HTTP interface with a token. It stays with one node until that fails. One thread at a time:
@@ -54,7 +58,7 @@ class Client {
 
   Client() = default;
   void authorize(HttpRequest& request) const;
-  Result<HttpResponse> deliver(const HttpRequest& request, Duration timeout);
+  Result<HttpResponse> deliver(HttpRequest& request, Duration timeout);
   bool frozen(Duration timeout);
 
   std::vector<Node> nodes_;
@@ -62,6 +66,7 @@ class Client {
   bool current_probed_ = false;
   bool outlast_restarts_ = false;
   std::string token_;
+  std::shared_ptr<std::atomic<std::uint64_t>> cluster_;
 };
 
 // Refuses a success that says more than a node says of a change.
