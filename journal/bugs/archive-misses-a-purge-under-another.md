@@ -1,6 +1,6 @@
 # An archive keeps rows that were purged while another ran
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `reach_archive` notes a purge in the catalog only if no archive runs.
 
-**Fix:** None has been tried. Another purge removes the rows.
+**Fix:** Every purge that succeeds is noted, with an epoch from before the running archive began its new base. So that archive does not drop its past twice.
 
-**Test:** `test_an_archive_drops_rows_that_were_purged_under_another`, expected to fail.
+**Test:** `test_an_archive_drops_rows_that_were_purged_under_another`.
 
-**Cost:** None.
+**Cost:** One entry of the catalog for each purge. It needs level 2.

@@ -1,6 +1,6 @@
 # The restore of a once rescued cluster stops its followers
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The feed's record has the old cluster's mark of rescues, and the new cluster has none.
 
-**Fix:** None. To accept any mark in a cluster without rescues would hide a true gap that the backup holds. A restore must carry the mark.
+**Fix:** A restore carries the disks behind the mark in `Catalog::restored_losses`. So a feed that began after the rescue goes on, and one from before it still stops, which the restore used to hide. To accept any mark in a cluster without rescues would have hidden that too.
 
-**Test:** `test_a_feed_outlasts_the_restore_of_a_rescued_cluster`, expected to fail.
+**Test:** `test_a_feed_outlasts_the_restore_of_a_rescued_cluster`.
 
-**Cost:** None.
+**Cost:** A field of level 2, at which every new cluster forms.

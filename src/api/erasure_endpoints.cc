@@ -165,15 +165,20 @@ class Purge : public std::enable_shared_from_this<Purge> {
   cluster::Replies<PurgeFiles> purged_;  // Empty until all have answered.
 };
 
-// An archive that is stopped now learns of the purge from the catalog, if it is ever started again.
+// Every archive that is stopped now learns of the purge from the catalog, if it is ever started again. The note comes
+// last, so that a purge that fails costs no archive its past.
 void reach_archive(ApiParts& parts, Done<> done) {
-  parts.archiver.start_over([&parts, done = std::move(done)](const Result<>& dropped) mutable {
-    if (!dropped || !parts.cluster.catalog()->archive.empty() || parts.env.level < 2) return done(dropped);
-    cluster::submit_command(parts.cluster.proposer(), NotePurge{parts.bus.epochs().now()},
-                            parts.env.loop.now() + kAskTimeout,
-                            [&parts, done = std::move(done)](const Result<>& noted) mutable {
-                              // It may have been started just before the note.
-                              noted ? parts.archiver.start_over(std::move(done)) : done(noted);
+  const NotePurge note{parts.bus.epochs().now()};
+  const std::string place = parts.cluster.catalog()->archive;
+  parts.archiver.start_over([&parts, note, place, done = std::move(done)](const Result<>& dropped) mutable {
+    if (!dropped || parts.env.level < 2) return done(dropped);
+    // Another may have been started just before the note.
+    auto reach_next = [&parts, place, done = std::move(done)](const Result<>& noted) mutable {
+      noted&& parts.cluster.catalog()->archive != place ? parts.archiver.start_over(std::move(done)) : done(noted);
+    };
+    cluster::submit_command(parts.cluster.proposer(), note, parts.env.loop.now() + kAskTimeout,
+                            [&parts, then = std::move(reach_next)](const Result<>& noted) mutable {
+                              noted ? parts.cluster.refresh(kAskTimeout, std::move(then)) : then(noted);
                             });
   });
 }

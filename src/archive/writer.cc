@@ -73,7 +73,7 @@ void Writer::end(const Error& cause) {
 std::string Writer::trouble() const { return trouble_.empty() && coming_ ? coming_->copy->trouble() : trouble_; }
 
 void Writer::resume(Label label, Head head, const std::vector<std::string>& bases) {
-  context_.bus.epochs().witness(context_.cluster.catalog()->unarchived_purge->next());
+  context_.bus.epochs().witness(context_.cluster.catalog()->last_purge->next());
   context_.bus.epochs().witness(head.written.next());
   id_ = context_.bus.epochs().now();
   label_ = label;
@@ -96,7 +96,7 @@ void Writer::resume(Label label, Head head, const std::vector<std::string>& base
 
 // A base that was begun before a purge may hold what that erased, and so may logs that follow no base.
 void Writer::make_up_for_purge(const std::vector<std::string>& bases) {
-  const Epoch purge = *context_.cluster.catalog()->unarchived_purge;
+  const Epoch purge = *context_.cluster.catalog()->last_purge;
   const auto is_older = [purge](const std::string& base) { return is_before(base, purge.value); };
   has_missed_purge_ = std::ranges::any_of(bases, is_older) ||
                       (head_.spans.empty() ? head_.writers.begin()->second : head_.spans.front().base) < purge;

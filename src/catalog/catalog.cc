@@ -55,6 +55,15 @@ bool Catalog::is_switching(std::string_view service) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.service == service; });
 }
 
+std::vector<Member> Catalog::costly_losses() const {
+  std::vector<Member> disks = *restored_losses;
+  for (const std::vector<Member>& named : declarations) {
+    if (2 * named.size() >= replicas) disks.insert(disks.end(), named.begin(), named.end());
+  }
+  std::ranges::sort(disks);
+  return disks;
+}
+
 void Catalog::note_declaration(std::vector<Member> named) {
   const auto includes_all = [](const std::vector<Member>& whole, const std::vector<Member>& part) {
     return std::ranges::all_of(part, [&](Member member) { return contains(whole, member); });

@@ -255,9 +255,10 @@ struct Catalog {
   // lengthened after the restored time.
   Since<2, std::vector<std::string>> held_tables;
   Since<2, std::uint32_t> token_endings;  // How often a rescue has ended the tokens. See DeclareLost.
-  Since<2, Epoch> unarchived_purge;       // When the latest purge ended that found no archive running.
+  Since<2, Epoch> last_purge;             // When the nodes had purged their files. For archives that were stopped then.
   // For a version that has outlived tables, the order of one key's rows in each. A rollback inherits them.
   Since<2, std::map<VersionMark, std::map<std::string, RowOrder>>> former_orders;
+  Since<2, std::vector<Member>> restored_losses;  // The costly_losses() of the cluster that this one was restored from.
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
@@ -272,6 +273,8 @@ struct Catalog {
 
   // Notes that one command has named these disks, as far as they are in `lost`.
   void note_declaration(std::vector<Member> named);
+  // The disks whose declared loss may have taken acknowledged rows, in order.
+  std::vector<Member> costly_losses() const;
 
   // One of `tables`, as it will be once its job has ended.
   const TableInfo& coming_table(const std::string& name) const;

@@ -284,8 +284,8 @@ Result<> run(Catalog& catalog, const RecallTable& recall) {
 }
 
 Result<> run(Catalog& catalog, const NotePurge& note) {
-  if (note.ended <= *catalog.unarchived_purge) return {};
-  catalog.unarchived_purge.set(catalog.level, note.ended);
+  if (note.ended <= *catalog.last_purge) return {};
+  catalog.last_purge.set(catalog.level, note.ended);
   ++catalog.version;
   return {};
 }

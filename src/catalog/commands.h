@@ -108,7 +108,7 @@ struct RecallTable {
   Schema schema;
 };
 
-// See Catalog::unarchived_purge. From level 2 on, as is the next.
+// See Catalog::last_purge. From level 2 on, as is the next.
 struct NotePurge {
   Epoch ended;
 };

@@ -230,7 +230,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.chosen.clear();
   merged.level = std::max(group.level, copy.level);
   merged.token_endings.set(merged.level, std::max(*group.token_endings, *copy.token_endings));
-  merged.unarchived_purge.set(merged.level, std::max(*group.unarchived_purge, *copy.unarchived_purge));
+  merged.last_purge.set(merged.level, std::max(*group.last_purge, *copy.last_purge));
   if (is_early_fork(copy, group)) return merged;
 
   take_newcomers(merged, copy);
@@ -262,6 +262,7 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.restoring = copy.restoring;
   merged.restored_from = copy.restored_from;
   merged.restored_term = copy.restored_term;
+  merged.restored_losses = copy.restored_losses;
   merged.archive = copy.archive;
   return merged;
 }

@@ -147,6 +147,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   catalog.former_orders.set(catalog.level, *saved.former_orders);
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;
+  catalog.restored_losses.set(catalog.level, saved.costly_losses());
   catalog.restoring.reset();
   return {};
 }

@@ -4,7 +4,6 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
 from archives import now
 from conftest import StartCluster
 from harness import tallyhost
@@ -49,7 +48,6 @@ def test_a_burst_of_writes_leaves_no_gap(start_cluster: StartCluster, tmp_path: 
     assert "The archive has lost" not in str(source.status()["problems"])
 
 
-@pytest.mark.xfail(reason="a purge is noted only if no archive runs", raises=AssertionError, strict=True)
 def test_an_archive_drops_rows_that_were_purged_under_another(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.insert("notes", [note(0, key=2, text="ZQXJ")])
@@ -57,6 +55,10 @@ def test_an_archive_drops_rows_that_were_purged_under_another(start_cluster: Sta
     source.cli("archive", "stop")
     source.cli("archive", "start", tmp_path / "other")
     source.cli("table", "purge", "notes")
+    moment = now()
+    source.cli("archive", "stop")
+    source.cli("archive", "start", tmp_path / "other")
+    tallyhost("restore", "--check", tmp_path / "other", "--to", moment)
     source.cli("archive", "stop")
     source.cli("archive", "start", folder)
     source.stop(1)

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 from broker import Broker
 from conftest import StartCluster
 from feeds import MOVING, as_object, stored
@@ -56,23 +55,27 @@ def test_a_rescue_stops_a_follower_until_it_reads_anew(start_cluster: StartClust
     catch_up(len(rows))
 
 
-@pytest.mark.xfail(reason="a restore forgets the rescues", raises=AssertionError, strict=True)
 def test_a_feed_outlasts_the_restore_of_a_rescued_cluster(
     start_cluster: StartCluster, broker: Broker, tmp_path: Path
 ) -> None:
     cluster = start_cluster(nodes=3, partitions=1)
     table, url = create(cluster, MOVING), broker.create("restored")
-    cluster.kill(2, 3)
-    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    older = create(cluster, MOVING)
 
-    def follow(number: int) -> None:
+    def follow(number: int, table: str = table) -> None:
         broker.topics["restored"][0].add(as_object((number, number, 1)))
         with following(cluster, table, url) as follower:
             follower.until(lambda: len(stored(cluster, table)) == number)
             follower.stop()
 
+    follow(1, older)
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
     follow(1)
-    cluster.cli("backup", tmp_path / "backup")
-    cluster = start_cluster(nodes=1, partitions=1)
-    cluster.cli("restore", tmp_path / "backup")
-    follow(2)
+    for number in (2, 3):
+        cluster.cli("backup", backup := tmp_path / f"backup{number}")
+        cluster = start_cluster(nodes=1, partitions=number - 1)
+        cluster.cli("restore", backup)
+        follow(number)
+        with following(cluster, older, url) as follower:
+            assert "declared lost" in follower.failure()

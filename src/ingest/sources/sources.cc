@@ -66,11 +66,7 @@ Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
 }
 
 std::uint16_t mark_of_rescues(const Catalog& catalog) {
-  std::vector<Member> lost;
-  for (const std::vector<Member>& named : catalog.declarations) {
-    if (2 * named.size() >= catalog.replicas) lost.insert(lost.end(), named.begin(), named.end());
-  }
-  std::ranges::sort(lost);
+  const std::vector<Member> lost = catalog.costly_losses();
   return lost.empty() ? 0 : static_cast<std::uint16_t>(checksum(encode(lost)) % UINT16_MAX + 1);
 }
 
