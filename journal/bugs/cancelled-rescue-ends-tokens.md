@@ -1,6 +1,6 @@
 # A rescue that did nothing ends the tokens
 
-**Status:** Open.
+**Status:** Fixed
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -9,9 +9,8 @@ The command may also say that tokens have ended when none did, and the one that 
 
 **Cause:** A rebooted node's doubt counts as a loss, and `end_tokens_if_due` acts for 10 s after the request.
 
-**Fix:** None has been tried. Without that rule, [an interrupted rescue revives tokens](interrupted-rescue-revives-tokens.md), which is
-worse.
+**Fix:** The catalog's next leader [decides](interrupted-rescue-revives-tokens.md), by the nodes that answer it then. Named nodes that have returned count as left.
 
-**Test:** `test_a_rescue_that_did_nothing_ends_no_token`, expected to fail.
+**Test:** `test_a_rescue_that_did_nothing_ends_no_token`.
 
-**Cost:** None.
+**Cost:** See that entry.

@@ -1,6 +1,6 @@
 # An interrupted rescue leaves revoked tokens working
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the reviewer of the archive and access fixes.
 
@@ -8,10 +8,10 @@
 
 **Cause:** The catalog's group goes on at the word of an open request, and the entry that ends the tokens is dropped with that request.
 
-**Fix:** When such a request ends, for whatever cause, its node goes on proposing `EndTokens` for 10 s. That acts once, and declares no disk lost.
+**Fix:** A keeper on which the word can act stores its terms first, in `cluster/rescue`, and reports them in every beat. The catalog's next leader ends the tokens if the nodes that answer it may all have missed a revocation. Until it has looked, a leader without a lease confirms no copy. So the ending no longer depends on the request or its node.
 
-What is left: that node itself dies between the rescued group's election and the commit. The command then fails, and its repeat ends the tokens. To close that, the group would have to keep the declaration along with the change of its voters.
+A first fix had the asked node propose the ending for 10 s more. That failed if the node died, and [ended tokens needlessly](cancelled-rescue-ends-tokens.md).
 
-**Test:** `test_an_interrupted_rescue_revives_no_removed_admin` in `tests/access/test_revocations_that_a_node_missed.py`.
+**Test:** `test_an_interrupted_rescue_revives_no_removed_admin` and `Rescue.EndsTheTokensThoughTheAskedNodeDiesInIt`.
 
-**Cost:** A kind of entry of level 2. The tokens also end if the named nodes return within those 10 s.
+**Cost:** A file and three fields of level 2. After a start of all nodes, the first request waits for one sweep. A keeper whose disk cannot store the file keeps the terms only in memory.

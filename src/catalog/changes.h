@@ -113,6 +113,7 @@ using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, Re
 struct Author {
   Digest token{};
   Rights rights;
+  bool operator==(const Author&) const = default;
 };
 
 // The request that a change comes from. All is empty for one that the cluster makes itself.

@@ -117,6 +117,7 @@ struct NotePurge {
 struct EndTokens {
   Author author;
   std::uint32_t seen_endings = 0;  // Catalog::token_endings, so that it acts once.
+  bool operator==(const EndTokens&) const = default;
 };
 
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,

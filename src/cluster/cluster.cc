@@ -7,6 +7,7 @@
 #include "cluster/membership/founder.h"
 #include "cluster/membership/inquirer.h"
 #include "cluster/membership/level_keeper.h"
+#include "cluster/membership/rescue_memory.h"
 #include "cluster/membership/restarts.h"
 #include "cluster/membership/split_finder.h"
 #include "cluster/placement/governor.h"
@@ -34,6 +35,7 @@ struct Cluster::Parts {
     }
     lease.hear(news);
     cluster::Beat beat = steward.hear(news);
+    rescue_memory.hear(news, beat);
     beat.follows = lease.on_record() && catalog->includes(news.stamp);
     beat.looping = restarts.looping();
     return beat;
@@ -45,6 +47,7 @@ struct Cluster::Parts {
   cluster::LevelKeeper level_keeper{context};
   cluster::Inquirer inquirer{context, options};
   cluster::Lease lease{context, options.profile.address};
+  cluster::RescueMemory rescue_memory{context};
   Router router{context};
   Proposer proposer{context, router};
   cluster::Restarts restarts{context.env};

@@ -69,7 +69,7 @@ def test_a_rescue_revives_no_removed_admin_unasked(
     cluster.retrying("GET", "/v1/principals", token=issued).ok()
 
 
-def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartCluster, tmp_path: Path) -> None:
+def beside_an_old_copy(start_cluster: StartCluster, tmp_path: Path) -> tuple[Cluster, str]:
     cluster, token = with_a_second_admin(start_cluster)
     cluster.stop(2)
     shutil.copytree(cluster.data_dir(2), tmp_path / "copy")
@@ -79,6 +79,11 @@ def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartClust
     cluster.wipe(2)
     (tmp_path / "copy").rename(cluster.data_dir(2))
     cluster.start(2)
+    return cluster, token
+
+
+def test_a_rescue_with_a_copy_revives_no_removed_admin(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, token = beside_an_old_copy(start_cluster, tmp_path)
     with ThreadPoolExecutor(8) as pool:
         answers = [pool.submit(cluster.retrying, "GET", "/v1/tables", token=token, node=3) for _ in range(8)]
         tallyhost("declare-lost", 1, "--yes", *as_operator(cluster))
@@ -128,7 +133,6 @@ def test_an_interrupted_rescue_revives_no_removed_admin(start_cluster: StartClus
     assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
 
 
-@pytest.mark.xfail(reason="a doubt counts as a loss", raises=AssertionError, strict=False)
 def test_a_rescue_that_did_nothing_ends_no_token(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/planted.h"
+#include "cluster/membership/rescue_memory.h"
 #include "cluster/routing/drift.h"
 #include "partition/commands.h"
 #include "results/commands.h"
@@ -68,27 +69,6 @@ void note_forgotten(DeclareLost& declared, const Sweeper::Beats& beats) {
         declared.forgotten.push_back(disk.incarnation);
     }
   }
-}
-
-// A revocation is confirmed once most of the catalog's keepers and most of all nodes have it. So it is safe if half of
-// either are left. Only the nodes that have answered on their known disks count as left. A keeper that is in
-// doubt may be on an old copy, and the lost disk may have been the only one that could tell.
-bool may_forget_revocations(const Catalog& catalog, std::vector<NodeId> lost, const Sweeper::Beats& beats) {
-  for (const Beat& beat : beats) {
-    if (*beat.doubts_catalog && catalog.names(beat.member) && !contains(lost, beat.member.node))
-      lost.push_back(beat.member.node);
-  }
-  const auto loses_most = [&](const std::vector<NodeId>& keepers) {
-    return 2 * std::ranges::count_if(keepers, [&](NodeId id) { return contains(lost, id); }) > std::ssize(keepers);
-  };
-  // A moving group's voters are not known, and one disk is never its majority.
-  if (catalog.moving.contains(kCatalogGroup) ? lost.size() < 2 : !loses_most(catalog.placement[kCatalogGroup.value]))
-    return false;
-  const auto left = std::ranges::count_if(beats, [&](const Beat& beat) {
-    return catalog.names(beat.member) && !contains(lost, beat.member.node) &&
-           !dismissed(catalog.find(beat.member.node)->state);
-  });
-  return 2 * left < std::ssize(catalog.current_nodes());
 }
 
 std::size_t count_failures(const std::vector<Result<Bytes>>& outcomes) {
@@ -177,38 +157,28 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
   }
   job->repeater.emplace(context_.env.loop);
   const bool is_news = !std::ranges::all_of(*lost, [&](Member disk) { return contains(catalog.lost, disk); });
-  if (is_news && job->origin.author && !job->origin.keeps_tokens && context_.env.level >= 2)
-    job->ending = std::make_shared<Ending>(EndTokens{*job->origin.author, *catalog.token_endings});
-  repeat_loss(*job, *lost);
+  const Census census = take_census(catalog, declared.command);
+  News news{.lost = *lost};
+  if (is_news && job->origin.author) {
+    const EndTokens ending{*job->origin.author, *catalog.token_endings};
+    news.terms.set(context_.env.level, {census, job->origin.keeps_tokens ? std::nullopt : std::optional(ending)});
+  }
+  repeat_loss(*job, news);
   sweeper_.sweep(
-      {.lost = *lost}, catalog.current_nodes(), [this, job = std::move(job)](const Sweeper::Beats& told) mutable {
+      news, catalog.current_nodes(), [this, census, job = std::move(job)](const Sweeper::Beats& told) mutable {
         auto& loss = std::get<DeclareLost>(job->change);
         note_forgotten(loss, told);
-        loss.ends_tokens.set(context_.env.level, !job->origin.keeps_tokens &&
-                                                     may_forget_revocations(*context_.catalog, loss.command, told));
-        if (job->ending) job->ending->is_due |= *loss.ends_tokens;
+        loss.ends_tokens.set(context_.env.level, !job->origin.keeps_tokens && may_forget_revocations(census, told));
         commit(std::move(job));
       });
 }
 
-void Changer::repeat_loss(Job& job, std::vector<Member> lost) {
-  job.repeater->start(kLossGap, [this, &job, lost = std::move(lost)] {
+void Changer::repeat_loss(Job& job, News news) {
+  job.repeater->start(kLossGap, [this, &job, news = std::move(news)] {
     if (time_left(job) == 0ms || (job.origin.given_up && *job.origin.given_up)) return;
-    sweeper_.sweep(
-        {.lost = lost}, context_.catalog->current_nodes(),
-        [this, ending = job.ending, named = std::get<DeclareLost>(job.change).command](const Sweeper::Beats& told) {
-          // A copy may be started while the request waits.
-          const bool doubts = std::ranges::any_of(told, [](const Beat& beat) { return *beat.doubts_catalog; });
-          if (ending && doubts) ending->is_due |= may_forget_revocations(*context_.catalog, named, told);
-        });
-    repeat_loss(job, lost);
+    sweeper_.sweep(news, context_.catalog->current_nodes(), [](const Sweeper::Beats& /*told*/) {});
+    repeat_loss(job, news);
   });
-}
-
-// The catalog's group may go on at the word of a request that then fails, so the tokens must end without it.
-void Changer::end_tokens_if_due(const Job& job) {
-  if (job.ending && job.ending->is_due)
-    submit_command(proposer_, job.ending->command, context_.env.loop.now() + kLongestRescue, [](const Result<>&) {});
 }
 
 // So the change is judged against every definition that a partition has, also one that the catalog has forgotten.
@@ -245,7 +215,6 @@ void Changer::commit(JobPtr job) {
   auto go_on = [this, id = request.id, job = std::move(job)](Result<> outcome) mutable {
     job->outcome = outcome;
     if (job->repeater && (outcome || outcome.error().reason != "forming")) job->repeater->cancel();
-    end_tokens_if_due(*job);
     if (!outcome && outcome.error().reason == kAnnounced) {
       job->intent = id;
       return announce(std::move(job));

@@ -19,10 +19,6 @@ class Changer {
   void change(CatalogChange change, ChangeOrigin origin, Done<Unheard> done);
 
  private:
-  struct Ending {
-    EndTokens command;
-    bool is_due = false;
-  };
   struct Job {
     CatalogChange change;
     ChangeOrigin origin;
@@ -30,16 +26,14 @@ class Changer {
     Done<Unheard> done;
     Result<> outcome;
     std::uint64_t intent = 0;
-    std::optional<Timer> repeater;   // Of a declaration of loss, which stands only while the job lasts.
-    std::shared_ptr<Ending> ending;  // Of a declaration that could end tokens.
+    std::optional<Timer> repeater;  // Of a declaration of loss, which stands only while the job lasts.
     CatalogRoom::Claim claim;
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void check_clocks(JobPtr job);
   void spread_loss(JobPtr job, const Sweeper::Beats& beats);
-  void repeat_loss(Job& job, std::vector<Member> lost);
-  void end_tokens_if_due(const Job& job);
+  void repeat_loss(Job& job, News news);
   void ask_definitions(JobPtr job);
   void commit(JobPtr job);
   void announce(JobPtr job);

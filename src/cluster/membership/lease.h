@@ -24,6 +24,8 @@ class Lease {
 
   // A node that is dead, removed, replaced or not yet a member holds none, since revocations do not wait for it.
   bool held() const;
+  // Whether the copy was confirmed within the term.
+  bool recent() const;
   // The catalog's group goes on before it can record the declaration that rescues it, and that may end tokens. No copy
   // is trusted meanwhile.
   bool awaits_declaration() const;
@@ -58,7 +60,6 @@ class Lease {
   };
 
   Duration term() const;
-  bool recent() const;
   std::vector<NodeId> lenders() const;
   // Fetches from the nodes, and says whether `needed` of the answers count, as soon as that is known.
   void poll(const std::vector<NodeId>& nodes, std::size_t needed, Fn<bool(NodeId, const Fetched&)> counts,

@@ -1,4 +1,5 @@
 #include "cluster/placement/governor.h"
+#include "cluster/membership/rescue_memory.h"
 
 #include "base/check.h"
 #include "base/log.h"
@@ -55,6 +56,7 @@ Governor::Governor(Context context, Sweeper& sweeper, const Steward& steward, co
       leader_planner_(context.env.limits),
       timer_(context.env.loop) {
   context.catalog.on_change([this] { wake(); });
+  context.catalog.refuse_fences_while([this] { return may_lack_revocations(); });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (group == kCatalogGroup) wake();
   });
@@ -69,6 +71,11 @@ bool Governor::may_lack_changes() const {
   const std::vector<Member> voters = replicas.status(kCatalogGroup)->members.voters;
   return voters.size() < group->placement[kCatalogGroup.value].size() ||
          std::ranges::any_of(voters, [&](Member voter) { return replicas.is_lost(voter); });
+}
+
+// Revocations wait for a node with a lease. Any other leader may owe its election to a declaration that ends tokens.
+bool Governor::may_lack_revocations() const {
+  return context_.env.level >= 2 && context_.replicas.hint(kCatalogGroup).term != settled_term_ && !lease_.recent();
 }
 
 void Governor::wake() {
@@ -150,15 +157,18 @@ bool Governor::plan_due() {
 
 void Governor::sweep() {
   const bool wants_samples = plan_due() || context_.env.loop.now() >= sample_at_;
-  const Bulletin bulletin{.leader = {context_.env.self, term_},
-                          .slow = liveness_.slow(),
-                          .wall_us = liveness_.wall_us(),
-                          .wants_samples = wants_samples,
-                          .to_lead = notice_.to_lead(),
-                          .round = ++round_,
-                          .missed = liveness_.missed(),
-                          .detoured = sweeper_.detoured(),
-                          .took_us = last_sweep_.count()};
+  // Only a round that follows on the last renews leases.
+  if (may_lack_revocations()) ++round_;
+  Bulletin bulletin{.leader = {context_.env.self, term_},
+                    .slow = liveness_.slow(),
+                    .wall_us = liveness_.wall_us(),
+                    .wants_samples = wants_samples,
+                    .to_lead = notice_.to_lead(),
+                    .round = ++round_,
+                    .missed = liveness_.missed(),
+                    .detoured = sweeper_.detoured(),
+                    .took_us = last_sweep_.count()};
+  bulletin.settled_notes.set(context_.env.level, std::exchange(settled_notes_, {}));
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples,
                   began = context_.env.loop.now()](const Sweeper::Beats& beats) {
@@ -170,7 +180,15 @@ void Governor::sweep() {
 void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  std::vector<std::uint64_t> notes;
+  for (const Beat& beat : beats) {
+    if (beat.rescue->id != 0) notes.push_back(beat.rescue->id);
+  }
+  if (notes.empty()) settled_term_ = term_;
   if (look_into_strangers(beats)) return;
+  if (const std::optional<EndTokens> ending = ending_due(context_, beats)) return commit(*ending);
+  settled_term_ = term_;
+  settled_notes_ = std::move(notes);
   const bool may_have_forgotten = may_lack_changes();
   vetted_term_ = term_;
   if (may_have_forgotten && context_.catalog->disowns_forgotten_tables)

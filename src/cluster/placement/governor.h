@@ -22,6 +22,7 @@ class Governor {
   bool may_lack_changes() const;
 
  private:
+  bool may_lack_revocations() const;
   void wake();
   void start_round();
   bool overtake(const Catalog& copy);
@@ -51,7 +52,9 @@ class Governor {
   std::map<std::uint64_t, Instant> intents_seen_;
   Instant sample_at_;
   Term term_;
-  Term vetted_term_;              // The last in which a sweep found no later copy.
+  Term vetted_term_;   // The last in which a sweep found no later copy.
+  Term settled_term_;  // The last in which a sweep found no tokens to end.
+  std::vector<std::uint64_t> settled_notes_;
   std::size_t failed_looks_ = 0;  // Into the copies of strangers, in a row.
   bool in_round_ = false;
   bool woken_ = false;

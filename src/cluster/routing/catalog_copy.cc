@@ -122,7 +122,8 @@ void CatalogCopy::serve(FetchCatalog request, Done<Fetched> reply) {
                     // Until the group has its genesis, that is all that any node can have.
                     const auto group = replicated();
                     const bool passed = fences[0].passed && formed() && group &&
-                                        (group->version == 0 || (!diverged_ && group->includes(shared()->stamp())));
+                                        (group->version == 0 ||
+                                         (!diverged_ && group->includes(shared()->stamp()) && !refuses_fences_()));
                     Fetched fetched = offer(request.version);
                     fetched.fenced = passed;
                     fetched.hint = fences[0].hint;

@@ -22,6 +22,8 @@ class CatalogCopy {
   // The copy holds every change that was committed before this time. Nothing is known of a copy from the disk.
   std::optional<Instant> confirmed() const { return confirmed_; }
   void confirm(Instant time) { confirmed_ = std::max(confirmed_.value_or(time), time); }
+  // While this holds, the node confirms no copy as the catalog's leader.
+  void refuse_fences_while(Fn<bool()> refuses) { refuses_fences_ = std::move(refuses); }
 
   void absorb(CatalogUpdate update);
   void absorb(Catalog catalog);
@@ -47,6 +49,7 @@ class CatalogCopy {
   CatalogHistory history_;
   std::vector<Task> listeners_;
   std::optional<Instant> confirmed_;
+  Fn<bool()> refuses_fences_ = [] { return false; };
   bool was_damaged_ = false;
   bool diverged_ = false;  // An update did not apply, so the next fetch asks for everything.
 

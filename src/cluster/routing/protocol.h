@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/commands.h"
 #include "catalog/history.h"
 #include "cluster/routing/report.h"
 #include "raft/types.h"
@@ -96,12 +97,38 @@ struct Bulletin {
   std::vector<NodeId> missed;    // Those whose beats the last round did not bring.
   std::vector<NodeId> detoured;  // Those whose beats it brought only through a third node.
   std::int64_t took_us = 0;      // The last round. Right clocks may have differed by as much in it.
+  Since<2, std::vector<std::uint64_t>> settled_notes;  // The RescueNotes for which the last round found nothing to do.
+};
+
+// The nodes as a declaration of loss found them. A rescued catalog soon names other disks.
+struct Census {
+  std::vector<NodeId> named;  // By the operator's command.
+  std::vector<NodeId> keepers;
+  bool keepers_move = false;
+  std::vector<Member> disks;  // Of all current nodes.
+  std::vector<NodeId> dismissed;
+  bool operator==(const Census&) const = default;
+};
+
+// What a declaration means for the tokens, should the catalog's group go on because of it. See RescueMemory.
+struct RescueTerms {
+  Census census;
+  std::optional<EndTokens> ending;  // None if the operator keeps them.
+  bool operator==(const RescueTerms&) const = default;
+};
+
+struct RescueNote {
+  std::uint64_t id = 0;  // Drawn anew at each change. Zero in an empty note.
+  RescueTerms terms;
+  bool was_in_doubt = false;  // See Beat::doubts_catalog.
+  bool operator==(const RescueNote&) const = default;
 };
 
 struct News {
   Stamp stamp;  // Of the sender's catalog.
   std::optional<Bulletin> bulletin;
-  std::vector<Member> lost;  // Declared, though perhaps not yet in the catalog.
+  std::vector<Member> lost;     // Declared, though perhaps not yet in the catalog.
+  Since<2, RescueTerms> terms;  // Of that declaration.
 };
 
 struct PartitionSample {
@@ -142,6 +169,7 @@ struct Beat {
   bool looping = false;             // See Restarts.
   std::vector<Member> forgotten;    // For News::lost: the members of its groups that its catalog has no record of.
   Since<2, bool> doubts_catalog;  // For News::lost: until then, its replica of the catalog might have been an old copy.
+  Since<2, RescueNote> rescue;
 };
 
 struct Swept {

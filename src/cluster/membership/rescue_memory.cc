@@ -1,0 +1,78 @@
+#include "cluster/membership/rescue_memory.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+#include "cluster/routing/notes.h"
+
+namespace th::cluster {
+namespace {
+
+constexpr const char* kNotePath = "cluster/rescue";
+
+}  // namespace
+
+RescueMemory::RescueMemory(Context context)
+    : context_(context), note_(read_note<RescueNote>(context.env.disk, kNotePath)) {}
+
+void RescueMemory::hear(const News& news, Beat& beat) {
+  const bool is_settled = news.bulletin && contains(*news.bulletin->settled_notes, note_.id);
+  const bool has_ended = note_.terms.ending && *context_.catalog->token_endings > note_.terms.ending->seen_endings;
+  if (is_settled || has_ended) keep({});
+
+  if (contains(news.terms->census.disks, beat.member) && context_.replicas.status(kCatalogGroup)) {
+    const bool can_act = *beat.doubts_catalog || !context_.replicas.hint(kCatalogGroup).leader;
+    const bool was_in_doubt = note_.was_in_doubt || *beat.doubts_catalog;
+    if (can_act && note_ != RescueNote{note_.id, *news.terms, was_in_doubt})
+      keep({context_.env.loop.random() | 1U, *news.terms, was_in_doubt});
+  }
+  beat.rescue.set(context_.env.level, note_);
+}
+
+void RescueMemory::keep(RescueNote note) { write_note(context_.env.disk, kNotePath, note_ = std::move(note)); }
+
+Census take_census(const Catalog& catalog, std::vector<NodeId> named) {
+  Census census{std::move(named), catalog.placement[kCatalogGroup.value], catalog.moving.contains(kCatalogGroup)};
+  for (const NodeId id : catalog.current_nodes()) {
+    census.disks.push_back({id, catalog.find(id)->incarnation});
+    if (dismissed(catalog.find(id)->state)) census.dismissed.push_back(id);
+  }
+  return census;
+}
+
+// A revocation is confirmed once most of the catalog's keepers and most of all nodes have it. So it is safe if half of
+// either are left. Only the nodes that have answered on their known disks count as left. A keeper that is in
+// doubt may be on an old copy, and the lost disk may have been the only one that could tell.
+bool may_forget_revocations(const Census& census, const std::vector<Beat>& beats) {
+  std::vector<NodeId> lost = census.named;
+  std::size_t left = 0;
+  for (const Beat& beat : beats) {
+    if (!contains(census.disks, beat.member) || contains(lost, beat.member.node)) continue;
+    if (*beat.doubts_catalog || beat.rescue->was_in_doubt) {
+      lost.push_back(beat.member.node);
+    } else if (!contains(census.dismissed, beat.member.node)) {
+      ++left;
+    }
+  }
+  const std::size_t lost_keepers = std::ranges::count_if(census.keepers, [&](NodeId id) { return contains(lost, id); });
+  // A moving group's voters are not known, and one disk is never its majority.
+  const bool loses_most = census.keepers_move ? lost.size() >= 2 : 2 * lost_keepers > census.keepers.size();
+  return loses_most && 2 * left < census.disks.size();
+}
+
+std::optional<EndTokens> ending_due(const Context& context, const std::vector<Beat>& beats) {
+  for (const Beat& keeper : beats) {
+    if (!keeper.rescue->terms.ending) continue;
+    auto [census, ending] = keeper.rescue->terms;
+    for (const Beat& beat : beats) {
+      const bool is_shut_out = context.replicas.is_ousted(beat.member) || contains(context.catalog->lost, beat.member);
+      if (contains(census.disks, beat.member) && !is_shut_out) std::erase(census.named, beat.member.node);
+    }
+    if (census.named.empty() || !may_forget_revocations(census, beats)) continue;
+    Catalog trial = *context.catalog;
+    if (apply_command(trial, *ending) && trial.version > context.catalog->version) return ending;
+  }
+  return std::nullopt;
+}
+
+}  // namespace th::cluster
