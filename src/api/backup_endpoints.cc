@@ -221,7 +221,8 @@ Result<> take_holds(ApiParts& parts, Exchange& exchange) {
 Result<> back_up_log(ApiParts& parts, Exchange& exchange) {
   const std::string& id = exchange.parameters[0];
   const GroupId group = id == "0" ? kCatalogGroup : TH_TRY(parse_data_group(*parts.cluster.catalog(), id));
-  const LogCursor cursor{group, LogIndex(TH_TRY(exchange.number("after")))};
+  LogCursor cursor{group, LogIndex(TH_TRY(exchange.number("after")))};
+  cursor.is_of_backup.set(parts.env.level, true);
   const Epoch cut = TH_TRY(parse_cut(parts, exchange));
   seal_log(parts, group, cut,
            [&parts, cursor, cut, done = answer_sealed<LogPage>(exchange, "log")](Result<> sealed) mutable {

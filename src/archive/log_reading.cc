@@ -152,7 +152,7 @@ void read_logs(Context context, const std::vector<LogCursor>& cursors, Epoch thr
 void find_present(Context context, Done<Point> done) {
   std::vector<LogCursor> cursors;
   for (GroupId group; group.value < context.cluster.catalog()->placement.size(); group = group.next())
-    cursors.push_back({group});
+    cursors.emplace_back(group).is_of_backup.set(context.env.level, true);
   read_logs(context, cursors, Epoch(), [context, done = std::move(done)](const Reading& reading) mutable {
     const auto missed = std::ranges::find_if_not(reading.pages, &Result<LogPage>::has_value);
     if (missed != reading.pages.end()) return done(std::unexpected(missed->error()));

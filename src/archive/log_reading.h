@@ -30,7 +30,7 @@ struct Reading {
 
 void read_logs(Context context, const std::vector<LogCursor>& cursors, Epoch through, Fn<void(Reading)> done);
 
-// A point that follows all that any group has committed so far.
+// For a backup: a point that follows all that any group has committed so far.
 void find_present(Context context, Done<Point> done);
 
 // Every node calls it once.

@@ -25,6 +25,13 @@ struct Proposal {
   Done<Bytes> done;
 };
 
+// How far one reader has come in a log.
+struct ReadMark {
+  std::optional<LogIndex> after;   // Where Replicas::read_logs() last began.
+  LogIndex through;                // And where it ended.
+  Instant until = Instant::min();  // Up to then, the reader counts as being at work.
+};
+
 // This node's replica of one group: plain state that the parts of Replicas share. Loop thread only.
 struct Replica : std::enable_shared_from_this<Replica> {
   Replica(GroupId group, raft::Raft core) : id(group), raft(std::move(core)) {}
@@ -45,9 +52,8 @@ struct Replica : std::enable_shared_from_this<Replica> {
   std::uint64_t cached_bytes = 0;
   std::uint64_t saved_in_turn = 0;
   EarlierEntries earlier;
-  std::optional<LogIndex> read_after;   // Where Replicas::read_logs() last began.
-  LogIndex read_through;                // And where it ended.
-  Instant read_until = Instant::min();  // Up to then, that reader counts as being at work.
+  ReadMark archive_mark;
+  ReadMark backup_mark;
   LogIndex cut_through;  // No file has the entries up to here. Those that the log still lists are all in memory.
 
   // CopyTails

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/level.h"
 #include "base/types.h"
 
 namespace th {
@@ -13,6 +14,7 @@ struct LogCursor {
   GroupId group;
   std::optional<LogIndex> after;  // Nothing only asks how far the log is committed.
   std::uint64_t sum = 0;          // If given, the LogPage::sum of that entry. Another history of the log has another.
+  Since<2, bool> is_of_backup;
 };
 
 struct LoggedCommand {

@@ -179,7 +179,8 @@ void Purger::await_reader(const std::shared_ptr<Purge>& purge) {
   for (const auto& [id, replica] : groups_.all()) ends.emplace(replica, replica->raft.log().last_index());
   auto has_read = [this, ends = std::move(ends), give_up = env_.loop.now() + kPatienceForReader] {
     return std::ranges::all_of(ends, [&](const auto& end) {
-      return env_.loop.now() >= std::min(give_up, end.first->read_until) || end.first->read_after >= end.second;
+      const ReadMark& mark = end.first->archive_mark;
+      return env_.loop.now() >= std::min(give_up, mark.until) || mark.after >= end.second;
     });
   };
   await("the archive", std::move(has_read),

@@ -19,21 +19,25 @@ std::uint64_t sum_of(const raft::Entry& entry) {
   return checksum(std::string_view(*entry.payload).substr(0, replica::kStampBytes), entry.term.value) | 1U;
 }
 
+replica::ReadMark& mark_of(replica::Replica& replica, const LogCursor& cursor) {
+  return *cursor.is_of_backup ? replica.backup_mark : replica.archive_mark;
+}
+
 // A reader is at work if it has moved on, or has all that its last read offered. One that cannot store what it reads is
 // not.
 void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, Instant now) {
-  std::vector<replica::Replica*> read;
+  std::vector<replica::ReadMark*> read;
   bool has_moved = false;
   bool has_all = true;
   for (const LogCursor& cursor : cursors) {
     replica::Replica* replica = groups.find(cursor.group);
     if (replica == nullptr || !cursor.after) continue;
-    read.push_back(replica);
-    has_moved = has_moved || cursor.after > replica->read_after;
-    has_all = has_all && cursor.after >= replica->read_through;
+    const replica::ReadMark* mark = read.emplace_back(&mark_of(*replica, cursor));
+    has_moved = has_moved || cursor.after > mark->after;
+    has_all = has_all && cursor.after >= mark->through;
   }
   if (!has_moved && !has_all) return;
-  for (replica::Replica* replica : read) replica->read_until = now + kLongestRound;
+  for (replica::ReadMark* mark : read) mark->until = now + kLongestRound;
 }
 
 // Of the entry after the cursor, or zero if the log lacks it.
@@ -54,7 +58,8 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, Instant 
   const bool is_early = after < log.base().index;
   if (after > commit || (is_early && (after < earlier.after || after >= earlier.last())))
     return fail(Code::expired, "log_cut", "the log of group {} no longer has entry {}", cursor.group, after.next());
-  if (cursor.after || now >= replica->read_until) replica->read_after = after;
+  replica::ReadMark& mark = mark_of(*replica, cursor);
+  if (cursor.after || now >= mark.until) mark.after = after;
   replica::Run run{cursor.group, after.next()};
   const bool is_in_log = after > log.base().index;
   const bool compares = cursor.sum != 0 && (is_in_log || (after > earlier.after && after <= earlier.last()));
@@ -66,7 +71,7 @@ Result<Draft> draft(replica::Replica* replica, const LogCursor& cursor, Instant 
     run.entries.push_back(entry);
     last = last.next();
   }
-  replica->read_through = last;
+  mark.through = last;
   return Draft{{cursor.group, after, last, {}, last == commit}, std::move(run), compares ? cursor.sum : 0};
 }
 

@@ -316,10 +316,12 @@ void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool h
   std::uint64_t needed = node_segment_;
   std::uint64_t keep = UINT64_MAX;
   for (const auto& [id, replica] : groups_.all()) {
-    needed = std::min(
-        {needed, first_needed_segment(*replica), segment_to_hold(*replica, replica->read_after, unread_bytes)});
-    if (has_room && env_.loop.now() < replica->read_until)
-      keep = std::min(keep, segment_to_hold(*replica, replica->read_after, backlog_bytes));
+    needed = std::min(needed, first_needed_segment(*replica));
+    for (const ReadMark& mark : {replica->archive_mark, replica->backup_mark}) {
+      needed = std::min(needed, segment_to_hold(*replica, mark.after, unread_bytes));
+      if (has_room && env_.loop.now() < mark.until)
+        keep = std::min(keep, segment_to_hold(*replica, mark.after, backlog_bytes));
+    }
     if (!replica->filed_tail_after || !has_room) continue;
     // Beyond the size of the copy, another copy is the cheaper way.
     std::uint64_t copy_bytes = 0;
