@@ -74,7 +74,7 @@ Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>
           {"from", time(known.from_us)},
           {"until", time(known.until_us)},
           {"epoch", known.epoch ? Json(known.epoch.value) : Json()},
-          {"encrypted", report ? Json(known.encrypted) : Json()},
+          {"encrypted", known.until_us ? Json(known.encrypted) : Json()},
           {"trouble", known.trouble}};
 }
 

@@ -14,6 +14,7 @@ constexpr Duration kRetryPause = 1s;
 // archive.
 constexpr unsigned kMostOusted = 2;
 constexpr Duration kAskTimeout = 5s;
+constexpr Duration kCheckInterval = 10s;   // Each check costs each of the catalog's other nodes a read of the label.
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
 constexpr Duration kLongestBase = 24h;
@@ -106,7 +107,10 @@ void Archiver::prepare(const std::string& place, Done<> done) {
   // A running archive's place is never labelled again: an empty folder there may be a mount point without its share.
   const bool is_new = context_.cluster.catalog()->archive != place;
   auto check_everywhere = [this, place, is_new, refusal, done = std::move(done)](const Result<>& claimed) mutable {
-    if (!claimed) return done(refusal(context_.env.self, claimed.error(), is_new ? "" : kAdviceOnALostPlace));
+    if (!claimed) {
+      const bool may_be_lost = !is_new && claimed.error().reason != "wrong_key";
+      return done(refusal(context_.env.self, claimed.error(), may_be_lost ? kAdviceOnALostPlace : ""));
+    }
     cluster::ask_all(context_.bus, context_.cluster.catalog()->current_nodes(), VisitArchive{place}, kAskTimeout / 2,
                      [refusal, done = std::move(done)](const cluster::Replies<VisitArchive>& replies) mutable {
                        for (const auto& [node, reply] : replies) {
@@ -147,7 +151,7 @@ void Archiver::tick() {
     term_ = term;
     report_ = {};
     ousted_ = 0;
-    retry_at_ = covered_at_ = now;
+    retry_at_ = check_at_ = covered_at_ = now;
   }
   if (writer_) watch_writer();
   if (!writer_ && !place_.empty() && now >= retry_at_) {
@@ -156,6 +160,7 @@ void Archiver::tick() {
     const bool is_sequel = report_.epoch && ousted_ == 0;
     opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, is_sequel)) : give_up(opened.error());
   }
+  if (!place_.empty() && now >= check_at_ && context_.env.level >= 2) check_successors();
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });
 }
@@ -182,6 +187,21 @@ void Archiver::watch_writer() {
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
   if (head && (ousted_ == 0 || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
   if (connection.silence() > kNotableLag / 2) report_.trouble = "its folder does not answer";
+}
+
+// Only the keeper uses the place, so a wrong key or a missing mount would otherwise show at a failover.
+void Archiver::check_successors() {
+  check_at_ = context_.env.loop.now() + kCheckInterval;
+  std::vector<NodeId> nodes = context_.cluster.catalog()->holders(kCatalogGroup);
+  std::erase(nodes, context_.env.self);
+  cluster::ask_all(context_.bus, nodes, VisitArchive{place_}, kAskTimeout,
+                   [this, place = place_](const cluster::Replies<VisitArchive>& replies) {
+                     std::map<NodeId, std::string> unfit;
+                     for (const auto& [node, reply] : replies) {
+                       if (!reply && reply.error().code != Code::unavailable) unfit[node] = reply.error().detail;
+                     }
+                     if (place == place_) report_.unfit.set(context_.env.level, std::move(unfit));
+                   });
 }
 
 void Archiver::give_up(const Error& cause) {
@@ -219,6 +239,13 @@ std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<Archiv
                      report->following ? "It can be restored to the present, but not to every earlier time."
                                        : "It cannot be restored to the present until its new base is whole.",
                      catalog.archive)});
+  }
+  if (!report || !report->following) return problems;
+  for (const auto& [node, why] : *report->unfit) {
+    problems.push_back({"warning", fmt::format("Node {} could not take the archive over: {}", node, why),
+                        fmt::format("A failover would stop the archive. Give that node the same key and the same {} as "
+                                    "the catalog's leader.",
+                                    catalog.archive)});
   }
   return problems;
 }

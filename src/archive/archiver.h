@@ -26,6 +26,7 @@ class Archiver {
  private:
   void tick();
   void watch_writer();
+  void check_successors();
   void give_up(const Error& cause);
   void export_lag() const;
   void end_writer(const Error& cause);
@@ -41,6 +42,7 @@ class Archiver {
   Term term_;
   std::unique_ptr<Writer> writer_;
   Instant retry_at_;
+  Instant check_at_;
   unsigned ousted_ = 0;  // Writers in a row that have ended for another.
   ArchiveReport report_;
   Instant covered_at_;  // At the latest. All that was acknowledged before can be restored.

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from archives import rows_of
 from conftest import StartCluster
-from harness import Cluster
+from harness import Cluster, eventually
 from test_archive import files_in, note, refusal
 from test_backup_faults import NOTES
 
@@ -88,3 +88,28 @@ def test_a_running_writer_mends_an_encrypted_label(start_cluster: StartCluster, 
     (folder / "label").write_bytes(label)
     cluster.cli("archive", "stop")
     cluster.cli("restore", "--check", folder, "--key-file", key)
+
+
+def test_status_names_a_node_that_lacks_the_key(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, key = start_cluster(nodes=3, partitions=1), make_key(tmp_path / "key")
+    for node in cluster.ids:
+        give_key(cluster, node, key)
+    cluster.await_healthy()
+    cluster.cli("archive", "start", tmp_path / "archive")
+    other = cluster.status()["catalog"]["replicas"][-1]
+    (cluster.dir / "archive.key").unlink()
+    cluster.stop(other)
+    cluster.start(other)
+    eventually(lambda: f"Node {other} could not take the archive over: it is encrypted" in str(cluster.status()))
+    give_key(cluster, other, key)
+    eventually(lambda: not cluster.status()["problems"])
+
+
+def test_a_key_does_not_make_a_plain_archive_encrypted(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1, partitions=1)
+    cluster.cli("archive", "start", folder := tmp_path / "archive")
+    give_key(cluster, 1, make_key(tmp_path / "key"))
+    eventually(lambda: "it is not encrypted" in cluster.status()["archive"]["trouble"])
+    assert cluster.status()["archive"]["encrypted"] is None
+    refused = cluster.cli("archive", "start", folder, check=False).stderr
+    assert "it is not encrypted" in refused and "--abandon" not in refused

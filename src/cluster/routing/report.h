@@ -52,10 +52,11 @@ struct ArchiveReport {
   bool following = false;               // It has a whole base, and this node has added to its logs.
   std::optional<std::int64_t> from_us;  // The first and the last time that it can be restored to.
   std::optional<std::int64_t> until_us;
-  std::string trouble;  // What holds it up. May be empty.
-  bool encrypted = false;
-  Epoch epoch;       // Through which it is whole, or zero.
-  std::string loss;  // What went missing from it within the last day. May be empty.
+  std::string trouble;                            // What holds it up. May be empty.
+  bool encrypted = false;                         // Known along with those times.
+  Epoch epoch;                                    // Through which it is whole, or zero.
+  std::string loss;                               // What went missing from it within the last day. May be empty.
+  Since<2, std::map<NodeId, std::string>> unfit;  // Why other nodes that may have to keep it could not.
 };
 
 // A source that `tallyhost follow` reads, from the node that leads the partition of its record.
