@@ -25,13 +25,17 @@ struct Arguments {
 // Waits until the archive holds all that was acknowledged before the call, and returns its latest time.
 Result<std::string> catch_up(Client& client, Duration patience) {
   const auto began = Clock::now();
-  for (auto give_up = began + patience;; std::this_thread::sleep_for(kPollInterval)) {
+  std::string reached;
+  Clock::duration held_up{};  // Since it last got further. Each new try hides the fault for a moment.
+  for (auto polled = began;; std::this_thread::sleep_for(kPollInterval)) {
     const auto waited = Clock::now() - began;
     const std::optional<ClusterView::Archive> archive = TH_TRY(view_cluster(client, kPatienceOfStart)).archive;
     if (!archive) return fail(Code::conflict, "no_archive", "it has been stopped");
     if (archive->following && archive->lag <= waited) return archive->until;
-    if (archive->trouble.empty()) give_up = Clock::now() + patience;
-    if (Clock::now() < give_up) continue;
+    const auto polled_before = std::exchange(polled, Clock::now());
+    if (!archive->trouble.empty()) held_up += polled - polled_before;
+    if (archive->until > reached) std::tie(reached, held_up) = std::pair(archive->until, 0s);
+    if (held_up < patience) continue;
     return fail(Code::failed, "archive_behind", "{}", printable(archive->trouble));
   }
 }

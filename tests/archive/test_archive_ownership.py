@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 from archives import rows_of
 from conftest import StartCluster
-from harness import Cluster, eventually, tallyhost
+from harness import TALLYHOST, Cluster, eventually, tallyhost
 from test_archive import archived, note, restored
 
 
@@ -44,6 +45,18 @@ def test_a_stop_leaves_an_archive_running_that_lacks_writes(start_cluster: Start
     (tmp_path / "away").rename(folder)
     source.cli("archive", "stop")
     assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+def test_a_stop_gives_up_on_a_fault_that_comes_at_every_try(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.stop(1)
+    shutil.rmtree(folder / "bases")
+    (folder / "bases").symlink_to(tmp_path / "nowhere" / "bases")
+    source.start(1)
+    source.insert("notes", [note(1)])
+    eventually(lambda: source.status()["archive"]["trouble"], "the fault")
+    command = [TALLYHOST, "archive", "stop", "--dir", source.dir]
+    assert "--abandon" in subprocess.run(command, capture_output=True, text=True, timeout=50, check=False).stderr
 
 
 def test_a_stop_over_http_waits_for_confirmed_writes(start_cluster: StartCluster, tmp_path: Path) -> None:
