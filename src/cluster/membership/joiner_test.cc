@@ -99,7 +99,8 @@ TEST(Joining, DeclaringANodeLostFreesACatalogThatWaitsForIt) {
     bed.boot(1, back_empty ? 3 : 2);
     bed.world.run_for(5s);
     ASSERT_EQ(bed.leader_of(kCatalogGroup), 0);
-    EXPECT_TRUE(bed.problems(1).front().advice.ends_with("tallyhost declare-lost 3")) << bed.problems(1).front().advice;
+    EXPECT_TRUE(bed.problems(1).front().advice.ends_with("tallyhost declare-lost 3 --secret-file FILE"))
+        << bed.problems(1).front().advice;
 
     ASSERT_TRUE(bed.change(1, DeclareLost{NodeId(3)}));
     EXPECT_TRUE(bed.write_everywhere(2, "y"));

@@ -130,6 +130,11 @@ class Examiner {
                 });
   }
 
+  std::string declaration(const std::set<NodeId>& nodes) const {
+    return fmt::format("tallyhost declare-lost {}{}", fmt::join(nodes, " "),
+                       report_.groups.at(kCatalogGroup.value).hint.leader ? "" : " --secret-file FILE");
+  }
+
   void undeclared() {
     std::set<NodeId> nodes;
     for (const GroupReport& group : report_.groups) {
@@ -137,8 +142,8 @@ class Examiner {
     }
     about_groups("critical", "No single command has named all the lost disks",
                  fmt::format("Lost or earlier disks of {} may hold acknowledged writes. Put back any that you still "
-                             "have. If all are gone for good, run: tallyhost declare-lost {}",
-                             listed("node", nodes), fmt::join(nodes, " ")),
+                             "have. If all are gone for good, run: {}",
+                             listed("node", nodes), declaration(nodes)),
                  [](GroupId, const GroupReport& group) { return !group.hint.leader && !group.undeclared.empty(); });
   }
 
@@ -172,7 +177,7 @@ class Examiner {
       }
     }
     gone.insert(awaited.begin(), awaited.end());
-    const std::string command = fmt::format("tallyhost declare-lost {}", fmt::join(gone, " "));
+    const std::string command = declaration(gone);
     if (!minority.empty()) {
       add("critical", "No majority of replicas is running for " + name_groups(minority),
           fmt::format("Bring back {}, with the data folders intact. If the disks are gone for good, see \"A lost "
