@@ -47,11 +47,10 @@ Result<> list(const SourceOptions& options) {
 
 // Its follower is fenced first, or it could empty the table once more.
 Result<> give_up_copy(Client& client, const load::RemoteTable& table, SourceRecord& source) {
-  const SourceTicket next{source.ticket.id, source.ticket.generation + 1};
-  const SourceRecords taken = TH_TRY(table.use(client, TakeFeed{source.name, next}));
+  const SourceRecords taken = TH_TRY(table.use(client, table.next_take(source.name, source.ticket)));
   if (taken.size() != 1) return not_from_a_node();
   source = taken.front();
-  return table.end_copy(client, source.name, next, source.feed.value_or(FeedState()).era);
+  return table.end_copy(client, source.name, source.ticket, table.next_era(source.feed.value_or(FeedState())));
 }
 
 Result<> forget(const SourceOptions& options) {
@@ -60,7 +59,7 @@ Result<> forget(const SourceOptions& options) {
   SourceRecords sources;
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
   for (SourceRecord& source : sources) {
-    if (source.feed && source.feed->copying && source.feed->era > 0) TH_TRY(give_up_copy(client, table, source));
+    if (source.feed && table.may_be_copying(*source.feed)) TH_TRY(give_up_copy(client, table, source));
     std::vector<SourceChange> changes{{.expected = source}};
     // A new copy would not remove the rows that the database deletes meanwhile.
     if (source.feed && source.feed->era > 0 && source.name.starts_with("postgres:"))

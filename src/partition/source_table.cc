@@ -160,6 +160,9 @@ Result<SourceTable::Answer> SourceTable::run(const TakeFeed& take) {
                                                       .first_row = kFeedMark,
                                                       .feed = FeedState{.current_us = take.now_us}});
   ++record.ticket.generation;
+  // After a rescue, a follower takes the time for its generation, as the record may be behind other partitions.
+  if (present && std::cmp_equal(take.ticket.generation, take.now_us))
+    record.ticket.generation = std::max(record.ticket.generation, take.ticket.generation);
   if (!record.feed || record.ticket != take.ticket) return Answer(sources_changed());
   return put_feed(record);
 }

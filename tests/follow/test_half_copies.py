@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import TALLYHOST, Cluster
+from harness import TALLYHOST, Cluster, eventually
 from pairs import Pair, server
 from servers import Postgres, report_of
 
@@ -32,6 +32,13 @@ def count(pair: Pair) -> int | None:
     return int(reply.ok()["rows"][0]["n"])
 
 
+def give_up(pair: Pair, source: str, ends: bool) -> None:
+    if ends:
+        pair.cluster.cli("follow", pair.name, pair.server.url, "--end")
+    else:
+        pair.cluster.cli("source", "forget", pair.name, source)
+
+
 def test_no_call_counts_a_table_that_is_being_copied_again(cluster: Cluster, server: Postgres) -> None:
     pair, other = half_copied(cluster, server), Pair(cluster, server)
     assert (count(pair), count(other)) == (None, 0)
@@ -56,10 +63,7 @@ def test_the_table_answers_once_its_follower_says_that_it_follows(cluster: Clust
 def test_a_copy_that_is_given_up_leaves_a_table_to_read(cluster: Cluster, server: Postgres, ends: bool) -> None:
     pair = half_copied(cluster, server)
     assert count(pair) is None
-    if ends:
-        cluster.cli("follow", pair.name, server.url, "--end")
-    else:
-        cluster.cli("source", "forget", pair.name, report_of(cluster, pair.name)["name"])
+    give_up(pair, report_of(cluster, pair.name)["name"], ends)
     assert count(pair) == 0
 
 
@@ -92,3 +96,32 @@ def test_a_forgotten_source_is_followed_again_only_by_a_new_copy(cluster: Cluste
     with pair.follow() as follower:
         pair.check_broken(follower, "forgotten:postgres")
     assert "forgotten:" not in cluster.cli("source", "list", pair.name).stdout
+
+
+@pytest.mark.parametrize("way_out", ["end", "forget", "copy"])
+def test_a_copy_that_a_rescue_has_opened_again_has_a_way_out(
+    start_cluster: StartCluster, server: Postgres, way_out: str
+) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    pairs = [half_copied(cluster, server) for _ in range(6)]  # The rescue takes only some of their records back.
+    cluster.await_healthy()
+    status = cluster.status()
+    keepers = status["catalog"]["replicas"]
+    group = next(one["replicas"] for one in status["partitions"] if set(one["replicas"]) != set(keepers))
+    survivor, *lost = sorted(group, key=lambda node: node not in keepers)
+    names = [report_of(cluster, pair.name)["name"] for pair in pairs]
+    cluster.stop(survivor)
+    for pair in pairs * 2:
+        with pair.follow() as follower:
+            assert pair.catches_up(follower)
+    cluster.kill(*lost)
+    cluster.start(survivor)
+    eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
+    for pair, name in zip(pairs, names, strict=True):
+        pair.run("update $ set step = 2")
+        if way_out == "copy":
+            with pair.follow("--copy-again") as follower:
+                assert pair.catches_up(follower), follower.said()
+        else:
+            give_up(pair, name, ends=way_out == "end")
+        cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) from {pair.name}"}).ok()

@@ -89,11 +89,12 @@ Result<std::optional<SourceRecord>> Follower::read_record() {
 
 Result<> Follower::take_over() {
   for (int tries = 1;; ++tries) {
-    const SourceTicket wanted = ticket_.id != 0 ? SourceTicket{ticket_.id, ticket_.generation + 1} : load::new_ticket();
-    const auto taken = table_.use(client_, TakeFeed{name_, wanted, absl::ToUnixMicros(absl::Now())});
+    TakeFeed take = table_.next_take(name_, ticket_);
+    if (ticket_.id == 0) take.ticket = load::new_ticket();
+    const auto taken = table_.use(client_, take);
     if (taken && taken->size() != 1) return not_from_a_node();
     if (taken) {
-      ticket_ = wanted;
+      ticket_ = take.ticket;
       state_ = taken->front().feed.value_or(FeedState());
       saves_ = state_.saves;
       current_us_ = state_.current_us;
@@ -161,7 +162,8 @@ Result<> Follower::forget(bool leaves_mark) {
   if (const std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
-    if (leaves_mark && state_.copying) TH_TRY(end_copy());
+    if (leaves_mark && table_.may_be_copying(state_))
+      TH_TRY(table_.end_copy(client_, name_, ticket_, table_.next_era(state_)));
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
     mark.options = options_of_mark(table_.schema(), record->options, has_rows(state_));

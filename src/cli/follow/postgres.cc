@@ -180,7 +180,7 @@ class Postgres {
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
-    ++state.era;
+    state.era = follower_.table().next_era(state);
     state.positions = {FeedPosition()};
     state.sent.clear();
     state.copying = true;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
 
 #include <nlohmann/json.hpp>
 
@@ -76,6 +77,16 @@ Result<ChangesOutcome> RemoteTable::apply(Client& client, const FeedRequest& req
 }
 
 // A state without saves changes nothing in the record.
+TakeFeed RemoteTable::next_take(const std::string& source, SourceTicket last) const {
+  const std::int64_t now_us = absl::ToUnixMicros(absl::Now());
+  const bool leaps = rescues_ != 0 && level_ > kFirstLevel;
+  return {source, {last.id, std::max<std::uint64_t>(last.generation + 1, leaps ? now_us : 0)}, now_us};
+}
+
+std::uint64_t RemoteTable::next_era(const FeedState& state) const {
+  return std::max<std::uint64_t>(state.era + 1, rescues_ != 0 ? absl::ToUnixMicros(absl::Now()) : 0);
+}
+
 Result<> RemoteTable::end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const {
   if (level_ == kFirstLevel) return {};
   FeedRequest request{{hash_of_source_name(source), ticket, {.era = era}},

@@ -27,6 +27,11 @@ class RemoteTable {
   bool may_have_gained_columns() const { return version_ != "1"; }
   // See mark_of_rescues().
   std::uint32_t rescues() const { return rescues_; }
+  // A rescue may have put a feed's record behind other partitions. After one, these two go on from the time of day.
+  TakeFeed next_take(const std::string& source, SourceTicket last) const;
+  std::uint64_t next_era(const FeedState& state) const;
+  // It may also have undone the end of a copy in some partition.
+  bool may_be_copying(const FeedState& state) const { return state.era > 0 && (state.copying || rescues_ != 0); }
 
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
