@@ -77,6 +77,7 @@ outline that was written before the code.
 | [repartitioning.md](repartitioning.md) | a restore into another number of partitions, and what is not a row |
 | [upgrades.md](upgrades.md) | levels, and how two releases run side by side |
 | [sources.md](sources.md) | knowing a row by its source and position |
+| [alike-logs.md](alike-logs.md) | telling logs apart that open with the same rows |
 | [follow.md](follow.md) | following a log exactly once |
 | [export.md](export.md) | getting a table out |
 | [sql.md](sql.md) | asking in SQL without a compiler or a second engine |

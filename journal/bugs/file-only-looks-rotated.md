@@ -1,6 +1,6 @@
 # A file that only looks rotated is stored again
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -9,9 +9,8 @@
 
 **Cause:** Each leaves the names, inodes and times of [a rotation of logs that open alike](new-log-passes-for-a-grown-one.md).
 
-**Fix:** None. No rule can tell them apart. To take the first two for growth loses a new log's rows, and to refuse the third stops jobs that
-0.7.0 ran.
+**Fix:** Nothing tells them apart, so by [one rule](../alike-logs.md) the load stops, and names `--same-log` and `--new-log`.
 
-**Test:** `test_a_file_that_only_looks_rotated_is_stored_once`, expected to fail.
+**Test:** `test_a_file_that_only_looks_rotated_is_stored_once`.
 
-**Cost:** None.
+**Cost:** A true rotation that leaves those files stops too, unless the job gives `--new-log`. It needs level 2.

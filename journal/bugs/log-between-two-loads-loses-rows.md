@@ -1,6 +1,6 @@
 # A log that is begun and rotated between two loads loses its opening rows
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** a reviewer of earlier fixes.
 
@@ -10,9 +10,8 @@ found](new-log-passes-for-a-grown-one.md).
 
 **Cause:** It passes for a copy of a log that had only the opening row.
 
-**Fix:** An attempt refused a copy that outgrows a source whose own file was rotated without more rows. That stopped two of six bad runs,
-but the job was still refused after the file had been loaded by hand, so it was undone.
+**Fix:** By [one rule](../alike-logs.md), a file that goes on from a log which was rotated without more rows stops the load, and `--new-log` settles it for good. An earlier attempt had no such answer, so the job stayed refused.
 
-**Test:** `test_a_log_between_two_loads_loses_no_row`, expected to fail.
+**Test:** `test_a_log_between_two_loads_loses_no_row`, `test_no_row_is_lost_or_doubled_in_silence`.
 
-**Cost:** None.
+**Cost:** The job stops once for each such log. It needs level 2.

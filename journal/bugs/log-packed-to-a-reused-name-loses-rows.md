@@ -1,6 +1,6 @@
 # A log that is packed to a reused name loses its opening rows
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** a tester of the fixes.
 
@@ -11,8 +11,8 @@ lost: that fix made this case worse.
 **Cause:** By reading: the new archive begins with the rows of the last, so it passes for that one, grown, and the log is not marked
 as renamed. `was_moved_to` then discards the archive as evidence, and the next log passes for grown too.
 
-**Fix:** None has been tried. Dated names avoid it.
+**Fix:** By [one rule](../alike-logs.md), a name that rotations reuse proves nothing. The archive is known by its rows and time, and a log that repeats all of it stops the load until the user answers.
 
-**Test:** `test_a_log_may_be_packed_to_a_reused_name`, expected to fail.
+**Test:** `test_a_log_may_be_packed_to_a_reused_name`.
 
-**Cost:** None.
+**Cost:** That stop. It needs level 2.

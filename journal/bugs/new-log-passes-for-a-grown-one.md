@@ -8,10 +8,12 @@
 
 **Cause:** In a table without a key, a file that begins with all loaded rows of its name has grown.
 
-**Fix:** A record has the inode, birth and time of its file. Under `--if-changed=rotated`, a file is the next log if the loaded one has turned up under another name, by its inode, or if it is packed by its time.
+**Fix:** By [one rule](../alike-logs.md), the load stops and asks if the loaded file has been moved or packed, or if another log is known to open with all of its rows. It also finds a renamed file in the log's folder that it was not given.
+At first such a file was taken for new, which [doubled rows](file-only-looks-rotated.md).
 
-**Test:** `test_a_new_log_may_begin_with_all_rows_of_the_last`, `test_a_file_that_grows_by_being_replaced_is_no_new_log`
+**Test:** `test_a_new_log_may_begin_with_all_rows_of_the_last`, `test_a_file_that_grows_by_being_replaced_is_no_new_log`, and `test_the_first_repeat_of_a_log_is_kept`, which is expected to fail.
 
 **Cost:** It needs level 2, and a record that was written at that level.
 
-**What is left:** Two cases leave the same files as a growth, so no rule can tell. If no load sees the old log, the new one is like a file that rsync has extended. And if a log is copied and truncated with no row beyond the loaded ones, and then outgrows them, it is like one that was copied and appended to.
+**What is left:** The first log that repeats all rows of another, if that was copied and truncated, or has gone unseen. It leaves the same files as `cp` and an append, or as rsync, so to ask would stop every ordinary copy or growth.
+A log that is truncated without a copy and outgrows the same rows is never told from one that was appended to.

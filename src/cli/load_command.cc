@@ -63,7 +63,7 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-Result<> run_load(const LoadOptions& options) {
+Result<> run_load(const LoadOptions& options, bool reads_all_rows) {
   const ReadOptions read = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
@@ -81,10 +81,13 @@ Result<> run_load(const LoadOptions& options) {
   load::Reading reading = options.reading;
   if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
   reading.takes_empty = reading.may_be_rotated = options.choices.if_changed == load::IfChanged::rotated;
+  // A pipe could not be read a second time.
+  reads_all_rows =
+      reads_all_rows ||
+      (reading.may_be_rotated && std::ranges::any_of(paths, [](const auto& path) { return !load::name_of({}, path); }));
   const auto check = [&](const std::string& path,
                          const std::optional<SourceRecord>& earlier) -> Result<std::optional<load::CheckedFile>> {
-    if (earlier && !options.choices.resend)
-      return load::CheckedFile::check_grown(table.schema(), reading, path, *earlier);
+    if (earlier && !reads_all_rows) return load::CheckedFile::check_grown(table.schema(), reading, path, *earlier);
     return load::CheckedFile::check(table.schema(), reading, path, earlier ? earlier->rows : 0);
   };
   const auto files = TH_TRY(check_files(client, table, reading, paths, load::UnknownFiles::refuse, check));
@@ -155,7 +158,10 @@ void add_load_command(CLI::App& app) {
       ->group("Rows without a key");
   options->reading.file.add_flags(command);
   add_client_options(command, options->client);
-  on_run(command, [options] { return run_load(*options); });
+  on_run(command, [options] {
+    const Result<> loaded = run_load(*options, options->choices.resend);
+    return !loaded && loaded.error().reason == load::kNeedsAllRows ? run_load(*options, true) : loaded;
+  });
 }
 
 }  // namespace th

@@ -95,12 +95,16 @@ struct FileOrigin {
 
 // How a file's rows were read and stored, where the rest of its record does not show that.
 struct LoadFacts {
+  static constexpr std::size_t kOpeningRows = 16;
+
   bool skipped = false;  // Rows before the position may have given way to stored ones with other values.
   // What values that are not stored add to the record's hash. They are in columns that came after their rows.
   std::uint64_t unstored_hash = 0;
   bool notes_own_numbers = false;    // Otherwise `half_numbered` misses a row that brought both numbers.
   std::uint64_t unpacked_bytes = 0;  // Of a packed text, like the next.
   std::uint32_t unpacked_crc = 0;
+  // The low bits of the hashes of its first row, its first two, and so on up to kOpeningRows, if they have no key.
+  std::vector<std::uint32_t> opening;
 
   bool operator==(const LoadFacts&) const = default;
 };

@@ -3,18 +3,28 @@
 import gzip
 import os
 import random
+import re
 import shutil
 from pathlib import Path
 
 import pytest
 from harness import Cluster
-from small_tables import create
+from small_tables import create, refusal
 from tills import COPY, ROTATED, items, load, schema, write
 
 OPENING = "k,item\n1,open\n"
 
 
-@pytest.mark.parametrize("how", ["together", "apart", "packed"])
+def load_new_logs(cluster: Cluster, table: str, *job: object) -> None:
+    """Each file that the load asks about is a new log."""
+    done = cluster.cli("load", table, *job, check=False)
+    if done.returncode != 0:
+        answer = re.search(r"--new-log=\S*\w", done.stderr)
+        assert answer and answer[0] not in job, done.stderr
+        load_new_logs(cluster, table, *job, answer[0])
+
+
+@pytest.mark.parametrize("how", ["together", "apart", "packed", "unnamed"])
 def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_path: Path, how: str) -> None:
     table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)
     load(cluster, table, log, ROTATED, COPY)
@@ -23,8 +33,12 @@ def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_pat
         Path(f"{old}.gz").write_bytes(gzip.compress(old.read_bytes()))
         shutil.copystat(old, old := Path(f"{old}.gz"))
     write(log, OPENING + "1,tea\n")
-    for files in [[old], [log]] if how == "apart" else [[log, old]] * 2:
-        load(cluster, table, *files, ROTATED, COPY)
+    if how == "apart":
+        load(cluster, table, old, ROTATED, COPY)
+    job = (log, *([] if how in ("apart", "unnamed") else [old]), ROTATED, COPY)
+    message = refusal(cluster, table, *job)
+    assert f"--new-log={log}" in message and f"--same-log={log}" in message
+    assert [load(cluster, table, *job, *answer)[0] for answer in ([f"--new-log={log}"], [])] == [2, 0]
     assert items(cluster, table) == ["open", "open", "tea"]
 
 
@@ -32,11 +46,12 @@ def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_pat
 @pytest.mark.parametrize("copies", [False, True])
 def test_a_job_may_run_just_after_a_rotation(cluster: Cluster, tmp_path: Path, order: int, copies: bool) -> None:
     table, logs = create(cluster, schema()), [tmp_path / f"a.csv.{age}" for age in range(4)]
+    answers = [f"--new-log={logs[0]}", f"--same-log={logs[1]}"] if copies else []
     for day in range(4):
         for age in range(day, 0, -1):
             (shutil.copy if copies and age == 1 else shutil.move)(logs[age - 1], logs[age])
         write(logs[0], OPENING)
-        load(cluster, table, *logs[: day + 1][::order], ROTATED, COPY)
+        load(cluster, table, *logs[: day + 1][::order], ROTATED, COPY, *answers)
         assert items(cluster, table) == ["open"] * (day + 1) + [f"sale{n}" for n in range(day)]
         write(logs[0], f"{OPENING}1,sale{day}\n")
 
@@ -82,7 +97,6 @@ def test_a_packed_twin_is_no_rotation(cluster: Cluster, tmp_path: Path, packed_d
         assert load(cluster, table, log, twin, ROTATED, COPY)[0] == 1
 
 
-@pytest.mark.xfail(reason="a rotation leaves the same files", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("how", ["backed_up", "touched", "half_written"])
 def test_a_file_that_only_looks_rotated_is_stored_once(cluster: Cluster, tmp_path: Path, how: str) -> None:
     text = OPENING + "1,tea\n"
@@ -96,11 +110,14 @@ def test_a_file_that_only_looks_rotated_is_stored_once(cluster: Cluster, tmp_pat
     else:
         write(log, OPENING)
     flags = [ROTATED] if how == "half_written" else [ROTATED, COPY]
-    cluster.cli("load", table, *sorted(tmp_path.glob("a.csv*")), *flags, check=False)
-    assert items(cluster, table).count("open") == 1
+    job = (*sorted(tmp_path.glob("a.csv*")), *flags)
+    assert f"--same-log={log}" in refusal(cluster, table, *job)
+    load(cluster, table, f"--same-log={log}", *job)
+    write(log, text + "1,bun\n")
+    load(cluster, table, *job)
+    assert items(cluster, table) == ["bun", "open", "tea"]
 
 
-@pytest.mark.xfail(reason="the log passes for a copy", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("sales", [0, 1])
 def test_a_log_between_two_loads_loses_no_row(cluster: Cluster, tmp_path: Path, sales: int) -> None:
     table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)
@@ -108,5 +125,43 @@ def test_a_log_between_two_loads_loses_no_row(cluster: Cluster, tmp_path: Path, 
     first = log.rename(f"{log}.2")
     between = write(log, OPENING + "1,tea\n" * sales).rename(f"{log}.1")
     job = (write(log, OPENING + "1,bun\n"), between, first, ROTATED, COPY)
-    load(cluster, table, *job)
+    load_new_logs(cluster, table, *job)
+    assert load(cluster, table, *job)[0] == 0
     assert items(cluster, table) == ["bun"] + ["open"] * 3 + ["tea"] * sales
+
+
+def test_a_log_may_be_packed_to_a_reused_name(cluster: Cluster, tmp_path: Path) -> None:
+    table, log, packed = create(cluster, schema()), tmp_path / "a.csv", tmp_path / "a.csv.1.gz"
+    for day, sales in enumerate(["", "", "1,tea\n"]):
+        os.utime(write(log, "k,item\n1,open\n" + sales), (0, 1_700_000_000 + 86_400 * day))
+        load_new_logs(cluster, table, *sorted(tmp_path.glob("a.csv*")), ROTATED, COPY)
+        packed.unlink(missing_ok=True)
+        packed.write_bytes(gzip.compress(log.read_bytes(), mtime=log.stat().st_mtime))
+        shutil.copystat(log, packed)
+        log.unlink()
+        load(cluster, table, packed, ROTATED, COPY)
+    assert items(cluster, table) == ["open"] * 3 + ["tea"]
+
+
+def test_a_truncated_log_may_outgrow_its_copy(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)
+    load(cluster, table, log, ROTATED, COPY)
+    copy = write(tmp_path / "a.csv.1", OPENING + "1,tea\n")
+    assert load(cluster, table, write(log, OPENING + "1,bun\n1,jam\n"), copy, ROTATED, COPY) == (4, 1)
+
+
+def test_any_number_of_logs_may_open_alike(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), tmp_path / "a.csv"
+    for day in range(40):
+        write(log, OPENING + f"1,sale{day}\n")
+        assert load(cluster, table, *tmp_path.glob("a.csv*"), ROTATED, COPY)[0] == 2
+        log.rename(f"{log}.{day}")
+
+
+@pytest.mark.xfail(reason="a file that is copied and then grows leaves the same", raises=AssertionError, strict=True)
+def test_the_first_repeat_of_a_log_is_kept(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)
+    load(cluster, table, log, ROTATED, COPY)
+    copy = shutil.copy(log, f"{log}.1")
+    load_new_logs(cluster, table, write(log, OPENING + "1,tea\n"), copy, ROTATED, COPY)
+    assert items(cluster, table) == ["open", "open", "tea"]

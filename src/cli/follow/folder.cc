@@ -62,7 +62,7 @@ struct Watched {
 // A file has been rotated or removed under the loader's hands, or another loader has come between.
 bool is_race(const Error& error) {
   return error.reason == "changed" || error.reason == kSourceChanged || error.reason == kSourceFenced ||
-         (error.code == Code::not_found && error.reason != "unknown_table");
+         error.reason == load::kNeedsAllRows || (error.code == Code::not_found && error.reason != "unknown_table");
 }
 
 std::unexpected<Error> replaced(const std::string& path) {

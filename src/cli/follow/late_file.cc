@@ -3,7 +3,7 @@
 namespace th::follow {
 
 Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
-                                          std::span<const load::NamedFile> files, load::Choices choices,
+                                          std::span<const load::NamedFile> files, const load::Choices& choices,
                                           const load::TextEnds& ends) {
   load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table, ends);
   TH_TRY(plan.add_all(files));

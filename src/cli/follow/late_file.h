@@ -16,7 +16,7 @@ struct Applied {
 
 // For each file. It changes no record.
 Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
-                                          std::span<const load::NamedFile> files, load::Choices choices,
+                                          std::span<const load::NamedFile> files, const load::Choices& choices,
                                           const load::TextEnds& ends);
 
 struct FileRows {

@@ -145,12 +145,14 @@ CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns
   std::optional<RowHasher> hasher(std::in_place, *schema_, columns);
   RowSink hash = [&](const ReadRow& row) {
     if (hasher->run().rows < most_rows) hasher->add(row);
+    if (surveyed.opening.size() < LoadFacts::kOpeningRows) surveyed.opening.push_back(hasher->run());
     if (surveyed.first_row.empty()) surveyed.first_row = hashes_by_columns(*schema_, row);
   };
   surveyed.survey = survey_rows(*schema_, format_, options, piece.body, hash);
   if (!surveyed.survey && reading_.sifts) {
     Result<std::vector<BadRow>> bad_rows = sift(piece);
     hasher.emplace(*schema_, columns);
+    surveyed.opening.clear();
     surveyed.survey =
         bad_rows ? survey_rows(*schema_, format_, options, piece.body, hash) : std::unexpected(bad_rows.error());
     if (bad_rows) surveyed.bad_rows = *std::move(bad_rows);
@@ -176,6 +178,12 @@ Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
     return fail(Code::bad_request, "bad_row", "{}; and over {} more rows are bad", bad_rows_.front().cause.detail,
                 kMostBadRows - 1);
   if (run_.rows == 0) first_row_ = std::move(piece.first_row);
+  for (const RowRun& more : piece.opening) {
+    RowRun run = run_;
+    run.append(more);
+    if (run.rows == opening_.size() + 1 && run.rows <= LoadFacts::kOpeningRows)
+      opening_.push_back(static_cast<std::uint32_t>(run.hash));
+  }
   if (run_.rows < likely_rows && likely_rows < run_.rows + piece.run.rows) {
     likely_start_ = run_;
     likely_start_.append(survey_piece(std::move(piece.piece), kMaxColumns, likely_rows - run_.rows).run);
@@ -232,7 +240,12 @@ Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t
 Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
   if (source.columns > schema_->columns.size())
     return explain({Code::conflict, kSourceChanged, "the table has just gained a column; run this command again"});
-  return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
+  return !parts_from(source) && TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
+}
+
+bool CheckedFile::parts_from(const SourceRecord& source) const {
+  const auto [own, other] = std::ranges::mismatch(opening_, source.facts->opening);
+  return source.columns == schema_->columns.size() && own != opening_.end() && other != source.facts->opening.end();
 }
 
 Result<std::uint64_t> CheckedFile::unstored_hash(const SourceRecord& source) const {
@@ -298,6 +311,7 @@ void CheckedFile::describe(SourceRecord& source, Level level) const {
   source.bytes = bytes_;
   source.bytes.end = reading_end();
   if (numbered() && !passed_) source.facts.set(level, &LoadFacts::notes_own_numbers, true);
+  source.facts.set(level, &LoadFacts::opening, numbered() ? opening_ : std::vector<std::uint32_t>());
   source.facts.set(level, &LoadFacts::unpacked_bytes, end_.unpacked.size_bytes);
   source.facts.set(level, &LoadFacts::unpacked_crc, end_.unpacked.crc);
 }

@@ -79,8 +79,11 @@ class CheckedFile {
   Result<std::optional<RowRun>> start(std::uint64_t rows, std::size_t columns) const;
   // Whether it begins with all of the source's rows.
   Result<bool> begins_with(const SourceRecord& source) const;
-  // For a file that does: LoadFacts::unstored_hash once its new rows are loaded. It is zero unless the loaded ones have
-  // values in columns that the table gained after them.
+  // Whether one of its first rows is known not to be the source's.
+  bool parts_from(const SourceRecord& source) const;
+  bool may_be_start_of(const SourceRecord& source) const { return rows() < source.rows && !parts_from(source); }
+  // For a file that begins with the source's rows: LoadFacts::unstored_hash once its new rows are loaded. It is zero
+  // unless the loaded ones have values in columns that the table gained after them.
   Result<std::uint64_t> unstored_hash(const SourceRecord& source) const;
   // Whether it begins with them only if it is read with the source's options.
   Result<bool> needs_options_of(const SourceRecord& source) const;
@@ -111,6 +114,7 @@ class CheckedFile {
   bool is_followed() const { return reading_.follows; }
   bool packed() const { return packed_; }
   Format format() const { return format_; }
+  const RowRun& run() const { return run_; }
   std::uint64_t rows() const { return run_.rows; }
   // The hash of its first row in the table's first columns. It has a row.
   std::uint64_t first_row(std::size_t columns) const;
@@ -139,6 +143,7 @@ class CheckedFile {
     Result<Survey> survey;
     std::uint64_t checksum = 0;
     std::vector<std::uint64_t> first_row;
+    std::vector<RowRun> opening;
     RowRun run;
     std::vector<BadRow> bad_rows;
   };
@@ -174,6 +179,7 @@ class CheckedFile {
   Survey whole_;
   std::vector<Checked> pieces_;
   std::vector<std::uint64_t> first_row_;  // By the number of columns, from none to all.
+  std::vector<std::uint32_t> opening_;    // See LoadFacts.
   RowRun likely_start_;
   RowRun run_;
   FileBytes bytes_;

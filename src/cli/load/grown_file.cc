@@ -52,6 +52,7 @@ Result<> CheckedFile::pass_over(Snapshot& snapshot, const SourceRecord& source) 
   whole_.half_numbered = source.half_numbered;
   first_row_.assign(schema_->columns.size() + 1, source.first_row);
   passed_ = likely_start_ = run_ = RowRun{source.rows, source.hash};
+  opening_ = source.facts->opening;
   passed_lines_ = end.lines;
   bytes_ = loaded;
   end_ = {mark, end.lines};

@@ -96,7 +96,8 @@ Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& ta
   return files;
 }
 
-Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files) {
+Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                                   bool of_logs) {
   std::vector<std::string> names;
   std::set<std::uint64_t> first_rows;
   for (const NamedFile& one : files) {
@@ -106,9 +107,10 @@ Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std
                                                      : std::set{one.file.first_row(kMaxColumns)});
   }
   SourceRecords related = TH_TRY(table.find_sources(client, names, std::vector(first_rows.begin(), first_rows.end())));
-  // Files with keys often begin with the same one, and FindSources gives only some records of a first row.
+  // Logs, and files with keys, often begin with the same row, and FindSources gives only some records of a first row.
   const auto has_hidden_rivals = [&](const NamedFile& one) {
-    if (one.file.rows() == 0 || one.file.numbered() || !one.file.is_followed() || one.file.passed_bytes() != TextSum())
+    if (one.file.rows() == 0 || !(one.file.numbered() ? of_logs : one.file.is_followed()) ||
+        one.file.passed_bytes() != TextSum())
       return false;
     const std::set<std::uint64_t> own = one.file.first_rows();
     return std::cmp_greater_equal(
@@ -116,8 +118,10 @@ Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std
         FindSources::kMostAlike);
   };
   if (std::ranges::any_of(files, has_hidden_rivals)) {
-    std::ranges::copy_if(TH_TRY(table.all_sources(client)), std::back_inserter(related),
-                         [&](const SourceRecord& other) { return first_rows.contains(other.first_row); });
+    std::ranges::copy_if(
+        TH_TRY(table.all_sources(client)), std::back_inserter(related), [&](const SourceRecord& other) {
+          return first_rows.contains(other.first_row) && (!other.numbers_rows() || other.origin->inode != 0);
+        });
   }
   names.clear();
   for (const SourceRecord& record : related) {

@@ -30,7 +30,8 @@ Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& ta
                                            const CheckFile& check = {});
 
 // The records that have these files' names or first rows, and the sources of the copies among them.
-Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files);
+Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                                   bool of_logs = false);
 
 // What a source is called once the file of its first name no longer has all of its rows.
 std::string retired_name(const std::string& first_name, std::uint64_t id);

@@ -64,12 +64,22 @@ Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePla
 
 // No index finds a record by its bytes. A follower meets new files too often to list all records for each.
 Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
-                                   Choices choices, ReadOtherwise& read_otherwise) {
-  SourceRecords records = TH_TRY(find_related(client, table, files));
+                                   const Choices& choices, ReadOtherwise& read_otherwise) {
+  const bool of_logs =
+      choices.if_changed == IfChanged::rotated && !(choices.follows && choices.if_alike == IfAlike::other);
+  SourceRecords records = TH_TRY(find_related(client, table, files, of_logs));
   const auto is_new = [](const NamedFile& named) { return is_new_under_its_name(named).value_or(true); };
   if (choices.if_alike == IfAlike::other || std::ranges::none_of(files, is_new)) return records;
   SourceRecords others =
       TH_TRY(read_otherwise ? table.find_sources(client, *read_otherwise) : table.all_sources(client));
+  // A copy that has been moved or packed is known by its time.
+  std::set<std::int64_t> times_s;
+  for (const NamedFile& named : files) times_s.insert(named.file.snapshot().modified_ns() / std::nano::den);
+  SourceRecords copies;
+  std::ranges::copy_if(others, std::back_inserter(copies), [&](const SourceRecord& other) {
+    return other.copy_of && times_s.contains(other.origin->modified_ns / std::nano::den);
+  });
+  records.insert(records.begin(), copies.begin(), copies.end());
   std::erase_if(others, [options = files.front().file.options()](const auto& other) {
     return other.feed || other.options == options;
   });
@@ -85,7 +95,7 @@ Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std
 }  // namespace
 
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
-                                                              std::span<const NamedFile> files, Choices choices,
+                                                              std::span<const NamedFile> files, const Choices& choices,
                                                               ReadOtherwise& read_otherwise, const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
   for (int tries = 1;; ++tries) {

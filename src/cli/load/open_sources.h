@@ -10,7 +10,7 @@ using ReadOtherwise = std::optional<std::vector<std::string>>;
 // Makes the table's records say what a load of these files means to store, and gives each file's, if it has one.
 // If any file is refused, nothing has changed. The rows that an edited file replaces are gone afterwards.
 Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, const RemoteTable& table,
-                                                              std::span<const NamedFile> files, Choices choices,
+                                                              std::span<const NamedFile> files, const Choices& choices,
                                                               ReadOtherwise& read_otherwise, const TextEnds& ends = {});
 
 // Notes that all rows of these sources are stored. Those that number their rows have said so piece by piece.

@@ -44,6 +44,20 @@ void Choices::add_flags(CLI::App& command) {
              "For a file that no longer begins with its loaded rows: keep those, or replace them");
   add_choice(command, "--if-alike", if_alike, {{"copy", IfAlike::copy}, {"other", IfAlike::other}},
              "For a new file with the first row of a loaded one: send only what it has more, or all");
+  const auto add_answer = [&](const char* flag, Answer answer, const char* help) {
+    const auto take = [this, answer](const std::vector<std::string>& paths) {
+      for (const std::string& path : paths) {
+        if (answers.try_emplace(name_of({}, path).value_or(path), answer).first->second != answer)
+          throw CLI::ValidationError("give --same-log or --new-log for " + path + ", not both");
+      }
+    };
+    command.add_option_function<std::vector<std::string>>(flag, take, help)
+        ->allow_extra_args(false)
+        ->type_name("FILE")
+        ->group("Rows without a key");
+  };
+  add_answer("--same-log", Answer::same_log, "If this file is in doubt: its first rows are the loaded ones");
+  add_answer("--new-log", Answer::new_log, "If this file is in doubt: its first rows only look like the loaded ones");
   command.add_flag("--some-gone", some_gone, "After declare-lost: go on although loaded rows are missing")
       ->group("Rows without a key");
 }
@@ -80,7 +94,7 @@ bool SourcePlan::has_moved_on(const NamedFile& named, const SourceRecord& now) {
 }
 
 SourcePlan::SourcePlan(const SourceRecords& stored, Choices choices, const RemoteTable& table, const TextEnds& ends)
-    : choices_(choices), level_(table.level()), rescues_(table.rescues()), ends_(&ends) {
+    : choices_(std::move(choices)), level_(table.level()), rescues_(table.rescues()), ends_(&ends) {
   for (const SourceRecord& record : stored) {
     stored_[record.name] = record;
     want(record);
@@ -96,13 +110,15 @@ void SourcePlan::want(const SourceRecord& record) {
 
 Result<> SourcePlan::add_all(std::span<const NamedFile> files) {
   files_ = files;
-  if (choices_.if_changed == IfChanged::rotated) TH_TRY(find_next_logs());
-  for (const NamedFile& named : files) TH_TRY(add(named));
+  of_files_.resize(files.size());
+  for (const std::size_t at : order_of_files()) {
+    at_ = at;
+    TH_TRY(add(files[at]));
+  }
   return {};
 }
 
 Result<> SourcePlan::add(const NamedFile& named) {
-  of_files_.emplace_back();
   const auto known = wanted_.find(named.name);
   if (known != wanted_.end() && known->second.feed) return refuse(named, "its --source names one that is followed");
   const bool is_known = known != wanted_.end() && known->second.numbers_rows();
@@ -110,8 +126,7 @@ Result<> SourcePlan::add(const NamedFile& named) {
   if (named.file.rows() == 0)
     return is_known && choices_.if_changed == IfChanged::edited ? add_changed(named, auto(known->second)) : Result<>();
   if (!named.file.numbered()) return add_keyed(named);
-  if (const auto before = predecessors_.find(named.name); !is_known && before != predecessors_.end())
-    return add_unknown(named, before->second, /*is_next_log=*/true);
+  if (choices_.if_changed == IfChanged::rotated && TH_TRY(add_log(named))) return {};
   return is_known ? add_known(named, auto(known->second)) : add_unknown(named, std::nullopt, /*is_next_log=*/false);
 }
 
@@ -147,7 +162,7 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
     TH_TRY(reload_keyed(named, before, record));
   }
   want(record);
-  of_files_.back() = named.name;
+  of_files_[at_] = named.name;
   return {};
 }
 
@@ -162,7 +177,7 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
                     "--on-conflict=replace",
                     title_of(named.file.path())));
     if (named.file.rows() == known.rows) {
-      of_files_.back() = source->name;  // Its record goes on saying which columns are stored.
+      of_files_[at_] = source->name;  // Its record goes on saying which columns are stored.
       return {};
     }
   }
@@ -171,8 +186,9 @@ Result<> SourcePlan::add_known(const NamedFile& named, const SourceRecord& known
     return refuse(named,
                   "its first {} rows are those of the source {}, and it has grown, but not to that source's {} rows. "
                   "If it only lags behind, it needs no load. If its new rows are others, load them from a file of "
-                  "their own. To correct a row, edit the file that has all of them, and give --if-changed=edited",
-                  known.rows, shell_word(source->name), source->rows);
+                  "their own. If all are, give --if-changed=rotated --new-log={}. To correct a row, edit the file that "
+                  "has all of them, and give --if-changed=edited",
+                  known.rows, shell_word(source->name), source->rows, shell_word(named.name));
   }
   return go_on_with(named, *source);
 }
@@ -224,52 +240,79 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
         "--if-changed=edited, which replaces them",
         known.rows, shell_word(known.name));
   }
+  const bool is_next_log = source && has_moved_away(named, known, *source);
+  if (source && !is_next_log && !known.facts->opening.empty() && known.first_row == file.first_row(known.columns) &&
+      file.may_be_start_of(known) && choices_.if_alike != IfAlike::other &&
+      TH_TRY(ask(named, known, "as when a file is read while it is written again")) == Answer::same_log) {
+    of_files_[at_] = source->name;
+    return {};
+  }
   if (known.position < known.rows && std::ranges::count(of_files_, known.name) == 0) {
     print_note(fmt::format("{}: the last load of the file that had this name did not end; load it with --if-alike=copy",
                            title_of(file.path())));
   }
-  const bool is_next_log = TH_TRY(has_moved_away(known));
-  // The old file may yet come under another name, so its record stays.
-  if (source && !known.copy_of) retire(*source);
-  forget(named.name);
+  TH_TRY(vacate(named, known, source ? &*source : nullptr));
   return add_unknown(named, source, is_next_log);
 }
 
 Result<> SourcePlan::add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor,
                                  bool is_next_log) {
   const CheckedFile& file = named.file;
-  const SourceRecord* alike = nullptr;
-  const SourceRecord* original = nullptr;
-  const std::set<std::string> rivals =
-      choices_.if_alike != IfAlike::other ? names_alike(file) : std::set<std::string>();
+  std::vector<const SourceRecord*> alike;
+  std::set<std::string> rivals = choices_.if_alike != IfAlike::other ? names_alike(file) : std::set<std::string>();
+  if (is_next_log && predecessor)
+    std::erase_if(rivals,
+                  [&](const std::string& name) { return is_earlier_log(named, *predecessor, wanted_.at(name)); });
   for (const std::string& name : rivals) {
     const SourceRecord& other = wanted_.at(name);
     if (!other.numbers_rows() || other.copy_of || (predecessor && other.ticket.id == predecessor->ticket.id)) continue;
-    // No rotation puts a copy where its original was written.
-    if (is_next_log && name == retired_name(named.name, other.ticket.id)) continue;
-    alike = &other;
-    if (!other.deleting && (original == nullptr || likeness(other, file) > likeness(*original, file)) &&
-        TH_TRY(file.begins_with(other)))
-      original = &other;
+    alike.push_back(&other);
   }
-  if (original != nullptr && choices_.if_alike == IfAlike::copy) return go_on_with(named, *original);
-  if (original != nullptr) return may_be_a_copy(named, *original);
-  if (alike != nullptr && choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, rivals))) return {};
+  std::ranges::stable_sort(alike, std::greater(),
+                           [&file](const SourceRecord* other) { return likeness(*other, file); });
+  const bool may_be_short = std::ranges::any_of(alike, [&file](const SourceRecord* other) {
+    return !other->facts->opening.empty() && file.may_be_start_of(*other);
+  });
+  for (const SourceRecord* other : alike) {
+    if (other->deleting || !TH_TRY(file.begins_with(*other))) continue;
+    // What it has beyond this source may be stored as a part of that longer one.
+    if (may_be_short && other->rows < file.rows() && !may_be_missing(*other)) continue;
+    if (choices_.if_alike != IfAlike::copy) {
+      if (choices_.answer_for(named.name) == Answer::new_log) break;
+      return may_be_a_copy(named, *other);
+    }
+    if (const SourceRecord* original = TH_TRY(choose_log(named, *other, alike, is_next_log)))
+      return go_on_with(named, *original);
+    add_new(named);
+    return {};
+  }
   // One choice says that the file is new, and the other that a file with this first row is not.
-  if (predecessor && !is_next_log && choices_.if_alike == IfAlike::copy &&
-      predecessor->first_row == file.first_row(predecessor->columns)) {
+  const bool may_be_edited = predecessor && !is_next_log && choices_.if_alike == IfAlike::copy &&
+                             predecessor->first_row == file.first_row(predecessor->columns);
+  if ((may_be_edited || !alike.empty()) && choices_.answer_for(named.name) == Answer::new_log) {
+    add_new(named);
+    return {};
+  }
+  for (const SourceRecord* other : alike) {
+    if (choices_.answer_for(named.name) == Answer::same_log && !other->deleting && file.may_be_start_of(*other))
+      return go_on_with(named, *other);
+  }
+  if (!alike.empty() && choices_.if_alike == IfAlike::copy && TH_TRY(add_short_copy(named, rivals))) return {};
+  if (may_be_edited) {
     return refuse(named,
                   "it has the first row of the file that had its name, and that has not turned up under another. If it "
-                  "corrects that file, give --if-changed=edited. If all its rows are new, give --if-alike=other. "
-                  "An earlier copy needs no load, as when another command has since loaded more of this file");
+                  "corrects that file, give --if-changed=edited. If all its rows are new, give --if-alike=other, or "
+                  "--new-log={} for this file alone. "
+                  "An earlier copy needs no load, as when another command has since loaded more of this file",
+                  shell_word(named.name));
   }
-  if (alike != nullptr) {
+  if (!alike.empty()) {
     return refuse(
         named,
         "it has the first row of the source {0}, but not all of its {1} rows. If its rows are others, as from "
-        "another till, give --if-alike=other. If it corrects that source, give --source={0} "
-        "--if-changed=edited. An earlier copy needs no load, so move it away",
-        shell_word(alike->name), alike->rows);
+        "another till, give --if-alike=other, or --new-log={2} for this file alone. If it corrects that source, give "
+        "--source={0} --if-changed=edited. An earlier copy needs no load, so move it away or give --same-log={2}",
+        shell_word(alike.front()->name), alike.front()->rows, shell_word(named.name));
   }
   TH_TRY(check_other_readings(named));
   if (choices_.if_alike != IfAlike::other && by_first_row_[file.first_row(kMaxColumns)].empty())
@@ -320,6 +363,9 @@ Result<bool> SourcePlan::add_short_copy(const NamedFile& named, const std::set<s
       continue;
     SourceRecord proof = *source;
     file.describe(proof, level_);
+    if (choices_.if_changed == IfChanged::rotated && proof.origin->inode != 0 && is_an_opening(proof) &&
+        TH_TRY(ask(named, *source, kOpensOthers)) == Answer::new_log)
+      return false;
     proof = as_copy(proof, retired_name(retired_name(source->name, source->ticket.id), file.rows()));
     proof.first_row = file.first_row(proof.columns);
     want(proof);
@@ -339,17 +385,18 @@ void SourcePlan::add_new(const NamedFile& named) {
   if (named.file.rows() == 0) return forget(named.name);
   SourceRecord record{named.name, new_ticket()};
   record.ticket.see(rescues_);
-  note_origin(record, named);
+  record.origin.set(level_, named.file.snapshot().origin());
+  new_ids_.insert(record.ticket.id);
   named.file.describe(record, level_);
   want(record);
-  of_files_.back() = named.name;
+  of_files_[at_] = named.name;
 }
 
 Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   const bool is_copy = named.name != source.name;
+  const SourceRecord left_behind = as_copy(source, source.name);
   note_origin(source, named);
   if (is_copy && named.file.rows() > source.rows && source.name != retired_name(source.name, source.ticket.id)) {
-    const SourceRecord left_behind = as_copy(source, source.name);
     retire(source);
     want(left_behind);
   }
@@ -359,8 +406,6 @@ Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
     seen.origin.set(level_, named.file.snapshot().origin());
     want(as_copy(std::move(seen), named.name));
   }
-  if (is_copy && named.file.rows() == source.rows && source.inode == 0) source.inode = named.file.snapshot().inode();
-  if (!is_copy && named.file.rows() > source.rows) source.inode = 0;
   if (!is_copy || named.file.rows() > source.rows) {
     const bool fills = choices_.resend && choices_.replaces;
     source.facts.set(level_, &LoadFacts::unstored_hash, fills ? 0 : TH_TRY(named.file.unstored_hash(source)));
@@ -372,7 +417,7 @@ Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   }
   source.ticket.see(rescues_);
   want(source);
-  of_files_.back() = source.name;
+  of_files_[at_] = source.name;
   return {};
 }
 

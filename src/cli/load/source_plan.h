@@ -10,6 +10,7 @@ namespace th::load {
 // What the user has said of files that could be two things.
 enum class IfChanged : std::uint8_t { refuse, rotated, edited };
 enum class IfAlike : std::uint8_t { refuse, copy, other };
+enum class Answer : std::uint8_t { none, same_log, new_log };
 struct Choices {
   IfChanged if_changed = IfChanged::refuse;
   IfAlike if_alike = IfAlike::refuse;
@@ -19,10 +20,15 @@ struct Choices {
   bool skips = false;      // A row gives way to a stored one with its key.
   bool replaces = false;   // It takes that one's place.
   bool follows = false;    // Of a file whose rows have keys too, only the new ones are sent.
+  std::map<std::string, Answer> answers;  // By name. One counts only if that file is in doubt.
 
+  Answer answer_for(const std::string& name) const { return answers.contains(name) ? answers.at(name) : Answer::none; }
   // Those that `load` and `follow` share.
   void add_flags(CLI::App& command);
 };
+
+// The reason of a failure for a file whose loaded bytes were passed over, and which turns out to be new.
+inline constexpr const char* kNeedsAllRows = "needs_all_rows";
 
 // Decides which source each file of a load is, and how the records change. It asks no node.
 //
@@ -35,7 +41,7 @@ struct Choices {
 // A copy's name gets a record too, so that each file is compared with what that very name last held. A source that a
 // copy has outgrown leaves its name, where such a record stays.
 //
-// A file that begins with the loaded bytes is rotated only if the loaded one has turned up elsewhere. All that is for
+// rotations.cc has the rule for logs that open with the same rows. All that is for
 // rows without a key. A file whose rows have one is refused only if its loaded rows would get other keys, by new
 // options or as the last one was unfinished.
 class SourcePlan {
@@ -72,15 +78,40 @@ class SourcePlan {
   void retire_keyed(SourceRecord before);
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
-  // Whether the file that this record was first made for has turned up under another name. This and the next four are
-  // in rotations.cc.
-  Result<bool> has_moved_away(const SourceRecord& known) const;
-  // Whether a file that begins with the loaded rows of its name is nevertheless a new one.
-  Result<bool> is_next_log(const NamedFile& named, const SourceRecord& known) const;
-  Result<> find_next_logs();
+
+  // These are in rotations.cc.
+  static constexpr const char* kOpensOthers = "but another log opens with the same rows";
+  std::vector<std::size_t> order_of_files();
+  // False if the file's name and rows decide alone.
+  Result<bool> add_log(const NamedFile& named);
+  // The name no longer stands for that source, if there still is one.
+  Result<> vacate(const NamedFile& named, const SourceRecord& known, SourceRecord* source);
+  // The source whose file this is, moved or packed: it has the rows, and the inode or the time.
+  Result<std::optional<SourceRecord>> proven_source(const NamedFile& named);
+  // For a file under the source's first name that begins with the rows which that name had.
+  Result<Answer> judge_log(const NamedFile& named, const SourceRecord& known, const SourceRecord& source);
+  // The source that a file goes on from, if any. It begins with `longest`, and `alike` is sorted by likeness.
+  Result<const SourceRecord*> choose_log(const NamedFile& named, const SourceRecord& longest,
+                                         std::span<const SourceRecord* const> alike, bool is_next_log);
+  // Whether this source cannot be an earlier state of a log that has followed the predecessor.
+  bool is_earlier_log(const NamedFile& named, const SourceRecord& predecessor, const SourceRecord& source);
+  // It refuses the file unless the user has answered.
+  Result<Answer> ask(const NamedFile& named, const SourceRecord& source, std::string_view why);
+  // Whether another source begins with all of its rows, which then do not show whose a file is.
+  bool is_an_opening(const SourceRecord& source);
+  // Whether that file is in this one's folder, even if the command was not given it.
+  bool lies_beside(const NamedFile& named, const FileOrigin& origin);
+  // Whether all rows that this name had as a source's first name have turned up under another.
+  static bool has_moved_away(const NamedFile& named, const SourceRecord& known, const SourceRecord& source);
+  // Whether one of the files is the source's, unchanged.
+  bool is_here(const SourceRecord& source) const;
+  // Whether the file under its name has changed, and it has turned up under no other.
+  bool may_be_missing(const SourceRecord& source) const;
   // Of the sources that a file begins with, it is a copy of the greatest by this.
-  static std::pair<bool, std::uint64_t> likeness(const SourceRecord& source, const CheckedFile& file);
+  using Likeness = std::tuple<std::uint64_t, bool, std::int64_t, bool>;
+  static Likeness likeness(const SourceRecord& source, const CheckedFile& file);
   void note_origin(SourceRecord& source, const NamedFile& named) const;
+
   // `predecessor` is the source that had its name. It is the next log if that has moved away.
   Result<> add_unknown(const NamedFile& named, const std::optional<SourceRecord>& predecessor, bool is_next_log);
   Result<> check_other_readings(const NamedFile& named) const;
@@ -103,13 +134,17 @@ class SourcePlan {
   std::span<const NamedFile> files_;  // During add_all().
   std::map<std::string, SourceRecord> stored_;
   std::map<std::string, SourceRecord> wanted_;
-  std::map<std::uint64_t, std::set<std::string>> by_first_row_;  // Of `wanted_`.
-  std::set<std::string> unrivalled_;                             // See SourceChange::starts_like_no_other.
-  std::map<std::string, SourceRecord> predecessors_;             // By the names of the next logs.
+  std::map<std::uint64_t, std::set<std::string>> by_first_row_;         // Of `wanted_`.
+  std::set<std::string> unrivalled_;                                    // See SourceChange::starts_like_no_other.
+  std::map<std::string, std::map<std::uint64_t, std::string>> inodes_;  // By folder, with their paths.
+  std::set<std::uint64_t> new_ids_;
+  std::set<std::string> new_logs_;  // First names that another file has taken.
   std::set<std::string> retired_;
   std::set<std::string> replaced_;
   std::map<std::string, std::int64_t> passed_ns_;
   std::vector<std::optional<std::string>> of_files_;
+  bool has_asked_ = false;  // An answer does not say which of several equal sources a file is.
+  std::size_t at_ = 0;      // The file that is being added.
 };
 
 template <class... Arguments>
