@@ -53,12 +53,12 @@ class Postgres:
         self.run("create database shop")
         self.url = self.url.removesuffix("postgres") + "shop"
 
-    def start(self) -> None:
+    def start(self, folder: str = "data") -> None:
         # The followers must not depend on how the server spells times and floats.
         settings = "wal_level=logical fsync=off listen_addresses=127.0.0.1 unix_socket_directories= datestyle=german"
         settings += f" timezone=Asia/Kolkata extra_float_digits=0 max_replication_slots=50 port={self._ports.first}"
         with (self._folder / "log").open("a") as log:
-            command = [str(POSTGRES / "postgres"), "-D", "data", *(f"--{setting}" for setting in settings.split())]
+            command = [str(POSTGRES / "postgres"), "-D", folder, *(f"--{setting}" for setting in settings.split())]
             self._server = subprocess.Popen(command, stderr=log, **self._user)
         eventually(lambda: subprocess.call([POSTGRES / "pg_isready", "-qd", self.url]) == 0, "PostgreSQL to start")
 
@@ -73,6 +73,35 @@ class Postgres:
 
     def restore_snapshot(self) -> None:
         self._replace_folder("data", "snapshot")
+
+    @contextlib.contextmanager
+    def crashing_unflushed(self) -> Iterator[None]:
+        """Only a synchronous commit flushes the log meanwhile. At the end it crashes and recovers."""
+        writer = int(self.run("select pid from pg_stat_activity where backend_type = 'walwriter'"))
+        os.kill(writer, signal.SIGSTOP)
+        # It must hold no lock while it is stopped.
+        while self.run(f"select wait_event from pg_stat_activity where pid = {writer}") != "WalWriterMain":
+            os.kill(writer, signal.SIGCONT)
+            time.sleep(0.05)
+            os.kill(writer, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(writer, signal.SIGKILL)
+            self.stop()
+            self.start()
+
+    @contextlib.contextmanager
+    def snapshot_as_standby(self) -> Iterator[None]:
+        """That answers in the server's place meanwhile."""
+        self.stop()
+        (self._folder / "snapshot" / "standby.signal").touch()
+        self.start("snapshot")
+        try:
+            yield
+        finally:
+            self.stop()
+            self.start()
 
     def _replace_folder(self, folder: str, source: str) -> None:
         self.run("checkpoint")

@@ -1,5 +1,6 @@
 """A follower reads values as `load` does, and a key always in one way."""
 
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -249,3 +250,19 @@ def test_a_new_unique_index_doubles_no_row(cluster: Cluster, postgres: Postgres,
     with pair.follow() as follower:
         follower.until(lambda: [123, 5] in values(cluster, pair.name))
     assert values(cluster, pair.name) == [[123, 5]]
+
+
+def test_a_column_that_the_table_has_just_gained_rejects_nothing(
+    cluster: Cluster, kafka: Kafka, tmp_path: Path
+) -> None:
+    table, rejects = create(cluster, schema_of()), tmp_path / "rejects"
+    with following(cluster, table, kafka.create(table, 1), "--rejects", rejects) as follower:
+        for count in range(1, 5):  # A report that falls due first tells it of the column in time.
+            assert catches_up(cluster, table, follower)
+            names = [f"c{number}" for number in range(count)]
+            cluster.create_table(table, schema_of(**dict.fromkeys(names, "int64")))
+            kafka.send(table, 0, {"id": 1, **dict.fromkeys(names, 7)})
+            kafka.flush()
+            assert catches_up(cluster, table, follower)
+            assert values(cluster, table) == [[7] * count]
+    assert not rejects.read_text()

@@ -1,9 +1,7 @@
 """A follower of PostgreSQL goes on only where it can prove that it has missed nothing."""
 
 import contextlib
-import os
 import shlex
-import signal
 from pathlib import Path
 
 import pytest
@@ -47,16 +45,21 @@ def test_an_idle_server_that_has_lost_a_half_stored_commit_is_refused(cluster: C
 def test_a_crash_that_shortens_the_log_holds_up_no_truncation(cluster: Cluster, server: Postgres) -> None:
     definition = PARTITIONED.replace("text", "varchar(5)")
     pair = migrated_unwatched(cluster, server, definition, "insert into $ values (2, 2, null); truncate $")
-    writer = int(server.run("select pid from pg_stat_activity where backend_type = 'walwriter'"))
-    os.kill(writer, signal.SIGSTOP)
-    try:
+    with server.crashing_unflushed():
         server.run("select pg_logical_emit_message(false, 'unflushed', repeat('x', 1000000))")
         assert "--rejects" in pair.refusal()
-    finally:
-        os.kill(writer, signal.SIGKILL)
-        server.stop()
-        server.start()
     with pair.follow("--rejects=/dev/null") as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_a_standby_that_answers_during_a_restart_is_no_break(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    server.take_snapshot()
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        with server.snapshot_as_standby():
+            follower.until(lambda: "is a standby" in follower.said())
+        pair.run("insert into $ values (1, 1, 1)")
         assert pair.catches_up(follower), follower.said()
 
 

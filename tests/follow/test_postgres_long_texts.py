@@ -9,13 +9,14 @@ import pytest
 from conftest import StartCluster
 from exports import table_rows
 from feeds import stored
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, eventually
 from pairs import NOTED, PLAIN, Pair, server
 from servers import Postgres, catches_up
 
 __all__ = ["server"]
 
 LONG = f"{PLAIN}; alter table $ alter note set storage external"
+DATED = {**NOTED, "columns": [*NOTED["columns"], {"name": "seen", "type": "timestamp"}], "order_by": "seen"}
 
 
 def test_an_update_after_a_rejected_one_has_its_text(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
@@ -72,8 +73,7 @@ OWN = pytest.mark.xfail(reason="the stored text may be stale", raises=AssertionE
 def test_a_moved_row_outlasts_rejects_before_and_after(
     cluster: Cluster, server: Postgres, earlier: str, retention_s: int
 ) -> None:
-    schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "seen", "type": "timestamp"}], "order_by": "seen"}
-    schema |= {"retention_s": retention_s} if retention_s else {}
+    schema = {**DATED, "retention_s": retention_s} if retention_s else DATED
     pair = Pair(cluster, server, schema, LONG.replace("other int", "seen timestamptz default now()"))
     pair.run("insert into $ values (1, 1, 1, repeat('old', 1000))")
     with pair.follow() as follower:
@@ -93,6 +93,42 @@ def test_a_stale_text_is_known_after_a_restart(cluster: Cluster, server: Postgre
         with pair.follow("--rejects=/dev/null") as follower:
             assert catches_up(cluster, pair.name, follower)
     assert not table_rows(cluster, pair.name)
+
+
+def test_a_row_that_is_read_ahead_keeps_nothing_that_a_crash_undoes(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+        follower.kill()
+        with server.crashing_unflushed():
+            pair.run("update $ set account = 2; set synchronous_commit = off; update $ set step = 9")
+            follower.start()
+            waits = "select pid from pg_stat_activity where application_name = 'tallyhost' and query ~ 'flushed <'"
+            follower.until(lambda: (1, 2, 9) in stored(cluster, pair.name) or server.run(waits))
+        assert pair.catches_up(follower), follower.said()
+
+
+UNSEEN = pytest.mark.xfail(reason="nothing tells of a past retention", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("is_seen", [True, pytest.param(False, marks=UNSEEN)])
+def test_a_row_comes_back_after_its_retention_is_lifted(
+    start_cluster: StartCluster, server: Postgres, is_seen: bool
+) -> None:
+    cluster = start_cluster(nodes=1, limits={"expire_rows_interval": "200ms"})
+    pair = Pair(cluster, server, DATED, LONG.replace("other int", "seen timestamptz"))
+    pair.run("insert into $ values (1, 1, 1, repeat('old', 1000), now() - interval '40 days')")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    cluster.create_table(pair.name, {**DATED, "retention_s": 86400})
+    eventually(lambda: not stored(cluster, pair.name))
+    if is_seen:
+        with pair.follow() as follower:
+            assert catches_up(cluster, pair.name, follower)
+    cluster.create_table(pair.name, DATED)
+    pair.run("update $ set seen = now()")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
 
 
 def test_an_expired_row_that_is_renewed_comes_back(start_cluster: StartCluster, server: Postgres) -> None:

@@ -113,6 +113,8 @@ Result<> ChangeSink::abandon(const Result<>& outcome) {
 
 Result<> ChangeSink::start_sending() {
   TH_TRY(await_sending());
+  // A record is bad only by the table's present definition, and a save fails if that has changed.
+  if (!rejects_.empty()) TH_TRY(failure_ = follower_.save(follower_.state()));
   if (before_sending_) TH_TRY(failure_ = before_sending_());
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
@@ -157,7 +159,7 @@ Result<> ChangeSink::await_sending() {
          "an update lacks a long value that it left alone, and the table has no row to take it from"}};
     // Later changes are stored already, so a stop would not come again.
     fmt::print(stderr, "{}: {}. The row stays absent.\n", record.position, record.cause.detail);
-    if (!follower_.options().rejects.empty()) rejects_.push_back(record);
+    if (!follower_.options().rejects.empty()) TH_TRY(failure_ = follower_.reject({&record, 1}));
     ++state_.rejected;
   }
   return {};

@@ -114,12 +114,12 @@ Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table
                                   const ReadOptions& options, const std::string& publication) {
   const auto rows = TH_TRY(connection.run(
       "{}; SELECT FROM ONLY {} LIMIT 0; "
-      "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, {}, "
+      "SELECT {}, {}, "
       "(extract(epoch FROM now()) * 1e6)::int8, pg_current_snapshot(), relnatts, "
       "to_regclass('pg_catalog.pg_publication_namespace'), EXISTS (SELECT FROM "
       "pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = c.oid AND pubname = {}) FROM "
       "pg_class c WHERE oid = {}",
-      kYieldLocks, table.name, kWrittenLsn, TH_TRY(connection.literal(publication)), table.id));
+      kYieldLocks, table.name, kFlushedLsn, kWrittenLsn, TH_TRY(connection.literal(publication)), table.id));
   if (rows.empty()) return fail(Code::unavailable, "postgres", "{} is another table now", table.name);
   const auto& row = rows.at(0);
   PgCatalog catalog{table,

@@ -16,6 +16,9 @@ inline constexpr std::string_view kWrittenLsn =
     "current_setting('wal_block_size')::int = 24 THEN 24 ELSE 0 END FROM int8(pg_current_wal_insert_lsn() - '0/0') n) "
     "ended(n)) END";
 
+inline constexpr std::string_view kFlushedLsn =
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END";
+
 // To hold one lock and wait long for another could make a migration the victim of a deadlock.
 inline constexpr std::string_view kYieldLocks = "SET LOCAL lock_timeout = '50ms'";
 

@@ -31,6 +31,7 @@ struct PgNote {
     std::optional<std::int64_t> rows;  // How many the source has by its log,
     Lsn counted_to = 0;                // after the commits before here.
     std::string server_start;          // At the last try of the copy, unless that was the first.
+    bool has_had_retention = false;    // So the table may lack rows of the source.
     PgKeySpellings keys;
     std::optional<PgStaleKeys> stale;  // Unless rows went stale before there was a proof.
   };

@@ -51,6 +51,7 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
       present_rows_(follower.table().schema(), options, encoding, types, notebook.proof.keys) {
   if (notebook.proof.witness.commit == 0) first_witness_ = {start};
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
+  sink_.before_sending([&watch] { return watch.await_durable(); });
 }
 
 void PgStream::announce() const {
@@ -61,6 +62,8 @@ Result<> PgStream::run() {
   if (!sink_.state().copying) announce();
   const Result<> outcome = read();
   const Result<> finished = sink_.finish(outcome);
+  // The last batch may not have become durable, but the one before it is stored whole.
+  if (!finished && finished.error().reason == "stopped") std::ignore = follower_.save(follower_.state());
   return !outcome && outcome.error().reason == kSourceGap ? outcome : finished;
 }
 
@@ -345,7 +348,7 @@ bool PgStream::is_in_step(const PgRows::Row& row) {
 
 // Whether each stored row is surely the one that this transaction met: none has missed a change, expired or run ahead.
 bool PgStream::can_patch() {
-  return sink_.state().rejected == 0 && sink_.schema().retention_s == 0 &&
+  return sink_.state().rejected == 0 && !notebook_.proof.has_had_retention &&
          begin_.commit >= notebook_.proof.read_ahead_to;
 }
 

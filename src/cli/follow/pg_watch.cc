@@ -168,7 +168,21 @@ Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, con
   while (const std::optional<std::string_view> next = TH_TRY(connection_.next_line())) line = *next;
   notebook_.proof.read_ahead_to =
       parse_lsn(TH_TRY(connection_.run("{}; SELECT {}", PgEncoding::kConverted, kWrittenLsn)).at(0).at(0));
+  has_unflushed_rows_ = true;
   return line;
+}
+
+// An asynchronous commit is seen before it is flushed. An idle server flushes the rest of its log only for a commit, so
+// it makes an empty one.
+Result<> PgWatch::await_durable() {
+  for (bool has_committed = false; has_unflushed_rows_;) {
+    has_unflushed_rows_ = TH_TRY(connection_.has_row("(SELECT {}) log(flushed) WHERE flushed < '{}'", kFlushedLsn,
+                                                     spell_lsn(notebook_.proof.read_ahead_to)));
+    if (!has_unflushed_rows_) break;
+    if (!std::exchange(has_committed, true)) std::ignore = TH_TRY(connection_.run("SELECT txid_current()"));
+    pause_for(10ms);
+  }
+  return {};
 }
 
 }  // namespace th::follow

@@ -57,6 +57,8 @@ class PgWatch {
   void note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit);
   // The row as the table has it now, as a line of COPY. Both have the columns of the table here.
   Result<std::optional<std::string>> read_row(const pg::Begin& after, const pg::Tuple& key);
+  // Waits until no crash of the source can undo what read_row() has given.
+  Result<> await_durable();
 
  private:
   enum class Naming : std::uint8_t { sure, doubtful, changed };
@@ -76,6 +78,7 @@ class PgWatch {
   std::deque<Look> looks_;
   std::map<std::uint32_t, pg::Type> types_;
   Lsn visible_ = 0;  // The last commit that was waited for.
+  bool has_unflushed_rows_ = false;
   Clock::time_point due_;
 };
 

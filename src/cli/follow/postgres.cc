@@ -44,7 +44,12 @@ class Postgres {
     TH_TRY(check_same_table(table, system.at(0)));
     const PgSlot slot = TH_TRY(PgSlot::claim(follower_, connection));
     const bool is_new = note_.system.empty();
-    if (!is_new) TH_TRY(notebook_.keep_break(check_unbroken(slot, parse_lsn(system.at(2)))));
+    const Result<> unbroken = is_new ? Result<>() : check_unbroken(slot, parse_lsn(system.at(2)));
+    // A URL with several hosts leads to a standby while the primary restarts.
+    if (!unbroken && TH_TRY(connection.has_row("pg_is_in_recovery() standby WHERE standby")))
+      return fail(Code::unavailable, "postgres",
+                  "the server that answers is a standby, which lacks the slot or its log");
+    TH_TRY(notebook_.keep_break(unbroken));
     std::ignore = TH_TRY(table.check(connection, follower_.table().schema(), reading_, PgTable::Stage::resuming));
     if (is_new) {  // No row has been copied, so what an earlier try has left may go.
       TH_TRY(slot.drop());
@@ -110,6 +115,7 @@ class Postgres {
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
     TH_TRY(check_later_try(connection));
     forget_filled_blanks();
+    if (follower_.table().schema().retention_s > 0) proof_.has_had_retention = true;
     types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
     if (note_.copied == 0) TH_TRY(copy(connection, table, slot, encoding));
