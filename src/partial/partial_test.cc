@@ -207,5 +207,16 @@ TEST(Partial, OrderAndGroupingOfMergesNeverChangeTheBytes) {
   }
 }
 
+TEST(Partial, ALargeOneTakesTheSameMemoryHoweverItsBufferGrew) {
+  const auto kept_bytes = [](Bytes output) {
+    const auto tallies = Tallies::read(std::move(output)).value();
+    return Partial(tallies).disclose(kUndisclosed, kBudget).value().kept->size_bytes();
+  };
+  const Bytes output = output_of(ones(std::int64_t{1} << 40, 300'000));
+  Bytes grown = output;
+  grown.reserve(2 * output.size());
+  EXPECT_EQ(kept_bytes(std::move(grown)), kept_bytes(output));
+}
+
 }  // namespace
 }  // namespace th::testing
