@@ -4,7 +4,14 @@
 namespace th::sim {
 namespace {
 
-using RowReads = Script;
+class RowReads : public Script {
+ protected:
+  HttpRequest read_up_to(std::uint32_t limit) {
+    HttpRequest request = read_key(account_in(kPartition));
+    request.target = request.target.substr(0, request.target.find('&')) + fmt::format("&limit={}", limit);
+    return request;
+  }
+};
 
 TEST_P(RowReads, ALeaderServesTwoLargeOnesAtATime) {
   const NodeId leader = bed.leader(kGroup);
@@ -14,21 +21,45 @@ TEST_P(RowReads, ALeaderServesTwoLargeOnesAtATime) {
     return false;
   });
   std::size_t answers = 0;
-  const auto read_rows = [&](std::uint32_t limit) {
-    HttpRequest request = read_key(account_in(kPartition));
-    request.target = request.target.substr(0, request.target.find('&')) + fmt::format("&limit={}", limit);
-    bed.send(kGateway, std::move(request), 5s, [&](const Reply& reply) { answers += reply && reply->status == 200; });
+  const auto read_rows = [&](std::uint32_t limit, NodeId door) {
+    bed.send(door, read_up_to(limit), 5s, [&](const Reply& reply) { answers += reply && reply->status == 200; });
     world.run_for(100ms);
   };
 
   bed.host(leader).stall(Pool::storage);
-  for (const std::uint32_t limit : {100'000, 100'000, 10}) read_rows(limit);
+  for (const std::uint32_t limit : {100'000, 100'000, 10}) read_rows(limit, kGateway);
   EXPECT_EQ(asks, 3);
-  read_rows(100'000);
+  const auto is_third = [&](NodeId node) { return node != leader && node != kGateway; };
+  const std::vector<NodeId> nodes = bed.nodes();
+  read_rows(100'000, *std::ranges::find_if(nodes, is_third));
+  world.run_for(600ms);
   EXPECT_GT(asks, 4);  // It was turned away.
   bed.host(leader).stall(Pool::storage, false);
   EXPECT_TRUE(world.run_until([&] { return answers == 4; }));
   lift("count");
+}
+
+TEST_P(RowReads, ThoseThatWaitAreServedInTurn) {
+  constexpr std::size_t kReads = 80;
+  constexpr std::size_t kPlaces = 16;
+  std::vector<std::uint32_t> limits;  // Of the requests to the leader.
+  drop("watch", [&limits](const fake::Packet& packet) {
+    if (const auto request = read<ReadKey>(packet)) limits.push_back(request->limit);
+    return false;
+  });
+  std::vector<std::uint32_t> sent;
+  std::size_t answers = 0;
+  bed.host(bed.leader(kGroup)).stall(Pool::storage);
+  while (sent.size() < kReads) {
+    bed.send(kGateway, read_up_to(sent.emplace_back(sent.size() + 1)), 5s,
+             [&](const Reply& reply) { answers += reply && reply->status == 200; });
+    world.run_for(20ms);
+  }
+  EXPECT_EQ(limits.size(), kPlaces);
+  bed.host(bed.leader(kGroup)).stall(Pool::storage, false);
+  EXPECT_TRUE(world.run_until([&] { return answers == kReads; }));
+  EXPECT_EQ(limits, sent);
+  lift("watch");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RowReads, kScriptSeeds);

@@ -1,15 +1,20 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/limits.h"
 #include "cluster/cluster.h"
+#include "ingest/read/read_line.h"
 #include "partition/partition.h"
 
 namespace th {
 
 // Has a partition's leader read its rows behind a fence, so that it sees every write that was acknowledged before.
 // Loop thread only.
+//
+// Reads wait in line twice. A node sends no more reads of a partition than a leader has places, so that their wait does
+// not pass for the leader's silence. The leader lines up those of several nodes, for a moment only.
 //
 // A Request has `partition()` and `is_large()`. Its Reply has `leader`, and `served()`, which is false if it only says
 // whom to ask.
@@ -29,7 +34,19 @@ class LeaderReads {
   }
 
   void ask(Request request, Instant deadline, Done<Reply> done) {
-    ask(std::move(request), deadline, patience_, std::move(done));
+    const std::pair kind(request.partition(), request.is_large());
+    const auto line =
+        asking_.try_emplace(kind, env_.loop, kind.second ? kPlacesForLargeReads : kPlacesForSmallReads).first;
+    auto go_on = [this, line, deadline, request = std::move(request), done = std::move(done)](bool has_place) mutable {
+      if (!has_place) return done(too_many(request));
+      ask(std::move(request), deadline, patience_, [this, line, done = std::move(done)](Result<Reply> reply) mutable {
+        line->second.leave();
+        if (line->second.is_idle()) asking_.erase(line);
+        done(std::move(reply));
+      });
+    };
+    // The last quarter is for the read itself. Otherwise a long line would start each one too late.
+    line->second.enter(std::max(deadline - env_.loop.now(), Duration{}) * 3 / 4, std::move(go_on));
   }
 
  private:
@@ -37,6 +54,10 @@ class LeaderReads {
   // The loop copies each reply, and many large ones together would keep it from its heartbeats.
   static constexpr unsigned kPlacesForLargeReads = 2;
   static constexpr Duration kRetryGap = 25ms;
+
+  static auto too_many(const Request& request) {
+    return fail(Code::unavailable, "overloaded", "too many reads wait for partition {}", request.partition());
+  }
 
   void ask(Request request, Instant deadline, Duration patience, Done<Reply> done) {
     const GroupId group = group_of(request.partition());
@@ -60,14 +81,19 @@ class LeaderReads {
   }
 
   void serve(Request request, Done<Reply> done) {
-    unsigned& free_places = request.is_large() ? free_for_large_ : free_for_small_;
-    if (free_places == 0) return done(fail(Code::unavailable, "overloaded", "too many keys are being read"));
-    --free_places;
-    const GroupId group = group_of(request.partition());
-    Done<Reply> answer = [&free_places, done = std::move(done)](Result<Reply> reply) mutable {
-      ++free_places;
-      done(std::move(reply));
+    ReadLine& line = request.is_large() ? serving_large_ : serving_small_;
+    auto go_on = [this, &line, request = std::move(request), done = std::move(done)](bool has_place) mutable {
+      if (!has_place) return done(too_many(request));
+      read_behind_fence(std::move(request), [&line, done = std::move(done)](Result<Reply> reply) mutable {
+        line.leave();
+        done(std::move(reply));
+      });
     };
+    line.enter(patience_ / 4, std::move(go_on));
+  }
+
+  void read_behind_fence(Request request, Done<Reply> answer) {
+    const GroupId group = group_of(request.partition());
     replicas_.fence(
         {group}, env_.limits.fence_patience,
         [this, group, request = std::move(request), answer = std::move(answer)](std::vector<Fenced> fenced) mutable {
@@ -94,8 +120,9 @@ class LeaderReads {
   Cluster& cluster_;
   Duration patience_;
   Read read_;
-  unsigned free_for_small_ = kPlacesForSmallReads;
-  unsigned free_for_large_ = kPlacesForLargeReads;
+  std::map<std::pair<PartitionId, bool>, ReadLine> asking_;  // Also by whether the reads are large. None is idle.
+  ReadLine serving_small_{env_.loop, kPlacesForSmallReads};
+  ReadLine serving_large_{env_.loop, kPlacesForLargeReads};
 };
 
 }  // namespace th
