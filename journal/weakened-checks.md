@@ -45,6 +45,7 @@ back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for
 | `test_old_keys.py` | As strict. Deleting eight rows proves them stored, as eight duplicates did |
 | `test_neighbours.py` | As strict. A helper moved to the harness, and the bound is the same |
 | `test_racing_loads.py` | As strict. A trace of both programs shows one more listing before the record is changed, so each test holds back the same request |
+| `test_every_row_comes_once_though_rows_move` | It failed once with a whole export: it had paused a stand-in, after the partition had gone back to its own node. It now waits for that return. Its assertions are unchanged |
 | `test_sources.py` | It is 0.7.0's again. The refusal that it expected in between turned away a log that the user had called rotated |
 
 ## Contradictions

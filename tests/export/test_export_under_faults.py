@@ -12,7 +12,7 @@ from pathlib import Path
 import duckdb
 import pytest
 from conftest import clusters_in
-from harness import PATIENCE_S, TALLYHOST, Cluster, tallyhost
+from harness import PATIENCE_S, TALLYHOST, Cluster, eventually, tallyhost
 
 ROWS = 24_000  # Of 2 KiB when packed, so the partition has more than a file takes.
 SCHEMA = {
@@ -63,7 +63,9 @@ def gateway(cluster: Cluster, before_page: Callable[[], None]) -> Iterator[str]:
 
 @pytest.mark.parametrize("fault", ["none", "kill", "pause", "purge"])
 def test_every_row_comes_once_though_rows_move(large: Cluster, tmp_path: Path, fault: str) -> None:
-    leader = large.await_healthy()["partitions"][0]["leader"]
+    # After an earlier fault the partition returns to this node, and a fault of its stand-in would then strike nothing.
+    leader = large.status()["partitions"][0]["preferred"]
+    eventually(lambda: large.await_healthy()["partitions"][0]["leader"] == leader, "the leader to return")
     first_files: list[Path] = []
 
     def strike() -> None:
