@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from small_tables import refusal
@@ -41,9 +40,17 @@ def test_lost_rows_are_not_called_stored(start_cluster: StartCluster, tmp_path: 
     assert [count(cluster, table) for table in (one, other)] == [ROWS, left]
 
 
-@pytest.mark.xfail(reason="a file whose record was lost is a new source", raises=AssertionError, strict=False)
 def test_a_file_whose_record_was_lost_is_not_doubled(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    for table in lose_rows(cluster, file):
+    tables = lose_rows(cluster, file)
+    one = next(table for table in tables if not sources(cluster, table))
+    for table in tables:
         cluster.cli("load", table, file, check=False)
         assert count(cluster, table) <= ROWS
+    assert load(cluster, one, write(tmp_path / "b.csv", "k,item\n1,bun\n")) == (1, 0)
+    twin = write(tmp_path / "c.csv", file.read_text().replace("0,tea", "0,pie", 1))
+    assert f"--new-log={twin}" in refusal(cluster, one, twin)
+    assert load(cluster, one, twin, f"--new-log={twin}") == (ROWS, 0)
+    assert "--resend" in refusal(cluster, one, write(file, file.read_text() + "1,jam\n"))
+    load(cluster, one, file, "--resend")
+    assert load(cluster, one, file) == (0, ROWS + 1) and count(cluster, one) == 2 * ROWS + 2

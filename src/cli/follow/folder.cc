@@ -78,6 +78,7 @@ class Folder {
         reading_(follower.options().reading),
         choices_(follower.options().choices) {
     reading_.follows = reading_.takes_empty = choices_.follows = true;
+    choices_.began_ns = absl::GetCurrentTimeNanos();
     reading_.sifts = !follower.options().rejects.empty();
   }
 

@@ -1,5 +1,6 @@
 #include "cli/load/open_sources.h"
 
+#include "cli/load/lost_records.h"
 #include "cli/load/progress.h"
 
 namespace th::load {
@@ -102,6 +103,7 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
     SourcePlan plan(TH_TRY(find_records(client, table, files, choices, read_otherwise)), choices, table, ends);
     TH_TRY(plan.add_all(files));
     if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
+    TH_TRY(check_lost_records(client, table, files, choices, plan));
     TH_TRY(delete_replaced(client, table, plan));
     const Result<> changed = table.change_sources(client, plan.changes());
     if (changed) return plan.sources();

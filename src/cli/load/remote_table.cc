@@ -156,13 +156,27 @@ Result<bool> RemoteTable::has_changed_rows_of(Client& client, const SourceRecord
   return !source.half_numbered || TH_TRY(sweep(client, request)).hash != stored_hash;
 }
 
-Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request) const {
+Result<std::vector<EqualRow>> RemoteTable::find_equal_rows(Client& client, std::vector<SoughtRow> sought) const {
+  std::ranges::sort(sought);
+  std::vector<EqualRow> equal;
+  for (std::span rest(sought); !rest.empty() && level_ != kFirstLevel;) {
+    const std::span some = rest.first(std::min(rest.size(), kMostSoughtRows));
+    SweepSource request;
+    request.sought.set(level_, std::vector(some.begin(), some.end()));
+    std::ignore = TH_TRY(sweep(client, std::move(request), &equal));
+    rest = rest.subspan(some.size());
+  }
+  return equal;
+}
+
+Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal) const {
   RowRun found;
   for (std::optional next = PartitionId(0); next;) {
     request.partition = *next;
     const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(request)));
     found.rows += swept.rows;
     found.merge(*swept.hash);
+    if (equal != nullptr) equal->insert(equal->end(), swept.equal->begin(), swept.equal->end());
     next = swept.next;
   }
   return found;

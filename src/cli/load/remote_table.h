@@ -54,11 +54,13 @@ class RemoteTable {
   Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const;
   // Whether the stored rows may have other values than were loaded. It is false before level 2, when no node can tell.
   Result<bool> has_changed_rows_of(Client& client, const SourceRecord& source) const;
+  // It scans the table too, and finds nothing before level 2.
+  Result<std::vector<EqualRow>> find_equal_rows(Client& client, std::vector<SoughtRow> sought) const;
 
  private:
   template <class Answer>
   Result<Answer> ask(Client& client, std::string_view path, Bytes request, Duration patience = kPatience) const;
-  Result<RowRun> sweep(Client& client, SweepSource request) const;
+  Result<RowRun> sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal = nullptr) const;
 
   std::string name_;
   Schema schema_;

@@ -15,11 +15,12 @@ struct Choices {
   IfChanged if_changed = IfChanged::refuse;
   IfAlike if_alike = IfAlike::refuse;
   bool resend = false;
-  bool some_gone = false;  // Rows that are missing after a rescue may stay so.
-  bool only_adds = false;  // No stored row is replaced, so a loaded row with a key could only undo its erasure.
-  bool skips = false;      // A row gives way to a stored one with its key.
-  bool replaces = false;   // It takes that one's place.
-  bool follows = false;    // Of a file whose rows have keys too, only the new ones are sent.
+  bool some_gone = false;     // Rows that are missing after a rescue may stay so.
+  bool only_adds = false;     // No stored row is replaced, so a loaded row with a key could only undo its erasure.
+  bool skips = false;         // A row gives way to a stored one with its key.
+  bool replaces = false;      // It takes that one's place.
+  bool follows = false;       // Of a file whose rows have keys too, only the new ones are sent.
+  std::int64_t began_ns = 0;  // When a follower began. It stops at a rescue, so that was after the last.
   std::map<std::string, Answer> answers;  // By name. One counts only if that file is in doubt.
 
   Answer answer_for(const std::string& name) const { return answers.contains(name) ? answers.at(name) : Answer::none; }
@@ -62,6 +63,9 @@ class SourcePlan {
   SourceRecords from_before_a_rescue() const;
   // The record of a replaced source, as its deletion has left it.
   void note_stored(const SourceRecord& record) { stored_[record.name] = record; }
+  // Of the sources that it makes.
+  const std::set<std::uint64_t>& new_ids() const { return new_ids_; }
+  void want(const SourceRecord& record);
   std::vector<SourceChange> changes() const;
 
  private:
@@ -125,7 +129,6 @@ class SourcePlan {
   std::optional<SourceRecord> source_of(const SourceRecord& record) const;
   void retire(SourceRecord& source);
   void forget(const std::string& name);
-  void want(const SourceRecord& record);
 
   Choices choices_;
   Level level_;

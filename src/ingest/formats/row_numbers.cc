@@ -36,6 +36,22 @@ std::int64_t digest_of(std::uint64_t source_id, std::uint64_t position) {
   return static_cast<std::int64_t>(checksum({bytes.data(), bytes.size()}, source_id));
 }
 
+// XXH3 of eight bytes subtracts the seed from a constant, and mixes that with the input in steps that lose no bit.
+std::uint64_t source_id_of(std::int64_t digest, std::uint64_t position) {
+  const auto unmix = [](std::int64_t mixed) {
+    constexpr std::uint64_t kInverse = 0x2ab9c720d1024adULL;
+    static_assert(kInverse * 0x9fb21c651e98df25ULL == 1);
+    auto bits = static_cast<std::uint64_t>(mixed);
+    bits = (bits ^ bits >> 28U ^ bits >> 56U) * kInverse;
+    bits = (bits ^ ((bits >> 35U) + sizeof(std::uint64_t))) * kInverse;
+    // 64 rounds of the first step change nothing.
+    for (int round = 1; round < 64; ++round) bits ^= std::rotl(bits, 49) ^ std::rotl(bits, 24);
+    return bits;
+  };
+  const std::uint64_t seed = unmix(digest_of(0, 0)) - (unmix(digest) ^ std::rotl(position, 32));
+  return seed ^ std::uint64_t{std::byteswap(static_cast<std::uint32_t>(seed))} << 32U;
+}
+
 Schema as_in_files(Schema schema) {
   if (const auto columns = numbering_columns(schema)) {
     schema.columns[columns->row].nullable = true;

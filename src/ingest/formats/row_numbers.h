@@ -22,6 +22,8 @@ std::optional<NumberingColumns> numbering_columns(const Schema& schema);
 std::uint64_t strong_hash(std::string_view bytes);
 // It differs from row to row, so that it can partition a table. Stored keys rest on it, so it is fixed for ever.
 std::int64_t digest_of(std::uint64_t source_id, std::uint64_t position);
+// Its inverse.
+std::uint64_t source_id_of(std::int64_t digest, std::uint64_t position);
 
 // The schema that a file must fit, in which those two columns may be left out.
 Schema as_in_files(Schema schema);

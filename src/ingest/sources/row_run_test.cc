@@ -43,5 +43,13 @@ TEST(RowRun, KeepsItsArithmetic) {
   EXPECT_EQ(hash_of_source_name("/a.csv"), 9715423928605524040U);
 }
 
+TEST(SourceIdOf, InvertsADigest) {
+  std::uint64_t id = 1;
+  for (std::uint64_t position = 1; position < UINT64_MAX / 3; position *= 3) {
+    EXPECT_EQ(source_id_of(digest_of(id, position), position), id);
+    id = static_cast<std::uint64_t>(digest_of(id, position));
+  }
+}
+
 }  // namespace
 }  // namespace th

@@ -11,7 +11,8 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMostKeyBytes = 4_MiB;  // Half a piece of a load, so they fit wherever that does.
-constexpr Duration kAskPatience = 10s;        // A core scans some hundred million rows in that time.
+constexpr std::size_t kMostEqualRows = 65536;
+constexpr Duration kAskPatience = 10s;  // A core scans some hundred million rows in that time.
 
 Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
@@ -21,8 +22,10 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   ScanSpec spec{request.table, schema.primary_key};
   RowRun run{*request.sweep.hashed_rows};
   RowHasher hasher(schema, kMaxColumns);
+  const std::vector<SoughtRow>& sought = *request.sweep.sought;
+  std::vector<EqualRow> equal;
   for (const Column& column : schema.columns) {
-    if (run.rows > 0 && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
+    if ((run.rows > 0 || !sought.empty()) && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
   }
   std::vector<std::size_t> positions;
   for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));
@@ -32,7 +35,14 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&, numbers = *numbering](std::span<const Value> key) {
     for (std::size_t at = 0; at < key.size(); ++at) row[positions[at]] = key[at];
     const auto position = static_cast<std::uint64_t>(std::get<std::int64_t>(row[numbers.row]));
-    if (std::get<std::int64_t>(row[numbers.digest]) != digest_of(request.sweep.ticket.id, position)) return true;
+    const std::int64_t digest = std::get<std::int64_t>(row[numbers.digest]);
+    if (equal.size() < kMostEqualRows && std::ranges::binary_search(sought, position, {}, &SoughtRow::position)) {
+      std::vector<Value> as_read = row;
+      as_read[numbers.row] = as_read[numbers.digest] = Value();
+      const SoughtRow stored{position, hasher.hash_of({.numbered = true, .as_read = as_read})};
+      if (std::ranges::binary_search(sought, stored)) equal.push_back({stored, digest});
+    }
+    if (digest != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;
     if (request.sweep.deletes) keys.append(row);
     row[numbers.digest] = Value();  // As in its file.
@@ -43,6 +53,7 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   }));
   found.count = count;
   found.hash.set(this_release().newest, run.hash);  // It is zero unless the request was of that level.
+  found.equal.set(this_release().newest, std::move(equal));
   found.primary_keys = std::move(keys).finish();
   return found;
 }
@@ -101,6 +112,7 @@ void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> 
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
     swept.hash = found->hash;
+    swept.equal = found->equal;
     const PartitionId next(request.partition().value + (found->more ? 0 : 1));
     if (next.value < cluster_.catalog()->partitions) swept.next = next;
     if (!request.sweep.deletes || swept.rows == 0) return done(swept);

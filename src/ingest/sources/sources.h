@@ -20,18 +20,35 @@ Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 // Stands for the declared losses that may have taken acknowledged rows. It is zero if there is none.
 std::uint16_t mark_of_rescues(const Catalog& catalog);
 
+// A row of a file, by its position and its RowHasher::hash_of().
+struct SoughtRow {
+  std::uint64_t position = 0;
+  std::uint64_t hash = 0;
+
+  auto operator<=>(const SoughtRow&) const = default;
+};
+struct EqualRow {
+  SoughtRow sought;
+  std::int64_t digest = 0;
+
+  bool operator==(const EqualRow&) const = default;
+};
+inline constexpr std::size_t kMostSoughtRows = 4096;  // They fit kMostSourceRequestBytes.
+
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
 struct SweepSource {
   SourceTicket ticket;
   PartitionId partition;
   bool deletes = false;
-  Since<2, std::uint64_t> hashed_rows;  // Those of the source, if their values are to be hashed too.
-  Since<2, bool> hashes_row;            // Whether `_row` counts among those, as the file had it.
+  Since<2, std::uint64_t> hashed_rows;      // Those of the source, if their values are to be hashed too.
+  Since<2, bool> hashes_row;                // Whether `_row` counts among those, as the file had it.
+  Since<2, std::vector<SoughtRow>> sought;  // Sorted. It also finds the equal rows of any source.
 };
 struct Swept {
   std::uint64_t rows = 0;
   std::optional<PartitionId> next;  // To sweep. It is the same one if that may have more rows.
   Since<2, std::uint64_t> hash;     // What these rows add to that of the source.
+  Since<2, std::vector<EqualRow>> equal;
 };
 
 struct SourceRows {
@@ -40,6 +57,7 @@ struct SourceRows {
   Bytes primary_keys;  // From a RowBatchBuilder.
   bool more = false;
   Since<2, std::uint64_t> hash;
+  Since<2, std::vector<EqualRow>> equal;
 
   bool served() const { return count.has_value(); }
 };
