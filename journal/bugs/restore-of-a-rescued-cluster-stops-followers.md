@@ -4,7 +4,7 @@
 
 **Found by:** a reviewer of earlier fixes.
 
-**How it showed:** A follower said that nodes had been declared lost, though its feed began after that.
+**How it showed:** A follower said that nodes had been declared lost, though its feed began after that. The connectors' tester then saw older feeds and files go on across a gap.
 
 **Cause:** The feed's record has the old cluster's mark of rescues, and the new cluster has none.
 

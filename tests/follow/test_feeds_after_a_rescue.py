@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from broker import Broker
 from conftest import StartCluster
 from feeds import MOVING, as_object, stored
@@ -79,3 +80,35 @@ def test_a_feed_outlasts_the_restore_of_a_rescued_cluster(
         follow(number)
         with following(cluster, older, url) as follower:
             assert "declared lost" in follower.failure()
+
+
+@pytest.mark.parametrize(
+    ("name", "resends"), [("log.csv", True), ("log.csv", False), ("log.csv.1", True), ("log.csv.1", False)]
+)
+def test_a_rescue_stops_the_follower_of_a_folder_with_keys(
+    start_cluster: StartCluster, tmp_path: Path, name: str, resends: bool
+) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table, folder = create(cluster, MOVING), tmp_path / "folder"
+    folder.mkdir()
+    (folder / "log.csv").write_text("id,account,step\n")
+
+    def follow(file: str, number: int, first: int, *flags: str) -> None:
+        with (folder / file).open("a") as log:
+            log.write(f"{number},1,1\n")
+        with following(cluster, table, folder, *flags) as follower:
+            follower.until(lambda: stored(cluster, table) == [(n, 1, 1) for n in range(first, number + 1)])
+            follower.stop()
+
+    follow("log.csv", 1, 1)
+    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=1").ok()  # As if the rescue had lost it.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    (folder / "log.csv").rename(folder / name)
+    for _ in range(2):
+        with following(cluster, table, folder) as follower:
+            assert "declared lost" in follower.failure()
+    if resends:
+        cluster.cli("load", table, folder / name, "--resend", "--on-conflict=replace")
+    follow(name, 2, first := 1 if resends else 2, *([] if resends else ["--some-gone"]))
+    follow(name, 3, first)

@@ -125,3 +125,21 @@ def test_a_copy_that_a_rescue_has_opened_again_has_a_way_out(
         else:
             give_up(pair, name, ends=way_out == "end")
         cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) from {pair.name}"}).ok()
+
+
+def test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new(
+    start_cluster: StartCluster, server: Postgres
+) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    pairs = copied, kept, empty = [Pair(cluster, server) for _ in range(3)]
+    for pair in pairs:
+        pair.run("insert into $ values (1, 1, 1)")
+    # What is left of a source once its record has gone.
+    cluster.insert(copied.name, [{"id": 2, "account": 2, "step": 1}])
+    cluster.insert(kept.name, [{"id": 1, "account": 1, "step": 1}])
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    assert all("declared lost" in pair.refusal() for pair in (copied, copied, kept))
+    for pair, flags in (copied, ["--copy-again", "--erase-other-rows"]), (kept, ["--skip-lost"]), (empty, []):
+        with pair.follow(*flags) as follower:
+            assert pair.catches_up(follower), follower.said()

@@ -3,7 +3,9 @@
 #include "base/codec.h"
 #include "cli/follow/pg_note.h"
 #include "cli/follow/pg_slot.h"
+#include "cli/follow/stored_values.h"
 #include "cli/printing.h"
+#include "ingest/write/partition_key.h"
 
 namespace th::follow {
 namespace {
@@ -104,6 +106,17 @@ Result<> check_none_ended(Follower& follower) {
               "the table has the rows of an ended source, which may have been deleted there since. To delete them and "
               "copy anew, give --copy-again once. To keep them, run: tallyhost source forget {} {}",
               follower.table().name(), load::shell_word(marks.front()));
+}
+
+Result<> check_none_lost(Follower& follower) {
+  if (follower.table().rescues() == 0 || follower.options().skip_lost) return {};
+  const Schema& schema = follower.table().schema();
+  if (!TH_TRY(may_hold_values(follower, static_cast<std::uint32_t>(position_of(schema, schema.partition_by)))))
+    return {};
+  return fail(Code::conflict, kSourceGap,
+              "nodes have been declared lost, so the table may have rows of this source without its record. To delete "
+              "them and copy anew, give --copy-again once, and drop the source's old replication slot. If the source "
+              "is new, give --skip-lost once");
 }
 
 Result<> remove_ended_marks(Follower& follower, std::span<const std::string> marks) {

@@ -13,6 +13,8 @@ Result<std::string> name_source(const Options& options, PgConnection& connection
 Result<> end_source(const Options& options, PgConnection& connection);
 // A first copy only adds rows, so it is refused while those of an ended source may be there.
 Result<> check_none_ended(Follower& follower);
+// The same for a source whose record a rescue may have lost.
+Result<> check_none_lost(Follower& follower);
 // For a source that will erase them.
 // Those that may stand for this source. A new one may have been ended under another name.
 Result<std::vector<std::string>> find_ended_marks(Follower& follower);

@@ -244,7 +244,12 @@ Result<> follow_postgres(const Options& options) {
   const bool is_new = options.copy_again || TH_TRY(PgNote::of(follower.state())).proof->empty();
   std::ignore = TH_TRY(table.check(*connection, follower.table().schema(), reading,
                                    is_new ? PgTable::Stage::new_source : PgTable::Stage::resuming));
-  if (!options.copy_again && follower.state().note.empty()) TH_TRY(check_none_ended(follower));
+  if (!options.copy_again && follower.state().note.empty()) {
+    TH_TRY(check_none_ended(follower));
+    TH_TRY(check_none_lost(follower));
+  } else if (options.skip_lost) {
+    return fail(Code::bad_request, "usage", "--skip-lost is for Kafka, and for the first start of another source");
+  }
   TH_TRY(follower.take_over());
   follower.begin_with_a_copy();
   Postgres postgres(follower, table.name, reading, TH_TRY(Client::open(options.client)));

@@ -83,9 +83,20 @@ Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& be
   return {};
 }
 
+// Only the user knows whether the rows may be sent again, as that brings deleted ones back.
+Result<> SourcePlan::check_position(const NamedFile& named, const SourceRecord& source) const {
+  if (source.ticket.has_seen(rescues_) || choices_.some_gone) return {};
+  return refuse(
+      named,
+      "nodes have been declared lost, so the table may lack some of its loaded rows. To send them again, with "
+      "any that were deleted, run `tallyhost load --resend --on-conflict=replace` on the folder's files, "
+      "oldest first. To go on without them, give --some-gone once");
+}
+
 // A renamed file takes its generation along.
 Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
   const std::optional<std::uint64_t> sent = TH_TRY(rows_sent_under_its_name(named.file, before));
+  if (sent) TH_TRY(check_position(named, before));
   passed_ns_[named.name] = before.origin->modified_ns;
   if (!sent) {
     if (before.rows > 0 && has_moved_on(named, before)) return overtaken(named);
@@ -99,9 +110,8 @@ Result<> SourcePlan::resume_keyed(const NamedFile& named, const SourceRecord& be
     record.ticket.generation = 0;
   }
   if (sent && record.position > 0 && !TH_TRY(reads_alike(named.file, record, before))) record.bytes.end = kMixedReading;
-  const bool is_new = record.ticket.generation == 0;
   draw_generation(record.ticket);
-  if (is_new && (record.position == 0 || (sent && before.ticket.has_seen(rescues_)))) record.ticket.see(rescues_);
+  record.ticket.see(rescues_);
   return {};
 }
 
@@ -134,6 +144,7 @@ Result<> SourcePlan::resume_from_other_name(const NamedFile& named, SourceRecord
     record.origin.set(level_, &FileOrigin::first_name, other->origin->first_name);
     if (is_same) record.ticket.generation = *sent == other->position ? other->ticket.generation : 0;
   }
+  if (resumed != nullptr) TH_TRY(check_position(named, *resumed));
   if (resumed != nullptr && record.position > 0 && !TH_TRY(reads_alike(file, record, *resumed)))
     record.bytes.end = kMixedReading;
   if (in_doubt == nullptr || record.position > 0 || choices_.if_alike != IfAlike::refuse) return {};

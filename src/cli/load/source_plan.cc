@@ -58,8 +58,7 @@ void Choices::add_flags(CLI::App& command) {
   };
   add_answer("--same-log", Answer::same_log, "If this file is in doubt: its first rows are the loaded ones");
   add_answer("--new-log", Answer::new_log, "If this file is in doubt: its first rows only look like the loaded ones");
-  command.add_flag("--some-gone", some_gone, "After declare-lost: go on although loaded rows are missing")
-      ->group("Rows without a key");
+  command.add_flag("--some-gone", some_gone, "After declare-lost: go on although loaded rows are missing");
 }
 
 Result<bool> is_new_under_its_name(const NamedFile& named) {

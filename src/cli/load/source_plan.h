@@ -78,6 +78,7 @@ class SourcePlan {
   // These four are in keyed_files.cc.
   Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
+  Result<> check_position(const NamedFile& named, const SourceRecord& source) const;
   Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
   void retire_keyed(SourceRecord before);
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
