@@ -1,6 +1,6 @@
 # After a restore, rows that a longer retention had saved expired before that change was sent again
 
-**Status:** Fixed in part
+**Status:** Fixed
 
 **Found by:** the `operator` tester, at d7bdfce.
 
@@ -8,10 +8,8 @@
 
 **Cause:** The time of expiry ran on from the backup's at once.
 
-**Fix:** It [stands still](../time-after-a-restore.md) until `accept-time`, or for seven days.
+**Fix:** A restored table [expires nothing](restored-rows-expire-unasked.md) until its schema is put again or `accept-time` is given. An [earlier hold](../time-after-a-restore.md) ended by itself after seven days, and this one has no limit.
 
-**Test:** `tests/test_longer_retention_sent_again.py`.
+**Test:** `test_a_restore_erases_no_row_unasked` in `tests/archive/test_archived_expiry.py`.
 
 **Cost:** See that entry.
-
-**Since:** Tests named here were removed in ea997dd1, when [the archive](../archive.md) replaced sending writes again, and `tests/archive/` and `tests/backups/` test restores.

@@ -154,3 +154,11 @@ def test_a_rescue_that_did_nothing_ends_no_token(
     cluster.start(late)
     time.sleep(6)  # For an election.
     assert cluster.retrying("GET", "/v1/tables", token=token, node=kept).status == 200
+
+
+@pytest.mark.xfail(reason="an old copy of a disk looks like a rebooted one", raises=AssertionError, strict=True)
+def test_an_old_copy_vouches_for_no_token(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, token = beside_an_old_copy(start_cluster, tmp_path)
+    for _ in range(20):
+        assert cluster.request("GET", "/v1/cluster", token=token, node=3).status != 200
+        time.sleep(0.5)

@@ -1,0 +1,15 @@
+# An old copy of a disk opens the status to a revoked token
+
+**Status:** Open
+
+**Found by:** a reviewer of earlier fixes.
+
+**How it showed:** Node 3 had missed a revocation, node 2 was put back from an earlier copy, and node 1 was down. The token read `/v1/cluster`.
+
+**Cause:** The copy counts towards the half of the nodes that [vouch for a token](revoked-token-reads-the-status.md).
+
+**Fix:** None has been built. Both nodes have the bytes that a power cut just before the revocation would have left, so any rule that refuses this token also refuses valid ones after such a cut. That is possible: count no node that is in doubt. But scrapes would then fail just when the cluster waits for a disk, and `Leases.NodesThatHaveLeftAreNotNeededToVouchForAToken` demands that rebooted nodes vouch.
+
+**Test:** `test_an_old_copy_vouches_for_no_token`, expected to fail.
+
+**Cost:** None.
