@@ -77,6 +77,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
 
   Result<> check(const ClusterReport& report) const {
     for (const NodeReport& node : report.nodes) {
+      TH_TRY(archive::check_purgeable(node.archive));
       if (node.reachable || catalog_->find(node.id)->state == NodeState::removed) continue;
       return fail(Code::unavailable, "not_everywhere",
                   "node {} does not answer; start it, or drain it and destroy its disk", node.id);

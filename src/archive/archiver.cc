@@ -229,6 +229,11 @@ void Archiver::export_lag() const {
       .Set(shown.loss.empty() ? 0 : 1);
 }
 
+Result<> check_purgeable(const std::optional<ArchiveReport>& report) {
+  if (!report || report->following || report->trouble.empty()) return {};
+  return out_of_reach(report->trouble);
+}
+
 std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
   if (catalog.archive.empty()) return {};
   std::vector<Problem> problems = diagnose_lag(catalog, report);

@@ -48,6 +48,9 @@ class Archiver {
   Instant covered_at_;  // At the latest. All that was acknowledged before can be restored.
 };
 
+// A purge cuts the logs, so one that is bound to fail at the archive must not begin.
+Result<> check_purgeable(const std::optional<ArchiveReport>& report);
+
 // For `status`.
 std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<ArchiveReport>& report);
 

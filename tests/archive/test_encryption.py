@@ -4,10 +4,10 @@ import secrets
 from pathlib import Path
 
 import pytest
-from archives import rows_of
+from archives import now, rows_of
 from conftest import StartCluster
 from harness import Cluster, eventually
-from test_archive import files_in, note, refusal
+from test_archive import archived, files_in, note, refusal
 from test_backup_faults import NOTES
 
 
@@ -113,3 +113,17 @@ def test_a_key_does_not_make_a_plain_archive_encrypted(start_cluster: StartClust
     assert cluster.status()["archive"]["encrypted"] is None
     refused = cluster.cli("archive", "start", folder, check=False).stderr
     assert "it is not encrypted" in refused and "--abandon" not in refused
+
+
+def test_a_purge_that_fails_on_the_key_leaves_no_gap(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = archived(start_cluster, folder := tmp_path / "archive")
+    give_key(cluster, 1, make_key(tmp_path / "key"))
+    eventually(lambda: "it is not encrypted" in cluster.status()["archive"]["trouble"])
+    cluster.insert("notes", [note(1)])
+    moment = now()
+    assert cluster.request("POST", "/v1/tables/notes/purge").json()["reason"] == "archive_unreached"
+    (cluster.dir / "archive.key").unlink()
+    cluster.stop(1)
+    cluster.start(1)
+    cluster.cli("archive", "start", folder)
+    cluster.cli("restore", "--check", folder, "--to", moment)
