@@ -203,8 +203,17 @@ class Examiner {
     }
   }
 
+  // While a group cannot commit, no replica counts as sound, though its files may be whole.
+  bool ruined(const GroupReport& group) const {
+    if (group.damaged.empty() || !group.sound.empty()) return false;
+    if (group.hint.leader) return contains(group.damaged, group.hint.leader);
+    return std::ranges::none_of(report_.nodes, [&](const NodeReport& node) {
+      return node.reachable && contains(group.replicas, node.id) && !contains(group.damaged, node.id) &&
+             !contains(group.replaced, node.id);
+    });
+  }
+
   void unsound() {
-    const auto ruined = [](const GroupReport& group) { return !group.damaged.empty() && group.sound.empty(); };
     about_groups(
         "critical", "No running replica can read its files",
         "Start any node that has another replica. The nodes' logs name the files: put them back, or restore a backup.",

@@ -81,6 +81,33 @@ TEST(Diagnosis, AReplicaThatCannotApplyIsNamed) {
   EXPECT_TRUE(bed.eventually([&] { return told(bed, 4).empty(); }));
 }
 
+TEST(Diagnosis, NoRestoreIsOfferedWhileARunningReplicaHasItsFiles) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 1));
+  bed.host(3).crash();
+  bed.world.run_for(3s);
+  auto report = bed.world.await<ClusterReport>([&](auto done) { bed.cluster(2).report(done); });
+  const auto says = [&](std::string_view words) {
+    return std::ranges::any_of(diagnose(bed.catalog(2), report, bed.world.limits()),
+                               [&](const Problem& problem) { return problem.what.starts_with(words); });
+  };
+  GroupReport& group = report.groups.back();
+  group.damaged = {NodeId(1)};
+  group.sound.clear();
+  group.hint.leader = NodeId(2);
+  group.stalled = true;
+  EXPECT_FALSE(says("No running replica"));
+  EXPECT_TRUE(says("The leader cannot commit"));
+
+  group.hint = {};
+  group.stalled = false;
+  EXPECT_FALSE(says("No running replica"));
+  EXPECT_TRUE(says("No leader"));
+
+  group.damaged.emplace_back(2);
+  EXPECT_TRUE(says("No running replica"));
+}
+
 TEST(Diagnosis, AGroupThatIsCrowdedIntoOneZoneIsNamedUntilItHasSpread) {
   TestBed bed;
   bed.zones = 3;
