@@ -230,7 +230,8 @@ class Kafka:
 
 class Follower:
     def __init__(self, cluster: Cluster, table: str, *arguments: object) -> None:
-        self._command = [str(word) for word in (TALLYHOST, "follow", table, *arguments, "--dir", cluster.dir)]
+        place = () if "--url" in arguments else ("--dir", cluster.dir)
+        self._command = [str(word) for word in (TALLYHOST, "follow", table, *arguments, *place)]
         self.start()
 
     def start(self) -> None:

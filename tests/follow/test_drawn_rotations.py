@@ -9,6 +9,7 @@ import pytest
 from feeds import MOVING, NUMBERED, Row, stored
 from folders import HEADER, ROTATING, append, await_a_look, put, text_of
 from harness import Cluster
+from relay import relay
 from servers import following
 from small_tables import create
 
@@ -44,3 +45,19 @@ def test_the_table_has_what_the_logs_have(cluster: Cluster, tmp_path: Path, seed
     with following(cluster, table, tmp_path, *ROTATING) as follower:
         await_a_look(cluster, table, follower)
     assert stored(cluster, table) == sorted({row[0]: row for row in rows}.values() if keyed else rows)
+
+
+def test_a_log_may_be_truncated_between_a_scan_and_its_reading(cluster: Cluster, tmp_path: Path) -> None:
+    def rotate_at_the_look_up(_method: str, path: str, body: bytes) -> bool:
+        if path.endswith("/sources") and b"log.csv" in body and not old.exists():
+            put(old, log.read_text(), modified_s=1)
+            log.write_text(text_of([(1, 1, 2)]))
+        return True
+
+    table, log, old = create(cluster, MOVING), put(tmp_path / "log.csv", text_of([(1, 1, 1)])), tmp_path / "log.csv.1"
+    with (
+        relay(cluster, rotate_at_the_look_up) as url,
+        following(cluster, table, tmp_path, *ROTATING, "--url", url, "--token", cluster.token) as follower,
+    ):
+        await_a_look(cluster, table, follower)
+    assert old.exists() and stored(cluster, table) == [(1, 1, 2)]

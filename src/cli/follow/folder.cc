@@ -37,6 +37,18 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
+// Nothing if it has gone. What is no regular file has no size.
+Result<std::optional<Stamp>> stamp_of(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) {
+    if (errno != ENOENT) return system_failure("read", path, errno);
+    return std::nullopt;
+  }
+  return Stamp{{status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec, status.stx_btime.tv_sec, status.stx_btime.tv_nsec},
+               status.stx_ino,
+               S_ISREG(status.stx_mode) ? status.stx_size : 0};
+}
+
 // What a file has beyond the rows that were read.
 enum class Rest : std::uint8_t {
   nothing,        // Or only what is known to be no row yet.
@@ -115,14 +127,9 @@ class Folder {
     }
     left_out_ = {found.left_out.begin(), found.left_out.end()};
     for (const std::string& path : found.read) {
-      struct statx status{};
-      if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 && errno != ENOENT)
-        return system_failure("read", path, errno);
-      if (!S_ISREG(status.stx_mode) || status.stx_size == 0) continue;
-      const Stamp stamp{
-          {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec, status.stx_btime.tv_sec, status.stx_btime.tv_nsec},
-          status.stx_ino,
-          status.stx_size};
+      const std::optional<Stamp> now = TH_TRY(stamp_of(path));
+      if (!now || now->size_bytes == 0) continue;
+      const Stamp stamp = *now;
       present.insert(files_.extract(path));
       Watched& file = present[path];
       file.is_new = stamp.inode != file.stamp.inode || stamp.size_bytes < file.stamp.size_bytes;
@@ -239,9 +246,32 @@ class Folder {
   Result<> confirm_schema() { return follower_.save(state_); }
 
   Result<> load_all(std::span<const std::string> paths) {
-    for (std::size_t at = 0; at < paths.size() && !is_stopping(); at += kFilesAtOnce)
-      TH_TRY(load_some(paths.subspan(at, std::min(kFilesAtOnce, paths.size() - at))));
+    for (std::size_t at = 0; at < paths.size() && !is_stopping(); at += kFilesAtOnce) {
+      const std::span some = paths.subspan(at, std::min(kFilesAtOnce, paths.size() - at));
+      TH_TRY(load_some(some));
+      if (std::ranges::any_of(some, [this](const auto& path) { return files_.at(path).is_due; })) break;
+    }
     return {};
+  }
+
+  // A log may be copied and truncated between the scan and its reading. Only a listing after that must show the copy.
+  Result<bool> has_missed_older_rows(std::span<const load::NamedFile> batch) const {
+    std::int64_t newest_ns = 0;
+    for (const load::NamedFile& named : batch) {
+      const load::Snapshot& read = named.file.snapshot();
+      if (named.file.can_send_all() && read.changed_lately()) newest_ns = std::max(newest_ns, read.modified_ns());
+    }
+    if (newest_ns == 0) return false;
+    const load::FolderFiles found = TH_TRY(load::files_in(path_));
+    for (const std::string& path : found.read) {
+      const std::optional<Stamp> now = TH_TRY(stamp_of(path));
+      std::error_code ignored;
+      if (!now && !files_.contains(path) && !fs::is_symlink(path, ignored)) return true;  // It may have been packed.
+      const auto seen = files_.find(path);
+      if (!now || now->size_bytes == 0 || (seen != files_.end() && seen->second.stamp.inode == now->inode)) continue;
+      if (now->times[0] * std::nano::den + now->times[1] <= newest_ns) return true;
+    }
+    return false;
   }
 
   // The files before a bad one are loaded.
@@ -262,6 +292,10 @@ class Folder {
       TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
     for (auto& [path, file] : files_) TH_TRY(look_for_commits(path, file));
+    if (is_ordered() && TH_TRY(has_missed_older_rows(files))) {
+      for (const std::string& path : paths) files_.at(path).is_due = true;
+      return {};
+    }
     if (is_ordered()) TH_TRY(check_order(files));
     const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, read_otherwise_, ends_));
     std::uint64_t new_rows = 0;
