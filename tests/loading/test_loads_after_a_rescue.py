@@ -4,8 +4,8 @@ from pathlib import Path
 
 from conftest import StartCluster
 from harness import Cluster, eventually
-from small_tables import refusal
-from tills import count, load, schema, sources, write
+from small_tables import create_with, refusal
+from tills import count, erase, load, schema, sources, write
 
 ROWS = 200
 
@@ -54,3 +54,21 @@ def test_a_file_whose_record_was_lost_is_not_doubled(start_cluster: StartCluster
     assert "--resend" in refusal(cluster, one, write(file, file.read_text() + "1,jam\n"))
     load(cluster, one, file, "--resend")
     assert load(cluster, one, file) == (0, ROWS + 1) and count(cluster, one) == 2 * ROWS + 2
+
+
+def test_a_load_after_a_rescue_brings_no_erased_key_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n")
+    whole, kept, resent = tables = [create_with(cluster) for _ in range(3)]
+    for table in tables:
+        load(cluster, table, file)
+    for table in (kept, resent):
+        erase(cluster, table, 1)
+        cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    write(file, file.read_text() + "3,3\n")
+    assert "--some-gone" in refusal(cluster, kept, file)
+    assert load(cluster, whole, file) == load(cluster, kept, file, "--some-gone") == (1, 2)
+    assert load(cluster, resent, file, "--resend") == (2, 1)
+    assert [load(cluster, table, file) for table in tables] == [(0, 3)] * 3
+    assert [count(cluster, table) for table in tables] == [3, 2, 3]

@@ -48,6 +48,11 @@ def test_a_file_that_was_closed_between_two_quotes_stores_no_half(cluster: Clust
     assert items(cluster, table) == []
 
 
+def test_an_old_file_with_keys_stores_no_half_either(cluster: Cluster, tmp_path: Path) -> None:
+    os.utime(file := write(tmp_path / "a.csv", 'k,id,v\n1,1,"{"'), (0, 0))
+    assert WHOLE in refusal(cluster, create_with(cluster, v="string"), file)
+
+
 def test_a_finished_file_may_end_with_a_quote(cluster: Cluster, tmp_path: Path) -> None:
     file = write(tmp_path / "a.csv", '"k","item"\r\n"1",""\r\n"1","tea"\r\n"1",""')
     assert "--last-line=whole" in refusal(cluster, create(cluster, schema()), file)

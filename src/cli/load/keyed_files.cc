@@ -59,9 +59,8 @@ void draw_generation(SourceTicket& ticket) {
 
 }  // namespace
 
-Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const {
+Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
   const bool resumes = choices_.only_adds && before.bytes.size_bytes > 0 && before.position > 0 &&
-                       before.ticket.has_seen(rescues_) &&
                        TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position &&
                        TH_TRY(reads_alike(named.file, record, before));
   const bool has_skipped = resumes && before.facts->skipped;
@@ -71,6 +70,7 @@ Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& be
                   "go on without those, give that again. To send all rows, with any that were deleted, give --resend",
                   before.position);
   }
+  if (resumes && !before.ticket.has_seen(rescues_)) keyed_before_a_rescue_.push_back({&named.file, before.position});
   // Set before any row is sent, as the load may be cut short.
   const bool may_skip = choices_.skips && (!resumes || record.rows > record.position);
   record.facts.set(level_, &LoadFacts::skipped, has_skipped || may_skip);

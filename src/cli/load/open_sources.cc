@@ -47,18 +47,31 @@ Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& p
   return {};
 }
 
+std::unexpected<Error> missing_rows(const std::string& name, std::uint64_t rows) {
+  return fail(Code::conflict, "ambiguous_source",
+              "disks have been declared lost since the source {} was loaded, and {} of its rows are missing. To store "
+              "them again, with any that were deleted or have expired, run `tallyhost load --resend`. To go on "
+              "without them, give --some-gone. Nothing was stored",
+              shell_word(name), rows);
+}
+
 // The record lies in one partition, which need not have gone back with the others.
 Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePlan& plan) {
   for (const SourceRecord& source : plan.from_before_a_rescue()) {
     const std::uint64_t stored = source.adopted_rows + TH_TRY(table.count_rows_of(client, source));
     // Rows beyond the position could make up for missing ones.
     if (source.position == 0 || stored >= source.rows) continue;
-    return fail(
-        Code::conflict, "ambiguous_source",
-        "disks have been declared lost since the source {} was loaded, and {} of its rows are missing. To store "
-        "them again, with any that were deleted or have expired, run `tallyhost load --resend`. To go on "
-        "without them, give --some-gone. Nothing was stored",
-        shell_word(source.name), source.rows - stored);
+    return missing_rows(source.name, source.rows - stored);
+  }
+  const std::span<const FileStart> starts = plan.keyed_before_a_rescue();
+  Result<std::vector<UnstoredRows>> unstored = find_unstored(client, table, starts);
+  if (!unstored) {
+    unstored.error().detail +=
+        ". After declare-lost, the table is read to find missing rows, unless you give --resend or --some-gone";
+    return std::unexpected(unstored.error());
+  }
+  for (std::size_t at = 0; at < starts.size(); ++at) {
+    if ((*unstored)[at].count > 0) return missing_rows(starts[at].file->path(), (*unstored)[at].count);
   }
   return {};
 }

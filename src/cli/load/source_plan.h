@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/load/named_files.h"
+#include "cli/load/stored_keys.h"
 #include "cli/load/text_ends.h"
 
 namespace th::load {
@@ -61,6 +62,8 @@ class SourcePlan {
   SourceRecords replaced() const;
   // The sources whose loaded rows would be passed over, though a rescue may have lost some.
   SourceRecords from_before_a_rescue() const;
+  // The same where rows have keys.
+  std::span<const FileStart> keyed_before_a_rescue() const { return keyed_before_a_rescue_; }
   // The record of a replaced source, as its deletion has left it.
   void note_stored(const SourceRecord& record) { stored_[record.name] = record; }
   // Of the sources that it makes.
@@ -76,7 +79,7 @@ class SourcePlan {
   Result<> add(const NamedFile& named);
   Result<> add_keyed(const NamedFile& named);
   // These four are in keyed_files.cc.
-  Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) const;
+  Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> check_position(const NamedFile& named, const SourceRecord& source) const;
   Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
@@ -143,6 +146,7 @@ class SourcePlan {
   std::map<std::string, std::map<std::uint64_t, std::string>> inodes_;  // By folder, with their paths.
   std::set<std::uint64_t> new_ids_;
   std::set<std::string> new_logs_;  // First names that another file has taken.
+  std::vector<FileStart> keyed_before_a_rescue_;
   std::set<std::string> retired_;
   std::set<std::string> replaced_;
   std::map<std::string, std::int64_t> passed_ns_;
