@@ -14,4 +14,7 @@
 
 **Cost:** A byte in each write's entry, a field of the manifest, and one more round for a truncation. Whoever wants such rows erased now gives `--erase-other-rows`.
 
-Rows from before level 2 have no mark. A write between the question and the erasure is still erased.
+Rows from before level 2 have no mark.
+
+A client's write between the question and the erasure was still erased. So each partition now checks its mark again as it is emptied (`ApplyChanges.EmptiesNoTableThatHasAClientsRow`).
+The others are emptied all the same. A file or feed whose record is made in that moment is not seen.

@@ -231,6 +231,12 @@ class Applier {
 
 }  // namespace
 
+Result<> check_no_other_writers(const Contents::UserTable& table) {
+  if (!*table.has_plain_rows || table.rows.version().live_rows() == 0) return {};
+  return fail(Code::bad_request, kOtherWriters,
+              "to empty the table would also erase rows that other clients wrote. If it may, give --erase-other-rows");
+}
+
 Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state) {
   const Note note = note_in(TH_TRY(writes.recall(id_of(table, feed))));
   if (note.era != state.era) return note.era > state.era;
@@ -250,6 +256,13 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
   if (note.generation > command.ticket.generation || note.era > command.era) return Outcome(feed_fenced());
   if (note.era < command.era) note = {.era = command.era};
   note.generation = command.ticket.generation;
+  const auto empties = [&](const RowChange& change) {
+    return change.kind == clear && (change.lane >= note.applied.size() || change.position > note.applied[change.lane]);
+  };
+  if (*command.spares_other_rows && std::ranges::any_of(command.batch.changes, empties)) {
+    if (const Result<> sole = check_no_other_writers(contents.tables.at(command.table)); !sole)
+      return Outcome(std::unexpected(sole.error()));
+  }
 
   Applier applier(contents, table, command);
   std::vector<Value> scratch;

@@ -15,6 +15,9 @@ namespace th {
 Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& table, const ApplyChanges& command,
                                              std::int64_t place);
 
+// Fails with kOtherWriters if the table may have rows of no source here.
+Result<> check_no_other_writers(const Contents::UserTable& table);
+
 // Whether the partition has applied changes beyond the positions in the feed's record.
 Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state);
 

@@ -68,6 +68,13 @@ class Followed {
   void erase_key(std::int64_t key) {
     ASSERT_TRUE(replica_.apply(DeleteRows{.table = kTable, .partition_keys = std::vector{key}}));
   }
+  void write_plain_row(std::array<std::int64_t, 3> row) {
+    RowBatchBuilder rows(schema_);
+    rows.append(std::vector<Value>(row.begin(), row.end()));
+    WriteRows write{.table = kTable, .rows = std::move(rows).finish()};
+    write.has_no_source.set(2, true);
+    ASSERT_TRUE(replica_.apply(write));
+  }
   void restart() { ASSERT_TRUE(replica_.checkpoint() && replica_.restore(replica_.stored())); }
 
   Model rows() {
@@ -89,6 +96,23 @@ class Followed {
   PartitionStore store_{env_};
   Replica replica_{env_, store_, "partition"};
 };
+
+TEST(ApplyChanges, EmptiesNoTableThatHasAClientsRow) {
+  Followed table(/*has_versions=*/false);
+  ApplyChanges sparing{kTable, {1, 1}, 1};
+  sparing.spares_other_rows.set(2, true);
+  const std::array first{Logged{{put, 0, {1, 1}}, {1, 1, 1}}, Logged{{clear, 0, {1, 2}}}};
+  const std::array second{Logged{{clear, 0, {2, 1}}}};
+  ASSERT_TRUE(table.send(first, sparing));
+  table.write_plain_row({9, 9, 9});
+  EXPECT_TRUE(table.send(first, sparing));  // A repeat.
+  const Result<ChangesOutcome> refused = table.send(second, sparing);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().reason, kOtherWriters);
+  EXPECT_EQ(table.rows(), (Model{{9, {9, 9, 9}}}));
+  EXPECT_TRUE(table.send(second, 1));
+  EXPECT_EQ(table.rows(), Model());
+}
 
 TEST(ApplyChanges, HoldsTheLongestStartOfTheLogHoweverThatIsCutAndRepeated) {
   for (std::uint32_t seed = 0; seed < 20; ++seed) {

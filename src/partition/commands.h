@@ -57,6 +57,7 @@ struct UpdateRows {
   std::uint32_t known_columns = 0;     // and so are these.
   std::uint64_t catalog_version = 0;
   std::int64_t today_us = 0;
+  Since<2, bool> has_no_source;
 };
 
 struct DeleteRows {
@@ -85,6 +86,7 @@ struct ApplyChanges {
   Since<2, std::optional<ColumnId>> version_by;  // As in WriteRows.
   Since<2, bool> asks_for_writers;               // See FeedRequest. Then it changes nothing.
   Since<2, CopyStep> copy_step;
+  Since<2, bool> spares_other_rows;  // See FeedRequest.
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }

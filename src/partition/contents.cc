@@ -105,7 +105,9 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.old_claims) TH_TRY(user.old_claims->prolong(table.shape(), *batch));
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
-  return table.update(*batch, update.given, update.most_bytes, update.today_us, outdated);
+  Outcome outcome = TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated));
+  if (*update.has_no_source && outcome && outcome->inserted > 0) user.has_plain_rows = update.has_no_source;
+  return outcome;
 }
 
 Result<Outcome> change(Contents& contents, Contents::UserTable& user, const DeleteRows& erase) {
@@ -245,9 +247,8 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
   if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
   if (*changes.asks_for_writers) {
-    if (!*table->second.has_plain_rows || table->second.rows.version().live_rows() == 0)
-      return encode(Result<ChangesOutcome>());
-    return encode(Outcome(fail(Code::bad_request, kOtherWriters, "other clients have written rows into the table")));
+    const Result<> sole = check_no_other_writers(table->second);
+    return encode(sole ? Result<ChangesOutcome>() : std::unexpected(sole.error()));
   }
   return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
 }

@@ -2,18 +2,20 @@
 
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import StartCluster
-from harness import TALLYHOST, Cluster, eventually
-from pairs import Pair, server
+from feeds import stored
+from harness import TALLYHOST, Cluster, eventually, tallyhost
+from pairs import NOTED, Pair, server
 from servers import Postgres, report_of
 
 __all__ = ["server"]
 
 
-def half_copied(cluster: Cluster, server: Postgres) -> Pair:
-    pair = Pair(cluster, server)
+def half_copied(cluster: Cluster, server: Postgres, schema: dict[str, Any] = NOTED) -> Pair:
+    pair = Pair(cluster, server, schema)
     pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
     with pair.follow() as follower:
         assert pair.catches_up(follower)
@@ -143,3 +145,47 @@ def test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new(
     for pair, flags in (copied, ["--copy-again", "--erase-other-rows"]), (kept, ["--skip-lost"]), (empty, []):
         with pair.follow(*flags) as follower:
             assert pair.catches_up(follower), follower.said()
+
+
+def test_a_copy_that_starts_again_keeps_what_others_wrote(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    pair = half_copied(cluster, server)
+    cluster.insert(pair.name, [{"id": 98, "account": 98, "step": 1}])
+    (tmp_path / "a.csv").write_text("id,account,step\n99,99,1\n")
+    cluster.cli("load", pair.name, tmp_path / "a.csv")
+    pair.run("delete from $ where id = 1")
+    with pair.follow() as follower:
+        follower.until(lambda: count(pair) is not None)
+    assert [row[0] for row in stored(cluster, pair.name)] == [*range(2, 21), 98, 99]
+
+
+BY_LABEL = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr PartitionColumn<"$.id", std::int64_t> account;
+constexpr Column<"$.step", std::int64_t> label;
+constexpr Column<"pay.account", std::int64_t> payer;
+struct Spend {
+  using Args = NoArgs;
+  struct Partial { TallyVia<account, label, Sum<>> sums; TH_FIELDS(sums) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void row(Row<payer> row, Partial& out) { auto [key] = row; out.sums[key] += 1; }
+  static Response reduce(const Args&, const Partial& all) { return json(table(all.sums.value(), "label", "sum")); }
+};
+TH_ROUTE("POST /spend", Spend);
+"""
+
+
+def test_no_call_takes_labels_from_half_a_copy(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    columns = [{"name": name, "type": "int64"} for name in ("id", "account", "step")]
+    note = {"name": "note", "type": "string", "nullable": True}
+    labels = {"columns": [*columns, note], "partition_by": "id", "primary_key": ["id"]}
+    pair = half_copied(cluster, server, labels)
+    cluster.create_table("pay", {"columns": columns[:2], "partition_by": "id", "primary_key": ["id"]})
+    cluster.insert("pay", [{"id": n, "account": n} for n in range(1, 21)])
+    (tmp_path / "app.cc").write_text(BY_LABEL.replace("$", pair.name))
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+    cluster.deploy("app", tmp_path / "app.wasm")
+    assert b"table_copying" in cluster.request("POST", "/services/app/spend", {}).body
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    assert cluster.call("app/spend", {}).ok() == [{"label": 1, "sum": 20}]

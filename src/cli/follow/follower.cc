@@ -167,7 +167,8 @@ Result<> Follower::forget(bool leaves_mark) {
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
     mark.options = options_of_mark(table_.schema(), record->options, has_rows(state_));
-    if (leaves_mark || !mark.options.empty()) changes.push_back({.wanted = mark});
+    const bool lacks_mark = TH_TRY(find_ended_mark()).empty();
+    if (lacks_mark && (leaves_mark || !mark.options.empty())) changes.push_back({.wanted = mark});
     TH_TRY(table_.change_sources(client_, changes));
   }
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));
@@ -188,12 +189,8 @@ Result<> Follower::check_sole_source(std::span<const std::string> given_up) {
                        static_cast<std::uint32_t>(table_.schema().columns.size())};
   question.asks_for_writers.set(table_.level(), !options_->erase_other_rows);
   if (!*question.asks_for_writers) return {};
-  Result<ChangesOutcome> answer = table_.apply(client_, question);
-  if (answer) return {};
-  if (answer.error().reason == kOtherWriters)
-    answer.error().detail =
-        "to empty the table would also erase rows that other clients wrote. If it may, give --erase-other-rows";
-  return std::unexpected(answer.error());
+  std::ignore = TH_TRY(table_.apply(client_, question));
+  return {};
 }
 
 Result<std::uint32_t> Follower::partitions() {
@@ -208,10 +205,12 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
   const bool begins_copy = state_.copying && !batch.by_version && !batch.changes.empty() &&
                            batch.changes.front().kind == RowChange::Kind::clear &&
                            batch.changes.front().position.major == 0;
+  const bool empties = std::ranges::count(batch.changes, RowChange::Kind::clear, &RowChange::kind) > 0;
   FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
                       static_cast<std::uint32_t>(table_.schema().columns.size()),
                       std::move(batch)};
   if (begins_copy) request.copy_step.set(table_.level(), CopyStep::begin);
+  request.spares_other_rows.set(table_.level(), empties && !options_->erase_other_rows);
   while (true) {
     Result<ChangesOutcome> outcome = table_.apply(client_, request);
     if (outcome) {

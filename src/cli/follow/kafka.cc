@@ -490,7 +490,7 @@ Result<> follow_kafka(const Options& options) {
     return fail(Code::bad_request, "usage", "give kafka://BROKER:PORT,.../TOPIC, and any settings in --kafka-config");
   const std::string topic = parts.size() == 4 && !parts[3].empty() ? parts[3] : options.table;
   Follower follower = TH_TRY(Follower::open(options, options.source_or("kafka:" + topic)));
-  if (options.end) return follower.forget();
+  if (options.end) return follower.forget(/*leaves_mark=*/true);
   const ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];

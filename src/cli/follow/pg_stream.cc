@@ -145,7 +145,7 @@ Result<> PgStream::pass(Lsn lsn) {
   TH_TRY(stop_following(look->dropped));
   const bool ends_copy = sink_.state().copying;
   if (ends_copy) TH_TRY(sink_.flush());
-  if (ends_copy && notebook_.note.clears) TH_TRY(follower_.end_copy());
+  if (ends_copy) TH_TRY(follower_.end_copy());
   sink_.state().copying = false;
   sink_.state().current_us = look->time_us;
   if (!ends_copy) return {};

@@ -197,7 +197,13 @@ class Postgres {
       return fmt::format("row {} of the first copy", position.minor - 1);
     });
     sink.note_ahead([this] { return notebook_.encoded(); });
-    if (note_.clears) TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
+    if (note_.clears) {
+      TH_TRY(follower_.check_sole_source());  // Any time may have passed since start_over().
+      TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
+      // A later try is like that of a first copy, and leaves what others have written meanwhile.
+      note_.clears = false;
+      TH_TRY(sink.flush());
+    }
     if (const Result<> copied = copy_rows(connection, catalog, encoding, sink); !copied) return sink.abandon(copied);
     TH_TRY(sink.flush());
     sink.note_ahead({});  // The copy has ended only once its last rows are stored.

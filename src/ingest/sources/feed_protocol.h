@@ -13,6 +13,8 @@ struct FeedRequest {
   // In place of storing the batch, it fails with kOtherWriters if any partition may have rows of no source.
   Since<2, bool> asks_for_writers;
   Since<2, CopyStep> copy_step;  // Its end has no batch.
+  // A partition that has such rows by the time that it is to be emptied fails likewise. The others are emptied.
+  Since<2, bool> spares_other_rows;
 };
 
 // A reason of Code::conflict. The follower must read the table and its record again.

@@ -78,7 +78,8 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
   if (request->columns < schema.columns.size())
     return fail(Code::conflict, kTableAltered, "the table has gained a column");
-  if (level == kFirstLevel && (*request->asks_for_writers || *request->copy_step != CopyStep::none))
+  if (level == kFirstLevel &&
+      (*request->asks_for_writers || *request->spares_other_rows || *request->copy_step != CopyStep::none))
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
   if (*request->asks_for_writers) {
     command.asks_for_writers = request->asks_for_writers;
@@ -92,6 +93,7 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
   command.era = request->advance.state.era;
   command.batch.by_version = request->batch.by_version;
   command.copy_step = request->copy_step;
+  command.spares_other_rows = request->spares_other_rows;
   Shares all(schema, command);
   if (*request->copy_step == CopyStep::end) {
     for (PartitionId each(0); each.value < partitions; ++each.value) all.include(each);

@@ -276,6 +276,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            known_columns(),
                            catalog_version_,
                            /*today_us=*/0};
+      std::get<UpdateRows>(command).has_no_source.set(level_, !options_.place);
     } else if (request_.kind == WriteKind::insert) {
       command = WriteRows{id_,
                           table_->id,

@@ -27,6 +27,7 @@ std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, Gro
 Result<> check_whole(const Job& job, std::span<const OrderRun::Shard> shards) {
   for (const OrderRun::Shard& shard : shards) {
     for (const ScanSpec& input : job.inputs) TH_TRY(shard.version->check_whole(input.table));
+    for (const Job::Reference& labels : job.references) TH_TRY(shard.version->check_whole(labels.input.table));
   }
   return {};
 }
