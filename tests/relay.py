@@ -14,11 +14,14 @@ from harness import Cluster, Response
 
 @contextlib.contextmanager
 def relay(
-    cluster: Cluster, admit: Callable[[str, str, bytes], bool], copies: list[Callable[[], Response]] | None = None
+    cluster: Cluster,
+    admit: Callable[[str, str, bytes], bool],
+    copies: list[Callable[[], Response]] | None = None,
+    tells_level: bool = False,
 ) -> Iterator[str]:
     """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error.
 
-    `copies` collects a way to send each request again."""
+    `copies` collects a way to send each request again. Without `tells_level`, a command works as at level 1."""
     turn = threading.Lock()
 
     class Handler(BaseHTTPRequestHandler):
@@ -31,15 +34,19 @@ def relay(
             with turn:
                 admitted = admit(self.command, self.path, body)
             status, answer = 500, b'{"detail": "cut short", "retryable": false}'
+            level = None
             if admitted:
                 try:
                     response = send()
                 except (OSError, http.client.HTTPException):
                     return
                 status, answer = response.status, response.body
+                level = response.headers.get("tallyhost-level")
             with contextlib.suppress(OSError):
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(answer)))
+                if tells_level and level:
+                    self.send_header("Tallyhost-Level", level)
                 self.end_headers()
                 self.wfile.write(answer)
 

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <cstring>
 #include <deque>
 
 #include "base/codec.h"
@@ -25,12 +24,7 @@ struct Note {
   Since<2, std::vector<ChangePlace>> unmatched;
 };
 
-// Replicas rest on it, so it is fixed for ever.
-WriteId id_of(TableId table, std::uint64_t feed) {
-  WriteId write{.keyed = true};
-  std::memcpy(write.id.data(), sha256(fmt::format("feed {} {}", table.value, feed)).data(), write.id.size());
-  return write;
-}
+WriteId id_of(TableId table, std::uint64_t feed) { return id_of_note("feed", table, feed); }
 
 Note note_in(const std::optional<Bytes>& stored) { return decode<Note>(stored.value_or(Bytes())).value_or(Note()); }
 

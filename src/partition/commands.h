@@ -44,6 +44,7 @@ struct WriteRows {
   std::int64_t today_us = 0;          // Likewise. See rows::Overdue.
   std::optional<SourceSpan> span;     // See TakenRows.
   Since<2, bool> has_no_source;       // See Contents::UserTable::has_plain_rows.
+  Since<2, Turns> turns;              // See FileTurn.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -58,6 +59,7 @@ struct UpdateRows {
   std::uint64_t catalog_version = 0;
   std::int64_t today_us = 0;
   Since<2, bool> has_no_source;
+  Since<2, Turns> turns;
 };
 
 struct DeleteRows {
@@ -69,6 +71,7 @@ struct DeleteRows {
   std::optional<ColumnId> version_by;  // and so is this.
   std::int64_t keep_us = 0;        // How long DeletedVersions remembers it. Zero in the entries of earlier releases.
   std::optional<SourceSpan> span;  // Only its ticket counts, which fences the loads of that source.
+  Since<2, Turns> turns;           // As in WriteRows.
 };
 
 // One partition's share of a follower's batch. Its outcome is an encoded Result<ChangesOutcome>. See apply_changes().

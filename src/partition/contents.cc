@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "partition/apply_changes.h"
+#include "partition/file_turns.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
 #include "partition/taken_rows.h"
@@ -150,6 +151,7 @@ Result<Outcome> change_only(Contents& contents, Contents::UserTable& user, Write
 // Like change(), but takes each row of a source once.
 template <class Write>
 Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const Write& write, std::int64_t place) {
+  if (!TH_TRY(admit_turns(contents.writes, write.table, *write.turns, place))) return Outcome(source_fenced());
   if constexpr (requires { write.span; }) {
     if (!write.span) return change(contents, user, write);
     const TakenRows taken = TH_TRY(TakenRows::recall(contents.writes, write.table, *write.span));

@@ -109,6 +109,20 @@ struct LoadFacts {
   bool operator==(const LoadFacts&) const = default;
 };
 
+// Orders the commands that load or delete one file whose rows have keys. Each piece names its command's turn, and a
+// partition that has seen a later one refuses it. Say that a load is killed while a piece lies on a paused node. Its
+// repeat reaches every partition that has one of the file's keys, so the piece can undo nothing of the repeat.
+struct FileTurn {
+  // Commands of one such kind cannot undo each other's rows, so they share a turn.
+  enum class Sharers : std::uint8_t { none, adding_loads, followers };
+
+  SourceTicket ticket;  // Its id is drawn anew once the source has been forgotten.
+  Sharers sharers = Sharers::none;
+
+  bool operator==(const FileTurn&) const = default;
+};
+using Turns = std::vector<SourceTicket>;
+
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
 struct SourceRecord {
   std::string name;
@@ -131,6 +145,7 @@ struct SourceRecord {
   FileBytes bytes;
   Since<2, FileOrigin> origin;
   Since<2, LoadFacts> facts;
+  Since<2, FileTurn> turn;
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }

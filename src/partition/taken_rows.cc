@@ -1,9 +1,6 @@
 #include "partition/taken_rows.h"
 
-#include <cstring>
-
 #include "base/codec.h"
-#include "base/hash.h"
 
 namespace th {
 namespace {
@@ -11,13 +8,7 @@ namespace {
 // A stretch takes up to 21 bytes, and the note must fit a string.
 constexpr std::size_t kMostStretches = 190;
 
-// Replicas rest on it, so it is fixed for ever.
-WriteId id_of(TableId table, std::uint64_t source) {
-  WriteId write{.keyed = true};
-  const Digest digest = sha256(fmt::format("source {} {}", table.value, source));
-  std::memcpy(write.id.data(), digest.data(), write.id.size());
-  return write;
-}
+WriteId id_of(TableId table, std::uint64_t source) { return id_of_note("source", table, source); }
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/hash.h"
 #include "rows/column/column_codec.h"
 
 namespace th {
@@ -31,6 +32,13 @@ Result<> replace_row(rows::Table& table, std::span<const Value> row) {
 }
 
 }  // namespace
+
+WriteId id_of_note(std::string_view kind, TableId table, std::uint64_t source) {
+  WriteId write{.keyed = true};
+  const Digest digest = sha256(fmt::format("{} {} {}", kind, table.value, source));
+  std::ranges::copy_n(digest.begin(), write.id.size(), write.id.begin());
+  return write;
+}
 
 std::shared_ptr<const rows::Shape> WriteMemory::shape(rows::Shapes& shapes) {
   static const Schema kSchema{.columns = {{ColumnId(1), "id_high", ColumnType::int64},

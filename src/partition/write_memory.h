@@ -5,6 +5,9 @@
 
 namespace th {
 
+// Under which a partition keeps a note on one source of a table. Replicas rest on it, so it is fixed for ever.
+WriteId id_of_note(std::string_view kind, TableId table, std::uint64_t source);
+
 // The outcomes of a partition's recent writes, by WriteId. They are rows of two tables of its own, one for each
 // retention, so a day of keyed writes lies in blocks like any other rows and takes no memory. They age by a clock that
 // only AgeWrites moves, so replicas forget at the same entry and no wall clock can cut the retention short.

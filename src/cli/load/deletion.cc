@@ -70,16 +70,20 @@ Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, c
 }
 
 // If the deletion is cut short, the next load must not pass over the rows that have gone.
-Result<> rewind_keyed(Client& client, const RemoteTable& table, SourceRecords& sources) {
+Result<Turns> rewind_keyed(Client& client, const RemoteTable& table, SourceRecords& sources) {
+  Turns turns;
   std::vector<SourceChange> changes;
   for (SourceRecord& source : sources) {
     if (source.rows == 0) continue;
     const SourceRecord before = source;
     source.position = 0;
     ++source.ticket.generation;
+    source.turn.set(table.level(), next_turn(*source.turn));
+    if (!source.turn.is_left_out()) turns.push_back(source.turn->ticket);
     changes.push_back({before, source});
   }
-  return table.change_sources(client, changes);
+  TH_TRY(table.change_sources(client, changes));
+  return turns;
 }
 
 Result<> forget(Client& client, const RemoteTable& table, const SourceRecords& sources) {
@@ -104,6 +108,7 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
 
   std::optional<SourceRecord> source = TH_TRY(longer_source_of(named, related));
   std::uint64_t deleted = 0;
+  Sending sending{cluster};
   if (source) {
     std::erase_if(related, [&](const SourceRecord& other) { return other.name != named.name; });
   } else if (named.file.numbered()) {
@@ -121,9 +126,9 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
           title_of(path), spell_options(named.earlier->options));
     }
     std::erase_if(related, [&](const SourceRecord& other) { return !named.file.begins_with(other).value_or(false); });
-    TH_TRY(rewind_keyed(client, table, related));
+    sending.turns = TH_TRY(rewind_keyed(client, table, related));
   }
-  Sent sent = send_files(table, {cluster}, files, {&source, 1});
+  Sent sent = send_files(table, sending, files, {&source, 1});
   TH_TRY(sent.outcome);
   TH_TRY(forget(client, table, related));
   Counts& counts = sent.totals.counts;

@@ -39,6 +39,7 @@ Result<> send_file(const RemoteTable& table, const Sending& sending, const Check
                    const std::optional<SourceRecord>& source, double rows_of_all, Uploader& uploader) {
   const std::uint64_t passed = passed_rows(sending, file, source);
   const auto position = std::make_shared<Position>(passed);
+  const Turns turns = source && !source->turn.is_left_out() ? Turns{source->turn->ticket} : sending.turns;
   std::uint64_t unsent = file.rows();
   const Result<> sent = file.send(passed, [&](CheckedFile::Part part) -> Result<> {
     unsent = std::min(unsent, part.after);
@@ -47,6 +48,7 @@ Result<> send_file(const RemoteTable& table, const Sending& sending, const Check
                   .share = static_cast<double>(part.through - std::max(part.after, passed)) / rows_of_all};
     part.query.erase("source");
     if (sending.on_conflict) part.query["on_conflict"] = *sending.on_conflict;
+    if (!turns.empty()) part.query["turns"] = spell_turns(turns);
     if (source && is_placed(sending, *source)) {
       part.query["place"] = spell_place({hash_of_source_name(source->name), source->ticket, part.after});
       if (sending.on_conflict) {

@@ -11,6 +11,7 @@ struct Sending {
   std::optional<std::string> on_conflict;  // Nothing deletes the rows.
   bool resumes_all = false;                // See Choices::follows.
   bool only_adds = false;                  // See Choices.
+  Turns turns;                             // Of a deletion by keys. A load has that of each file's record.
 };
 
 struct Sent {

@@ -1,6 +1,8 @@
 // How a SourcePlan finds the rows that need not be sent of a file whose rows have keys. Sent again, they would undo
 // later changes of their keys. A record's hash covers only the keys, so the bytes must show that the values are equal.
 
+#include <absl/time/clock.h>
+
 #include "cli/load/source_plan.h"
 
 namespace th::load {
@@ -156,6 +158,22 @@ std::int64_t SourcePlan::passed_ns(const NamedFile& named) const {
   return found != passed_ns_.end() ? found->second : 0;
 }
 
+// It goes on from the time of day, as a rescue may have put the record behind other partitions.
+FileTurn next_turn(const FileTurn& last, FileTurn::Sharers sharers) {
+  const auto [id, generation] = last.ticket;
+  if (id == 0) return {new_ticket(), sharers};
+  return {{id, std::max<std::uint64_t>(generation + 1, absl::ToUnixMicros(absl::Now()))}, sharers};
+}
+
+void SourcePlan::take_turn(const SourceRecord& before, SourceRecord& record) const {
+  using enum FileTurn::Sharers;
+  const FileTurn::Sharers of_load = choices_.only_adds ? adding_loads : none;
+  const FileTurn::Sharers sharers = choices_.follows ? followers : of_load;
+  const bool may_share = choices_.follows ? record.ticket == before.ticket : choices_.only_adds;
+  if (may_share && before.turn->sharers == sharers && before.ticket.has_seen(rescues_)) return;
+  record.turn.set(level_, next_turn(*before.turn, sharers));
+}
+
 // The file that had the name may yet come under another.
 void SourcePlan::retire_keyed(SourceRecord before) {
   const auto has_taken_over = [&](const std::string& name) {
@@ -164,6 +182,7 @@ void SourcePlan::retire_keyed(SourceRecord before) {
   };
   if (before.rows == 0 || std::ranges::any_of(by_first_row_[before.first_row], has_taken_over)) return;
   before.name = retired_name(before.name, before.ticket.generation);
+  before.turn = {};  // It stays with the name.
   retired_.insert(before.name);
   want(before);
 }

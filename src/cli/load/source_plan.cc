@@ -160,6 +160,7 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
   } else {
     TH_TRY(reload_keyed(named, before, record));
   }
+  take_turn(before, record);
   want(record);
   of_files_[at_] = named.name;
   return {};

@@ -78,11 +78,12 @@ class SourcePlan {
 
   Result<> add(const NamedFile& named);
   Result<> add_keyed(const NamedFile& named);
-  // These four are in keyed_files.cc.
+  // These six are in keyed_files.cc.
   Result<> reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> resume_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record);
   Result<> check_position(const NamedFile& named, const SourceRecord& source) const;
   Result<> resume_from_other_name(const NamedFile& named, SourceRecord& record);
+  void take_turn(const SourceRecord& before, SourceRecord& record) const;
   void retire_keyed(SourceRecord before);
   Result<> add_known(const NamedFile& named, const SourceRecord& known);
   Result<> add_changed(const NamedFile& named, const SourceRecord& known);
@@ -165,6 +166,8 @@ std::unexpected<Error> refuse(const NamedFile& named, fmt::format_string<Argumen
 Result<bool> is_new_under_its_name(const NamedFile& named);
 // The first ticket of a source whose rows have no key.
 SourceTicket new_ticket();
+// The turn that ends this one.
+FileTurn next_turn(const FileTurn& last, FileTurn::Sharers sharers = FileTurn::Sharers::none);
 // Such as "--timezone=UTC --null=NA", or "no options".
 std::string spell_options(const Query& options);
 

@@ -33,6 +33,8 @@ struct SourcePlace {
 };
 // As the option `place` takes it.
 std::string spell_place(const SourcePlace& place);
+// As the option `turns` takes them.
+std::string spell_turns(const Turns& turns);
 
 // Values for the columns that a file lacks, by name, as folders such as country=DE/ give them. Nothing is null.
 using FolderValues = std::map<std::string, std::optional<std::string>>;
@@ -85,6 +87,7 @@ struct ReadOptions {
   bool piece = false;
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::optional<SourcePlace> place;
+  Turns turns;
   std::optional<std::uint64_t> sum_of_times;  // As the sender read them, by its own rules for the zone.
 };
 

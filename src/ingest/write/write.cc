@@ -260,6 +260,10 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   rows_ = total_rows + former_rows;
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
+  Since<2, Turns> turns;
+  turns.set(level_, options_.turns);
+  if (*turns != options_.turns)
+    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
   for (std::size_t at = 0; at < batches.size(); ++at) {
     const std::uint64_t count = batches[at].rows();
     Bytes rows = std::move(batches[at]).finish();
@@ -275,7 +279,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            schema.version_by,
                            known_columns(),
                            catalog_version_,
-                           /*today_us=*/0};
+                           /*today_us=*/0,
+                           /*has_no_source=*/{},
+                           turns};
       std::get<UpdateRows>(command).has_no_source.set(level_, !options_.place);
     } else if (request_.kind == WriteKind::insert) {
       command = WriteRows{id_,
@@ -287,7 +293,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                           catalog_version_,
                           std::nullopt,
                           /*today_us=*/0,
-                          spans.take(at)};
+                          spans.take(at),
+                          /*has_no_source=*/{},
+                          turns};
       std::get<WriteRows>(command).has_no_source.set(level_, !options_.place);
     } else {
       command = DeleteRows{id_,
@@ -297,7 +305,8 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                            known_columns(),
                            schema.version_by,
                            options_.place ? 0 : limits.deleted_version_retention.count(),  // A source goes whole.
-                           spans.take(at)};
+                           spans.take(at),
+                           turns};
     }
     proposals.push_back({group_of(targets_[at]), encode(command)});
     // Its leader would refuse it when the other shares are already under way.

@@ -1,0 +1,26 @@
+#include "partition/file_turns.h"
+
+#include "base/codec.h"
+
+namespace th {
+namespace {
+
+// A command that was suspended goes on sending, so this is far above a write's deadline. Replicas rest on it.
+constexpr Duration kTurnRetention = std::chrono::days(30);
+
+}  // namespace
+
+Result<bool> admit_turns(WriteMemory& writes, TableId table, std::span<const SourceTicket> turns, std::int64_t place) {
+  for (const auto& [file, generation] : turns) {
+    const WriteId id = id_of_note("turn", table, file);
+    const std::optional<Bytes> stored = TH_TRY(writes.recall(id));
+    // The first turn ends no other, and so leaves no note.
+    const std::uint64_t latest = stored ? TH_TRY(decode<std::uint64_t>(*stored)) : 1;
+    if (generation < latest) return false;
+    if (generation > latest)
+      TH_TRY(writes.put(id, encode(generation), writes.surely_after(kTurnRetention.count()), place));
+  }
+  return true;
+}
+
+}  // namespace th
