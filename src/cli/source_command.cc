@@ -45,21 +45,15 @@ Result<> list(const SourceOptions& options) {
   return {};
 }
 
-// Its follower is fenced first, or it could empty the table once more.
-Result<> give_up_copy(Client& client, const load::RemoteTable& table, SourceRecord& source) {
-  const SourceRecords taken = TH_TRY(table.use(client, table.next_take(source.name, source.ticket)));
-  if (taken.size() != 1) return not_from_a_node();
-  source = taken.front();
-  return table.end_copy(client, source.name, source.ticket, table.next_era(source.feed.value_or(FeedState())));
-}
-
 Result<> forget(const SourceOptions& options) {
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
   SourceRecords sources;
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
   for (SourceRecord& source : sources) {
-    if (source.feed && table.may_be_copying(*source.feed)) TH_TRY(give_up_copy(client, table, source));
+    if (source.feed) TH_TRY(table.fence_feed(client, source));
+    if (source.feed && table.may_be_copying(*source.feed))
+      TH_TRY(table.end_copy(client, source.name, source.ticket, table.next_era(*source.feed)));
     std::vector<SourceChange> changes{{.expected = source}};
     // A new copy would not remove the rows that the database deletes meanwhile.
     if (source.feed && source.feed->era > 0 && source.name.starts_with("postgres:"))

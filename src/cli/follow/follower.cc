@@ -159,9 +159,11 @@ Result<> Follower::record_reading() {
 
 Result<> Follower::forget(bool leaves_mark) {
   const SourceTicket own = ticket_;
-  if (const std::optional<SourceRecord> record = TH_TRY(read_record())) {
+  if (std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
+    TH_TRY(table_.fence_feed(client_, *record));
+    ticket_ = record->ticket;
     if (leaves_mark && table_.may_be_copying(state_))
       TH_TRY(table_.end_copy(client_, name_, ticket_, table_.next_era(state_)));
     std::vector<SourceChange> changes{{.expected = record}};

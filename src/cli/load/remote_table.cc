@@ -96,6 +96,19 @@ Result<> RemoteTable::end_copy(Client& client, std::string_view source, SourceTi
   return {};
 }
 
+Result<> RemoteTable::fence_feed(Client& client, SourceRecord& source) const {
+  const SourceRecords taken = TH_TRY(use(client, next_take(source.name, source.ticket)));
+  if (taken.size() != 1) return not_from_a_node();
+  source = taken.front();
+  const FeedState state = source.feed.value_or(FeedState());
+  if (state.positions.empty()) return {};  // They are saved before any batch is stored.
+  const FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = state.era}},
+                            static_cast<std::uint32_t>(schema_.columns.size())};
+  const Result<ChangesOutcome> fenced = apply(client, request);
+  // After a rescue, a partition may be ahead of the record. It then refuses the record's followers already.
+  return fenced || fenced.error().reason == kSourceFenced ? Result<>() : std::unexpected(fenced.error());
+}
+
 Result<SourceRecords> RemoteTable::use(Client& client, const SourceRequest& request) const {
   return ask<SourceRecords>(client, "sources", encode(request));
 }

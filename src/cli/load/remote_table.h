@@ -39,6 +39,9 @@ class RemoteTable {
   Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
   // Lets calls read the table again, if this feed has emptied it for a copy. The ticket is its latest.
   Result<> end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const;
+  // For a feed that is about to be forgotten. Once this has passed, no partition takes a batch that is still under way.
+  // The record gets the next ticket.
+  Result<> fence_feed(Client& client, SourceRecord& source) const;
   Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
   Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
                                      std::span<const std::uint64_t> first_rows = {}) const;

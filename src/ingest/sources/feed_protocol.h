@@ -15,6 +15,9 @@ struct FeedRequest {
   Since<2, CopyStep> copy_step;  // Its end has no batch.
   // A partition that has such rows by the time that it is to be emptied fails likewise. The others are emptied.
   Since<2, bool> spares_other_rows;
+
+  // With no state to save and no change, it takes its ticket to every partition.
+  bool only_fences() const { return advance.state.saves == 0 && batch.changes.empty(); }
 };
 
 // A reason of Code::conflict. The follower must read the table and its record again.

@@ -95,7 +95,7 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
   command.copy_step = request->copy_step;
   command.spares_other_rows = request->spares_other_rows;
   Shares all(schema, command);
-  if (*request->copy_step == CopyStep::end) {
+  if (request->only_fences() || *request->copy_step == CopyStep::end) {
     for (PartitionId each(0); each.value < partitions; ++each.value) all.include(each);
   }
   command.leaves_only = true;
