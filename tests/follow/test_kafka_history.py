@@ -306,3 +306,37 @@ def test_a_restore_keeps_the_versions_since_a_truncation(
     late = [as_object((1, account, 1)) for account in (7, 8)]
     second.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=replace", late).ok()
     assert stored(second, table) == [(1, 7, 1), LAST]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("ends", [True, False], ids=["--end", "--source"])
+def test_a_new_reading_keeps_rows_that_were_made_again(
+    cluster: Cluster, broker: Broker, ends: bool, restarts: bool, tmp_path: Path
+) -> None:
+    def send(number: int, *steps: int | None) -> None:
+        for step in steps:
+            log.add(as_object((number, 7, step) if step else None), {"id": number, "account": 7})
+
+    def read(*flags: object) -> list[tuple[int, ...]]:
+        with following(cluster, table, url, "--rejects", tmp_path / "rejects", *flags) as follower:
+            send(0, last := log.end)
+            follower.until(lambda: (0, 7, last) in stored(cluster, table))
+        return stored(cluster, table)[1:]
+
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    send(1, 1)
+    send(3, 4)
+    log.add({"id": "bad"})
+    send(1, None, 2)
+    send(2, None, 5)  # Its earlier messages have expired.
+    assert read() == [(1, 7, 2), (2, 7, 5), (3, 7, 4)]
+    send(3, None, 4)  # A repeat is still stale.
+    flags = () if ends else ("--source", "other")
+    if ends:
+        cluster.cli("follow", table, url, "--end")
+    if restarts:
+        with following(cluster, table, url, *flags) as follower:
+            assert "offset 2" in follower.failure()
+    assert read(*flags) == [(1, 7, 2), (2, 7, 5)]

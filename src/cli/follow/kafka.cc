@@ -48,6 +48,7 @@ struct Note {
   Since<2, RejectedKeys> rejected;
   Since<2, MissingRows::State> missing;  // Unless a file of rejects tells of them.
   Since<2, std::optional<Gaps::Compaction>> compaction;
+  Since<2, bool> began_over_rows;  // See Topic.
 };
 constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
 
@@ -107,6 +108,8 @@ struct Topic {
   std::unique_ptr<KafkaConsumer> watcher;
   std::unique_ptr<KafkaConsumer> prover;  // For History and Transactions.
   bool has_caught_up = false;
+  // The table had rows when this reading began. Until that has caught up, they may be those of later messages.
+  bool began_over_rows = false;
   HighestVersions versions;
   std::function<Result<std::unique_ptr<KafkaConsumer>>()> open_consumer;  // Of committed messages.
 };
@@ -152,6 +155,12 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
   Note note = note_of(state);
   note.compaction.set(follower.table().level(), topic.gaps.compaction(state));
   if (skips_lost) note.missing = {};
+  const Schema& schema = follower.table().schema();
+  if (is_new && schema.version_by)
+    topic.began_over_rows =
+        TH_TRY(may_hold_values(follower, static_cast<std::uint32_t>(position_of(schema, schema.partition_by))));
+  if (*note.began_over_rows && state.copying) topic.began_over_rows = true;
+  note.began_over_rows.set(follower.table().level(), topic.began_over_rows);
   const Result<> proof = history.prove(History::Lanes::all);
   if (!proof && (!skips_lost || proof.error().code != Code::conflict)) return proof;
   if (!proof) fmt::print(stderr, "Going on though the topic has other messages than those that were read.\n");
@@ -241,7 +250,8 @@ class Session {
     if (changes && !changes->empty() && TH_TRY(rests_on_a_reject(message, changes->back())))
       return reject(message, bad_value("it leaves out a long value that a rejected message may have changed").error());
     if (changes && !changes->empty()) watch_for_missing_row(message, changes->back());
-    if (changes && !changes->empty() && TH_TRY(needs_erasure_first(message, changes->back()))) {
+    const bool is_dated = changes && !changes->empty() && TH_TRY(date_tombstone(message, changes->back()));
+    if (changes && !changes->empty() && (TH_TRY(needs_erasure_first(message, changes->back())) || is_dated)) {
       std::vector<Value> key = changes->back().row;
       key.at(position_of(sink_.schema(), sink_.schema().version_by)) = Value();
       TH_TRY(sink_.add({RowChange::Kind::erase, lane, position}, key));
@@ -366,7 +376,7 @@ class Session {
   // it has dropped none while an earlier one is still there.
   Result<bool> may_follow_a_dropped_delete(const KafkaConsumer::Message& message, const JsonEvents::Change& change) {
     if (!sink_.schema().version_by || !events_.deletes_drop_versions()) return false;
-    if (last_gap_us_ && !topic_.versions.has_recalled()) TH_TRY(recall_versions());
+    if (last_gap_us_ && !topic_.versions.has_recalled()) TH_TRY(recall(topic_.versions, sink_.state().positions));
     const std::int64_t* const version = version_of(change);
     const auto earlier = version != nullptr ? topic_.versions.note(message, *version) : std::nullopt;
     if (!last_gap_us_ || change.kind != RowChange::Kind::put) return false;
@@ -376,7 +386,24 @@ class Session {
     return found.empty() || found.begin()->second.offset != earlier->offset;
   }
 
-  Result<> recall_versions() {
+  // Among plain rows, a tombstone keeps the stored row's version. If that may be of a later message, which has to bring
+  // the row back, it keeps the highest of its key's earlier messages instead. True if it has been given that one, so
+  // that an erasure without a version must go first.
+  Result<bool> date_tombstone(const KafkaConsumer::Message& message, JsonEvents::Change& change) {
+    // At the first level, no note says how an earlier follower began.
+    const bool may_be_behind = topic_.began_over_rows || follower_.table().level() == kFirstLevel;
+    if (!may_be_behind || topic_.has_caught_up || note_.envelopes) return false;
+    if (const std::int64_t* const version = version_of(change)) earlier_.note(message, *version);
+    if (change.kind != RowChange::Kind::erase || change.kept.empty()) return false;
+    if (!earlier_.has_recalled()) TH_TRY(recall(earlier_, start_));
+    const std::optional<std::int64_t> version = earlier_.version_for(message);
+    if (!version && !topic_.began_over_rows) return false;
+    if (version) change.row.at(change.kept.front()) = *version;
+    change.kept.clear();
+    return version.has_value();
+  }
+
+  Result<> recall(HighestVersions& versions, std::span<const FeedPosition> positions) {
     JsonEvents events(sink_.schema(), options_, follower_.options().replica_identity, note_.envelopes);
     const auto version_in = [&](const KafkaConsumer::Message& message) -> std::optional<std::int64_t> {
       const auto changes = events.read(message.key, message.value);
@@ -384,7 +411,7 @@ class Session {
       return version != nullptr ? std::optional(*version) : std::nullopt;
     };
     const auto consumer = TH_TRY(topic_.open_consumer());
-    return topic_.versions.recall(*consumer, sink_.state().positions, version_in);
+    return versions.recall(*consumer, positions, version_in);
   }
 
   Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
@@ -473,6 +500,8 @@ class Session {
   RowOrder order_;
   Transactions transactions_{*topic_.prover};
   ChangeSink sink_;
+  const std::vector<FeedPosition> start_ = sink_.state().positions;
+  HighestVersions earlier_;                  // Topic::versions may have later messages, from a session that failed.
   std::optional<std::int64_t> last_gap_us_;  // When it was met, while Note::may_lack_changes holds.
   Clock::time_point next_whole_proof_ = Clock::now() + kWholeProofInterval;
   Clock::time_point next_look_;

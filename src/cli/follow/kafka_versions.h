@@ -24,9 +24,14 @@ class HighestVersions {
   std::optional<Highest> note(const KafkaConsumer::Message& message, std::int64_t version) {
     if (by_key_.size() == kMostKeys) by_key_.clear();
     const Highest own{message.offset, version};
-    const auto [entry, is_new] = by_key_.try_emplace(checksum(message.key) + message.partition, own);
+    const auto [entry, is_new] = by_key_.try_emplace(hash_of(message), own);
     if (is_new) return std::nullopt;
     return std::exchange(entry->second, std::ranges::max(own, entry->second, {}, &Highest::version));
+  }
+
+  std::optional<std::int64_t> version_for(const KafkaConsumer::Message& message) const {
+    const auto found = by_key_.find(hash_of(message));
+    return found != by_key_.end() ? std::optional(found->second.version) : std::nullopt;
   }
 
   using VersionOf = absl::FunctionRef<std::optional<std::int64_t>(const KafkaConsumer::Message&)>;
@@ -36,6 +41,10 @@ class HighestVersions {
 
  private:
   static constexpr std::size_t kMostKeys = 1'000'000;  // About 50 MB.
+
+  static std::uint64_t hash_of(const KafkaConsumer::Message& message) {
+    return checksum(message.key) + message.partition;
+  }
 
   std::unordered_map<std::uint64_t, Highest> by_key_;
   bool has_recalled_ = false;
