@@ -120,7 +120,7 @@ def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Postgre
     assert "change 2 of the commit at 0/" in said
     assert "column step: there is no value" in said
     assert pair.refusal().splitlines()[-1] == said.splitlines()[-1]
-    assert stored(cluster, pair.name) == [(1, 1, 1)]
+    assert stored(cluster, pair.name) == []  # Nothing of its transaction.
     pair.run("update $ set account = 2, step = null where id = 1; update $ set step = 4 where id = 1")
     with pair.follow("--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: stored(cluster, pair.name) == [(1, 2, 4), (3, 1, 3)])

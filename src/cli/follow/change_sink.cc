@@ -16,6 +16,10 @@ constexpr std::size_t kBatchChanges = kMostChanges / 2;
 // FeedState::sent shares its room with the positions. A batch of a source with more than half of kMostLanes therefore
 // ends when so many lanes have had a move.
 constexpr std::size_t kMostMovingLanes = 32;
+constexpr std::size_t kDecodedCells = 256'000;  // 6 MiB.
+
+// A move is one change.
+std::uint64_t count_of(const RowChange& change) { return change.kind == RowChange::Kind::leave ? 0 : 1; }
 
 }  // namespace
 
@@ -45,7 +49,7 @@ Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
   const bool clears = change.kind == RowChange::Kind::clear;
   reach(change.lane, change.position);
   other_bytes_ += change.kept.size() * abi::kMaxStringBytes;
-  state_.changes += change.kind == RowChange::Kind::leave ? 0 : 1;
+  state_.changes += count_of(change);
   if (change.kind == RowChange::Kind::leave || state_.positions.size() == 1) sent_[change.lane] = change.position;
   if (change.kind == RowChange::Kind::patch && by_version_ && schema_.retention_s > 0) {
     if (const auto* const time_us = std::get_if<std::int64_t>(&row[position_of(schema_, schema_.order_by)]))
@@ -78,10 +82,27 @@ Result<> ChangeSink::reject(std::uint32_t lane, FeedPosition position, Error cau
   return {};
 }
 
+void ChangeSink::begin_transaction() { transaction_ = {changes_.size(), rejects_.size(), state_.positions, sent_}; }
+
+Result<> ChangeSink::drop_open_transaction() {
+  if (!transaction_) return {};
+  Before before = *std::exchange(transaction_, {});
+  const Bytes all = std::exchange(rows_, RowBatchBuilder(schema_)).finish();
+  const EncodedRows rows = TH_TRY(EncodedRows::open(schema_, all, kDecodedCells));
+  std::vector<Value> scratch;
+  for (std::uint32_t at = 0; at < before.changes; ++at) rows_.append(rows.row(at, scratch));
+  for (; changes_.size() > before.changes; changes_.pop_back()) state_.changes -= count_of(changes_.back());
+  for (; rejects_.size() > before.rejects; rejects_.pop_back()) --state_.rejected;
+  state_.positions = std::move(before.positions);
+  sent_ = std::move(before.sent);
+  return {};
+}
+
 bool ChangeSink::is_full() const {
   const std::size_t size_bytes = rows_.size_bytes() + other_bytes_;
   // The lanes of the batch that was left open may come in another order, in which it is full before its end.
   if (is_resuming()) return size_bytes >= 2 * kBatchBytes || changes_.size() + 2 > kMostChanges;
+  if (transaction_) return size_bytes >= kBatchBytes * 3 / 2 || changes_.size() >= kBatchChanges * 3 / 2;
   return size_bytes >= kBatchBytes || changes_.size() >= kBatchChanges ||
          (state_.positions.size() > kMostLanes / 2 && sent_.size() >= kMostMovingLanes);
 }
@@ -90,7 +111,7 @@ Result<> ChangeSink::send_if_due(bool idle) {
   if (is_full()) return start_sending();
   const auto waited = Clock::now() - last_sent_;
   const bool is_due = waited >= (idle && !changes_.empty() ? kBatchGap : kReportInterval);
-  return is_due && !is_resuming() ? flush() : Result<>();
+  return is_due && !is_resuming() && !transaction_ ? flush() : Result<>();
 }
 
 Result<> ChangeSink::flush() {
@@ -100,6 +121,7 @@ Result<> ChangeSink::flush() {
 
 Result<> ChangeSink::finish(const Result<>& outcome) {
   TH_TRY(await_sending());
+  TH_TRY(drop_open_transaction());
   if (is_resuming()) return outcome;
   TH_TRY(flush());
   TH_TRY(flush());
@@ -119,6 +141,7 @@ Result<> ChangeSink::start_sending() {
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
   other_bytes_ = 0;
+  if (transaction_) transaction_ = Before{.positions = state_.positions};
   unmatched_.clear();
   sent_patch_times_ = std::exchange(patch_times_, {});
   if (note_) follower_.set_note(state_.note = note_());

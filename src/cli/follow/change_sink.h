@@ -42,6 +42,11 @@ class ChangeSink {
   // The patches of the batch that was sent last which found no row, once that is stored.
   std::span<const RowChange> unmatched() const { return unmatched_; }
 
+  // What is added between these two goes into one batch, unless it is too large for that or flush() is called. If the
+  // reading ends in between, finish() leaves it out.
+  void begin_transaction();
+  void end_transaction() { transaction_.reset(); }
+
   // To call between two records. With `idle`, the source has no more just now.
   Result<> send_if_due(bool idle);
   // Stores all that was added.
@@ -54,6 +59,15 @@ class ChangeSink {
  private:
   using RowTimes = std::map<std::pair<std::uint32_t, FeedPosition>, std::int64_t>;
 
+  // How the batch was when the open transaction began, or when its last part was sent.
+  struct Before {
+    std::size_t changes = 0;
+    std::size_t rejects = 0;
+    std::vector<FeedPosition> positions;
+    std::map<std::uint32_t, FeedPosition> sent;
+  };
+
+  Result<> drop_open_transaction();
   bool is_full() const;
   bool may_have_expired(const RowChange& patch) const;
   Result<> start_sending();
@@ -74,6 +88,7 @@ class ChangeSink {
   RowTimes patch_times_;  // By which their rows expire, if the table has a retention.
   RowTimes sent_patch_times_;
   std::vector<RowChange> unmatched_;
+  std::optional<Before> transaction_;
   Clock::time_point last_sent_;
   FeedPosition saved_;
   FeedPosition saving_;  // With the batch that is being sent.

@@ -85,7 +85,7 @@ Result<> PgStream::read() {
 
 Result<> PgStream::look() {
   if (notebook_.is_level_due()) {
-    if (sink_.is_resuming()) return watch_.look();
+    if (sink_.is_resuming() || position_) return watch_.look();
     TH_TRY(sink_.flush());
     TH_TRY(notebook_.learn_level());
   }
@@ -121,11 +121,14 @@ Result<> PgStream::take(const pg::Begin& begin) {
   }
   growth_ = {begin.transaction};
   position_ = {begin.commit, 0};
-  return begin.commit >= copied_ ? erase_gone_rows() : Result<>();
+  if (begin.commit >= copied_) TH_TRY(erase_gone_rows());
+  sink_.begin_transaction();
+  return {};
 }
 
 Result<> PgStream::take(const pg::Commit& commit) {
   position_.reset();
+  sink_.end_transaction();
   received_ = commit.end;
   watch_.census().note_commit(begin_.commit, growth_);
   return pass(commit.end);

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "ingest/formats/cells.h"
+#include "ingest/sources/moves.h"
 #include "ingest/sources/sources.h"
 #include "ingest/write/write.h"
 
@@ -100,9 +101,11 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
   }
   command.leaves_only = true;
   Shares leaves(schema, command);
+  const std::vector<bool> is_early = early_leaves(schema, partitions, request->batch.changes, rows);
   const std::size_t key = position_of(schema, schema.partition_by);
   std::vector<Value> scratch;
   for (std::uint32_t at = 0; const RowChange& change : request->batch.changes) {
+    const bool leaves_early = is_early[at];
     const std::span<const Value> row = rows.row(at++, scratch);
     if (!std::ranges::equal(schema.columns, row, can_hold))
       return fail(Code::bad_request, "bad_batch", "a change has a value that its column cannot hold");
@@ -112,7 +115,7 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
     }
     const PartitionId partition = partition_of_key(row[key], partitions);
     all.add(partition, change, row);
-    if (change.kind == RowChange::Kind::leave) leaves.add(partition, change, row);
+    if (leaves_early) leaves.add(partition, change, row);
   }
   return Rounds{use_sources(level, table.id, partitions, request->advance),
                 {std::move(leaves).finish(), std::move(all).finish()}};

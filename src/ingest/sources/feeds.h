@@ -9,7 +9,7 @@ namespace th {
 // Takes the batches of followers to the partitions, in up to three rounds. Loop thread only.
 //
 //   1. The feed's record checks the follower's ticket, and notes that the batches before this one are stored.
-//   2. Rows that get another key leave their old one, so that no row is ever stored twice.
+//   2. Rows that go to another partition leave their old one, so that no row is ever stored twice.
 //   3. Each partition applies its share as one entry.
 class Feeds {
  public:
