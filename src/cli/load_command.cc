@@ -113,7 +113,7 @@ Result<> run_load(const LoadOptions& options, bool reads_all_rows) {
                describe(totals));
   }
   TH_TRY(outcome);
-  TH_TRY(close_sources(client, table, files, sources, totals.files_with_skips));
+  TH_TRY(close_sources(client, table, files, sources, totals.files_with_skips, choices.only_adds));
   fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
              std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
   if (totals.counts.contains("stale")) {

@@ -45,6 +45,40 @@ def test_a_grown_file_brings_no_erased_row_back(cluster: Cluster, tmp_path: Path
     assert stored(cluster, table) == []
 
 
+def load_cut_short(cluster: Cluster, table: str, *arguments: object) -> None:
+    """Its first piece is stored, and nothing that follows arrives."""
+    paths: list[str] = []
+
+    def admit(_method: str, path: str, _body: bytes) -> bool:
+        paths.append(path)
+        return not any("/rows" in earlier for earlier in paths[:-1])
+
+    with relay(cluster, admit) as url:
+        assert tallyhost("load", table, *arguments, "--url", url, "--token", cluster.token, check=False).returncode
+
+
+@pytest.mark.parametrize("flag", ["--on-conflict=reject", "--on-conflict=skip"])
+@pytest.mark.parametrize("more", ["", "3,3\n"])
+def test_finishing_a_first_load_brings_no_erased_row_back(
+    cluster: Cluster, tmp_path: Path, flag: str, more: str
+) -> None:
+    table, file = create_with(cluster), write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n")
+    load_cut_short(cluster, table, file, flag)
+    assert stored(cluster, table)
+    erase(cluster, table, 1)
+    assert load(cluster, table, write(file, file.read_text() + more), flag) == (bool(more), 2)
+    assert stored(cluster, table) == []
+    assert load(cluster, table, file, "--resend")[0] == 1
+
+
+@pytest.mark.parametrize("text", ["k,id,v\n1,1,13\n", "k,id,v\n1,1,123\n"])
+def test_a_value_that_has_changed_since_a_cut_load_is_a_conflict(cluster: Cluster, tmp_path: Path, text: str) -> None:
+    table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", "k,id,v\n1,1,12")
+    load_cut_short(cluster, table, file, "--last-line=whole")
+    assert values(cluster, table) == [12]
+    assert "on-conflict" in refusal(cluster, table, write(file, text))
+
+
 def test_the_rotation_job_doubles_no_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, schema())
     for text in (TILL_A, TILL_B):

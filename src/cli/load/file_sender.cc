@@ -27,7 +27,7 @@ class Position {
 
 // Whether the file's pieces name their places in this source.
 bool is_placed(const Sending& sending, const SourceRecord& source) {
-  return source.numbers_rows() || sending.resumes_all || (sending.only_adds && source.position > 0);
+  return source.numbers_rows() || sending.resumes_all || sending.only_adds;
 }
 
 std::uint64_t passed_rows(const Sending& sending, const CheckedFile& file, const std::optional<SourceRecord>& source) {

@@ -62,22 +62,26 @@ void draw_generation(SourceTicket& ticket) {
 }  // namespace
 
 Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& before, SourceRecord& record) {
-  const bool resumes = choices_.only_adds && before.bytes.size_bytes > 0 && before.position > 0 &&
-                       TH_TRY(rows_sent_under_its_name(named.file, before)) == before.position &&
-                       TH_TRY(reads_alike(named.file, record, before));
+  // After a load that was cut short, the partitions may have taken any row beyond the position.
+  SourceRecord sent = before;
+  sent.position = before.rows;
+  const bool resumes = choices_.only_adds && before.bytes.size_bytes > 0 &&
+                       TH_TRY(rows_sent_under_its_name(named.file, sent)) == sent.position &&
+                       TH_TRY(reads_alike(named.file, record, sent));
   const bool has_skipped = resumes && before.facts->skipped;
   if (has_skipped && !choices_.skips) {
     return refuse(named,
                   "it was loaded with --on-conflict=skip, so some of its first {} rows may never have been stored. To "
                   "go on without those, give that again. To send all rows, with any that were deleted, give --resend",
-                  before.position);
+                  sent.position);
   }
-  if (resumes && !before.ticket.has_seen(rescues_)) keyed_before_a_rescue_.push_back({&named.file, before.position});
+  if (resumes && before.position > 0 && !before.ticket.has_seen(rescues_))
+    keyed_before_a_rescue_.push_back({&named.file, before.position});
+  const bool sends_rows = !resumes || record.rows > record.position;
   // Set before any row is sent, as the load may be cut short.
-  const bool may_skip = choices_.skips && (!resumes || record.rows > record.position);
-  record.facts.set(level_, &LoadFacts::skipped, has_skipped || may_skip);
-  if ((resumes && record.rows > record.position) || rescues_ != 0) draw_generation(record.ticket);
-  if (!resumes && (record != before || (choices_.only_adds && before.position > 0))) {
+  record.facts.set(level_, &LoadFacts::skipped, has_skipped || (choices_.skips && sends_rows));
+  if ((choices_.only_adds && sends_rows) || rescues_ != 0) draw_generation(record.ticket);
+  if (!resumes && (record != before || choices_.only_adds)) {
     ++record.ticket.generation;
     record.position = 0;
   }

@@ -126,7 +126,7 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
 
 Result<> close_sources(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                        std::span<const std::optional<SourceRecord>> sources,
-                       const std::set<std::string>& files_with_skips) {
+                       const std::set<std::string>& files_with_skips, bool only_adds) {
   std::vector<SourceChange> changes;
   for (std::size_t at = 0; at < files.size(); ++at) {
     const NamedFile& named = files[at];
@@ -134,11 +134,13 @@ Result<> close_sources(Client& client, const RemoteTable& table, std::span<const
     if (!source || source->numbers_rows() || source->position == source->rows) continue;
     SourceRecord closed = *source;
     closed.position = closed.rows;
-    const bool had_skipped = source->position > 0 && (!named.earlier || named.earlier->facts->skipped ||
-                                                      named.earlier->position != source->position);
+    const SourceRecord stored = only_adds ? closed : *source;  // Placed pieces have moved the position.
+    const bool has_resumed = source->position > 0 || (named.earlier && named.earlier->ticket == source->ticket);
+    const bool had_skipped =
+        has_resumed && (!named.earlier || named.earlier->facts->skipped || named.earlier->position != source->position);
     if (!had_skipped && !files_with_skips.contains(named.file.path()))
       closed.facts.set(table.level(), &LoadFacts::skipped, false);
-    changes.push_back({source, closed});
+    if (closed != stored) changes.push_back({stored, closed});
   }
   // Another load has taken a name over. These rows have keys, so none is doubled if the position stays behind.
   const Result<> changed = table.change_sources(client, changes);

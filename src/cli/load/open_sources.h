@@ -16,6 +16,6 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
 // Notes that all rows of these sources are stored. Those that number their rows have said so piece by piece.
 Result<> close_sources(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                        std::span<const std::optional<SourceRecord>> sources,
-                       const std::set<std::string>& files_with_skips);
+                       const std::set<std::string>& files_with_skips, bool only_adds);
 
 }  // namespace th::load

@@ -1,0 +1,17 @@
+# Finishing the killed first load of a keyed file brought erased rows back
+
+**Status:** Fixed.
+
+**Found by:** the operator's tester.
+
+**How it showed:** A row that was deleted and purged after the kill returned with the same command.
+
+**Cause:** Only the load of a grown file named the places of its pieces. After any other, neither the record nor the partitions knew which rows were stored.
+
+**Fix:** Every load under `reject` or `skip` has a random generation and names its places. It resumes at any position, zero too, if the file still begins with all
+that the last load meant to send.
+
+**Test:** `test_finishing_a_first_load_brings_no_erased_row_back`. `test_a_value_that_has_changed_since_a_cut_load_is_a_conflict` guards the other side.
+
+**Cost:** One more small request for each piece, as for rows without keys. A load that has failed midway now counts as unfinished, for a restore into another
+number of partitions too. One that an earlier release left is still sent again as a whole, and so are the rows beyond the position after a rescue, which voids the partitions' ranges.
