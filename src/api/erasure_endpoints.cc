@@ -17,6 +17,7 @@ constexpr Duration kAskTimeout = 5s;
 constexpr Duration kPurgeTimeout =
     6h;  // A node may have to rewrite all its blocks. One that falls silent fails sooner.
 constexpr Duration kWatchInterval = 1s;
+constexpr unsigned kMostPasses = 3;  // The second finds done the copies that the first has caused.
 
 // While it stays the same, a node has taken in no files from another.
 struct CopyStamp {
@@ -50,6 +51,7 @@ Result<> check_has_replicas(const ApiParts& parts) {
 
 // One purge. It learns from each group's leader how far the log is committed, which covers every acknowledged delete,
 // and has every node purge its files through there. It succeeds if, once all are done, none has taken a copy meanwhile.
+// A full node catches up only by copies, so another pass keeps to the same entries: it would lack later ones again.
 class Purge : public std::enable_shared_from_this<Purge> {
  public:
   Purge(ApiParts& parts, Done<Unheard> done) : parts_(parts), done_(std::move(done)) {}
@@ -107,6 +109,12 @@ class Purge : public std::enable_shared_from_this<Purge> {
     for (const auto& [node, reply] : of_removed) {
       if (!reply) unheard_.push_back(node);
     }
+    begin_pass();
+  }
+
+  void begin_pass() {
+    ++passes_;
+    purged_.clear();
     cluster::ask_all(parts_.bus, catalog_->current_nodes(), PurgeFiles{through_}, kPurgeTimeout,
                      [self = shared_from_this()](auto replies) {
                        self->purged_ = std::move(replies);
@@ -127,6 +135,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
     cluster::ask_all(parts_.bus, catalog_->current_nodes(), AskCopyStamp{}, 2 * kAskTimeout,
                      [self = shared_from_this(), last = !purged_.empty()](const auto& stamps) {
                        if (!self->done_) return;
+                       if (last && self->needs_another_pass(stamps)) return self->begin_pass();
                        if (last) return std::exchange(self->done_, nullptr)(self->conclude(stamps));
                        const Result<> heard = all_answered(stamps);
                        heard ? self->watch() : std::exchange(self->done_, nullptr)(std::unexpected(heard.error()));
@@ -141,6 +150,12 @@ class Purge : public std::enable_shared_from_this<Purge> {
                   reply.error().detail);
     }
     return {};
+  }
+
+  bool needs_another_pass(const cluster::Replies<AskCopyStamp>& stamps) const {
+    const auto has_copied = [this](const auto& now) { return *now.second != *purged_.at(now.first); };
+    return passes_ < kMostPasses && all_answered(purged_) && all_answered(stamps) &&
+           std::ranges::any_of(stamps, has_copied);
   }
 
   Result<Unheard> conclude(const cluster::Replies<AskCopyStamp>& stamps) const {
@@ -161,6 +176,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<LogIndex> through_;
   std::size_t unfenced_ = 0;
+  unsigned passes_ = 0;
   std::optional<GroupId> failed_group_;
   Unheard unheard_;
   cluster::Replies<PurgeFiles> purged_;  // Empty until all have answered.

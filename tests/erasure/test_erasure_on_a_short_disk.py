@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -108,3 +109,25 @@ def test_an_erased_result_leaves_a_full_disk(
     cluster.kill(1)
     assert cluster.retrying("GET", path).status == 410
     assert [ask("id > 0", key).headers["tallyhost-call-id"] for key in range(200)] == kept
+
+
+def test_a_purge_ends_beside_a_full_disk_while_writes_go_on(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    calls = FailingCalls(tmp_path, monkeypatch)
+    cluster = start_cluster(partitions=2, limits={"disk_reserve_bytes": 2**28})
+    cluster.create_table("notes", NOTES)
+    cluster.insert("notes", [{"id": 0, "text": SECRET}, *({"id": key, "text": "kept"} for key in range(1, 30))])
+    cluster.cli("table", "purge", "notes")
+    assert files_with_the_secret(cluster, 3)
+    with calls.nearly_full(cluster.data_dir(3), free_mib=100), ThreadPoolExecutor(1) as pool:
+        eventually(lambda: "refused" in cluster.log(3), "the node to notice")
+        eventually(lambda: all(one["leader"] in (1, 2) for one in cluster.status()["partitions"]), "other leaders")
+        cluster.retrying("DELETE", "/v1/tables/notes/rows?key=0", node=2).ok()
+        purge, noise = pool.submit(cluster.cli, "table", "purge", "notes"), random.Random(1)
+        while not purge.done():
+            rows = [{"id": key, "text": noise.randbytes(2).hex()} for key in range(1, 30)]
+            cluster.retrying("POST", "/v1/tables/notes/rows?on_conflict=replace", rows, node=2).ok()
+            time.sleep(0.1)
+        purge.result()
+        assert [files_with_the_secret(cluster, node) for node in cluster.ids] == [[], [], []]
