@@ -8,8 +8,8 @@
 
 **Cause:** Every step gave up on a label that it could not read.
 
-**Fix:** Each head has a copy of the label. Writers and restores take that for a damaged label, and a writer puts it back. A missing label is never replaced, as the folder may be an empty mount point.
+**Fix:** `spare-label` is a copy of the label. Writers and restores take that for a damaged label, and a writer puts it back. A missing label is never replaced, as the folder may be an empty mount point.
 
 **Test:** `test_a_running_writer_mends_its_label` and `test_a_damaged_label_stops_no_restore_and_no_new_writer` in `tests/archive/test_lost_objects.py`.
 
-**Cost:** A field of level 2. Before `upgrade finish`, only a running writer mends its label.
+**Cost:** One more object.

@@ -168,7 +168,8 @@ void Archiver::tick() {
 void Archiver::watch_writer() {
   const Loop& loop = context_.env.loop;
   const std::optional<Head>& head = writer_->stored_head();
-  if (head && !head->spans.empty()) {
+  // An archive that owes a purge comes no nearer to being whole by its logs.
+  if (head && !head->spans.empty() && !(report_.until_us && writer_->has_missed_purge())) {
     // A new keeper knows the lag only by the time of day.
     if (!report_.until_us)
       covered_at_ = std::min(covered_at_, loop.now() - Duration(loop.wall_us() - head->spans.back().until.time_us));
@@ -185,7 +186,8 @@ void Archiver::watch_writer() {
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
-  if (head && (ousted_ == 0 || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
+  const bool may_recur = ousted_ > 0 || writer_->is_dropping();
+  if (head && (!may_recur || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
   if (connection.silence() > kNotableLag / 2) report_.trouble = "its folder does not answer";
 }
 

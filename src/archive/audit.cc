@@ -55,7 +55,16 @@ std::vector<Audit::Object> Audit::objects_of(const Span& span, const Base& base,
 Result<Lack> Audit::step(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
   const std::string missing = TH_TRY(list_latest(store, head, modules));
   if (!missing.empty()) return Lack{missing, head.spans.size() - 1};
-  return read_on(store, head, modules);
+  Lack lack = TH_TRY(read_on(store, head, modules));
+  lack.spares_latest = lack.span && *lack.span + 1 < head.spans.size() && !latest_needs(lack.what, head, modules);
+  return lack;
+}
+
+// Spans share blocks, modules, and the segments that were written while a base was copied.
+bool Audit::latest_needs(const std::string& name, const Head& head, const std::set<Digest>& modules) const {
+  const Span& span = head.spans.back();
+  if (reading_.first_segment > span.first_segment && name == head.segment_name(reading_.first_segment - 1)) return true;
+  return std::ranges::any_of(objects_of(span, latest_, modules), [&](const Object& one) { return one.name == name; });
 }
 
 Result<std::string> Audit::list_latest(ObjectStore& store, const Head& head, const std::set<Digest>& modules) {
@@ -63,7 +72,8 @@ Result<std::string> Audit::list_latest(ObjectStore& store, const Head& head, con
   if (std::exchange(base_, span.base) != span.base || unseen_.empty()) {
     const Result<Base> base = read<Base>(store, name_in(kBases, base_));
     if (is_lost(base)) return name_in(kBases, base_);
-    unseen_ = objects_of(span, TH_TRY(base), modules);
+    latest_ = TH_TRY(base);
+    unseen_ = objects_of(span, latest_, modules);
   }
   const std::uint64_t oldest = span.first_segment / kSegmentsOfAFolder;
   const std::uint64_t newest = head.segments / kSegmentsOfAFolder;

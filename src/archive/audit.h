@@ -15,6 +15,7 @@ std::set<Digest> deployed_modules(const LogPage& of_catalog);
 struct Lack {
   std::string what;                 // Empty if all is well.
   std::optional<std::size_t> span;  // The place of one that needs it.
+  bool spares_latest = false;       // The last span does without it.
 };
 
 // Looks whether the store still has what restores need. A step's cost does not grow with the archive: it lists the
@@ -39,11 +40,13 @@ class Audit {
 
   Result<std::string> list_latest(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
   Result<Lack> read_on(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
+  bool latest_needs(const std::string& name, const Head& head, const std::set<Digest>& modules) const;
   // Returns the modules that the object names, which a restore that uses it may need.
   Result<std::set<Digest>> check(ObjectStore& store, const Object& object);
   static std::vector<Object> objects_of(const Span& span, const Base& base, const std::set<Digest>& modules);
 
   Epoch base_;
+  Base latest_;
   std::vector<Object> unseen_;  // Of that base, which this pass of listing has yet to look for.
   std::uint64_t steps_ = 0;
 

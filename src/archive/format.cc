@@ -78,7 +78,7 @@ bool is_unreadable(const Result<Label>& label) {
 Result<Label> read_label(ObjectStore& store) {
   Result<Label> label = read<Label>(store, kLabelName);
   if (!is_unreadable(label)) return label;
-  if (const Result<Head> head = read_head(store); head && head->label->cluster) return *head->label;
+  if (Result<Label> spare = read<Label>(store, kSpareLabelName)) return spare;
   return label;
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "base/level.h"
 #include "env/object_store.h"
 #include "replica/log_page.h"
 #include "replica/state_machine.h"
@@ -57,7 +56,8 @@ struct Loss {
   std::int64_t found_us = 0;
 };
 
-// Names all that the archive holds. It is written after what it names.
+// Names all that the archive holds. It is written after what it names. One head serves all times, so a new
+// field would keep an earlier release from restoring those before an upgrade.
 struct Head {
   Epoch written;  // Of several heads, the latest counts.
   std::vector<Span> spans;
@@ -70,12 +70,12 @@ struct Head {
   std::optional<Loss> loss;                     // The latest.
   std::int64_t written_us = 0;
   std::vector<std::uint64_t> sums;  // By GroupId: the LogPage::sum of the entry in `logged`, or zero.
-  Since<2, Label> label;            // Stands in for a damaged one.
 
   std::string segment_name(std::uint64_t number) const;
 };
 
 inline constexpr const char* kLabelName = "label";
+inline constexpr const char* kSpareLabelName = "spare-label";
 // What lies in these is named by the epoch at which it was begun: that of a writer, a base or an era.
 inline constexpr const char* kHeads = "heads";
 inline constexpr const char* kLogs = "logs";
@@ -132,7 +132,7 @@ Result<Head> read_head(ObjectStore& store);
 Result<> claim(ObjectStore& store, Label label);
 // Damage to the header of an encrypted label looks like a wrong key.
 bool is_unreadable(const Result<Label>& label);
-// The head's copy stands in for a damaged label, but never for a missing one.
+// The spare stands in for a damaged label, but never for a missing one.
 Result<Label> read_label(ObjectStore& store);
 Result<Label> read_own_label(ObjectStore& store, ClusterId cluster);
 // Whether the name is a number below this one.

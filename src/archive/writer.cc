@@ -46,14 +46,15 @@ Writer::Writer(Context context, deploy::Blobs& blobs, Place place, bool is_seque
       audit_(std::make_shared<Audit>(context.env.loop.random())),
       term_(context.replicas.hint(kCatalogGroup).term),
       is_sequel_(is_sequel) {
-  using Found = std::tuple<Label, Head, std::vector<std::string>>;
+  using Found = std::tuple<Label, Head, std::vector<std::string>, std::vector<std::string>>;
   connection_->run(
       [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<Found> {
         const Label label = TH_TRY(read_own_label(objects, cluster));
         const auto bases = TH_TRY(objects.list(kBases));  // First, as a head precedes every base.
+        const auto eras = TH_TRY(objects.list(kBlocks));
         const Result<Head> head = read_head(objects);
-        if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), bases);
-        return std::tuple(label, TH_TRY(head), bases);
+        if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), bases, eras);
+        return std::tuple(label, TH_TRY(head), bases, eras);
       },
       [this](Found found) { std::apply(std::bind_front(&Writer::resume, this), found); });
 }
@@ -72,7 +73,8 @@ void Writer::end(const Error& cause) {
 
 std::string Writer::trouble() const { return trouble_.empty() && coming_ ? coming_->copy->trouble() : trouble_; }
 
-void Writer::resume(Label label, Head head, const std::vector<std::string>& bases) {
+void Writer::resume(Label label, Head head, const std::vector<std::string>& bases,
+                    const std::vector<std::string>& eras) {
   context_.bus.epochs().witness(context_.cluster.catalog()->last_purge->next());
   context_.bus.epochs().witness(head.written.next());
   id_ = context_.bus.epochs().now();
@@ -86,7 +88,7 @@ void Writer::resume(Label label, Head head, const std::vector<std::string>& base
   may_have_rival_ = head_.written && !found_old_head_;
   if (!bases.empty() && !head_.written) note_loss("its heads, and with them all earlier times");
   head_.release = context_.env.release.name;
-  head_.label.set(context_.env.level, label);
+  stray_eras_ = find_stray_eras(head_, bases, eras);
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
   make_up_for_purge(bases);
   if (!may_have_rival_ || is_sequel_) return begin_round();
@@ -101,8 +103,11 @@ void Writer::make_up_for_purge(const std::vector<std::string>& bases) {
   has_missed_purge_ = std::ranges::any_of(bases, is_older) ||
                       (head_.spans.empty() ? head_.writers.begin()->second : head_.spans.front().base) < purge;
   if (!has_missed_purge_) return;
+  Done<> done = [this](const Result<>& dropped) { has_missed_purge_ = !dropped; };
+  if (!head_.spans.empty() && head_.spans.front().era >= purge)
+    return purges_before_removal_.push_back(std::move(done));
   log::warn("the archive was stopped during a purge, so it drops all earlier times now");
-  start_over([this](const Result<>& dropped) { has_missed_purge_ = !dropped; });
+  start_over(std::move(done));
 }
 
 void Writer::begin_round() {
@@ -128,9 +133,11 @@ void Writer::begin_round() {
     if (std::ranges::all_of(reading.pages, [](const auto& page) { return page.has_value(); })) may_have_rival_ = false;
     // A round that only catches up claims nothing, and the next is waiting.
     const bool has_more = std::ranges::any_of(reading.pages, [](const auto& page) { return page && !page->complete; });
-    if (has_more && !coming_ && purges_before_removal_.empty()) return take(epoch, std::move(reading));
+    if (has_more && !coming_ && !is_dropping() && stray_eras_.empty()) return take(epoch, std::move(reading));
     audit(epoch, [this, epoch, reading = std::move(reading)]() mutable {
-      drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
+      drop_stray_eras([this, epoch, reading = std::move(reading)]() mutable {
+        drop_older([this, epoch, reading = std::move(reading)]() mutable { take(epoch, std::move(reading)); });
+      });
     });
   }));
 }
@@ -163,7 +170,7 @@ void Writer::audit(Epoch epoch, Task then) {
       [this, epoch, then = std::move(then)](const Lack& lack) mutable {
         if (lack.what.empty()) return then();
         if (lack.span) head_.spans[*lack.span].has_lost = true;
-        if (lack.span && *lack.span + 1 < head_.spans.size()) {
+        if (lack.spares_latest) {
           note_loss(lack.what);
           return then();
         }
@@ -176,10 +183,27 @@ void Writer::audit(Epoch epoch, Task then) {
       });
 }
 
-void Writer::drop_older(Task then) {
-  if (purges_before_removal_.empty()) return then();
+// They may have filled the disk, so they go before the first write, unless a deposed writer could yet name them.
+void Writer::drop_stray_eras(Task then) {
+  std::vector<Epoch> eras = std::exchange(stray_eras_.unfinished, {});
+  if (has_stored_head_ || is_sequel_) std::ranges::copy(std::exchange(stray_eras_.whole, {}), std::back_inserter(eras));
+  if (eras.empty()) return then();
   connection_->run(
-      [head = head_, writer = id_](ObjectStore& store) -> Result<> {
+      [eras = std::move(eras)](ObjectStore& store) -> Result<> {
+        // Only room depends on it, so a refusal must not hold up the archive.
+        for (const Epoch era : eras) {
+          if (const Result<> removed = store.remove(name_in(kBlocks, era)); !removed)
+            log::warn("the archive keeps what a failed purge has left: {}", removed.error().detail);
+        }
+        return {};
+      },
+      std::move(then));
+}
+
+void Writer::drop_older(Task then) {
+  if (!is_dropping() || !has_stored_head_) return then();
+  connection_->run(
+      [head = head_, writer = head_.writers.begin()->second](ObjectStore& store) -> Result<> {
         const Span& kept = head.spans.front();
         TH_TRY(purge_before(store, kBlocks, kept.era.value));
         TH_TRY(purge_before(store, kLogs, writer.value));
@@ -303,8 +327,10 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
   if (!found_old_head_) head_.written_us = context_.bus.epochs().time_us();
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
-       idle = std::exchange(idle_segment_, std::nullopt), writer = id_](ObjectStore& store) -> Result<> {
+       idle = std::exchange(idle_segment_, std::nullopt), writer = id_,
+       is_first = !has_stored_head_](ObjectStore& store) -> Result<> {
         TH_TRY(check_label(store, label, writer));
+        if (is_first && read<Label>(store, kSpareLabelName) != label) TH_TRY(write(store, kSpareLabelName, label));
         if (idle) TH_TRY(write(store, idle->first, idle->second));
         if (name) TH_TRY(write(store, *name, segment));
         TH_TRY(write(store, name_in(kHeads, writer), head));
@@ -312,11 +338,11 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
       },
       [this, complete, pause] {
         stored_ = head_;
+        has_stored_head_ = true;
         if (complete && head_.growing && !has_missed_purge_) covered_at_ = round_began_;
         if (complete) begin_base_if_due();
         // Someone waits for the end of a base or a purge.
-        const bool awaited =
-            (coming_ && (!head_.growing || !coming_->purges.empty())) || !purges_before_removal_.empty();
+        const bool awaited = (coming_ && (!head_.growing || !coming_->purges.empty())) || is_dropping();
         const Instant next = round_began_ + (awaited ? std::min(pause, kRetryPause) : pause);
         Loop& loop = context_.env.loop;
         loop.start_timer(std::max<Duration>(next - loop.now(), 0us), connection_->guard([this] { begin_round(); }));

@@ -2,6 +2,7 @@
 
 #include "archive/audit.h"
 #include "archive/base_copy.h"
+#include "archive/stray_eras.h"
 #include "deploy/blobs.h"
 
 namespace th::archive {
@@ -44,6 +45,10 @@ class Writer {
   std::optional<Instant> covered_at() const { return covered_at_; }
   // What in the cluster holds it up. May be empty.
   std::string trouble() const;
+  // The archive may hold what a purge has erased.
+  bool has_missed_purge() const { return has_missed_purge_; }
+  // A purge has its base, and only the older objects have yet to go.
+  bool is_dropping() const { return !purges_before_removal_.empty(); }
 
  private:
   struct ComingBase {
@@ -53,7 +58,7 @@ class Writer {
     std::vector<Done<>> purges;
   };
 
-  void resume(Label label, Head head, const std::vector<std::string>& bases);
+  void resume(Label label, Head head, const std::vector<std::string>& bases, const std::vector<std::string>& eras);
   void make_up_for_purge(const std::vector<std::string>& bases);
   void begin_round();
   void await_silence(Duration silence, Task then);
@@ -67,6 +72,7 @@ class Writer {
   void store_round(Segment segment, std::optional<std::string> name, Duration pause);
   void begin_base_if_due();
   void drop_older(Task then);
+  void drop_stray_eras(Task then);
 
   Context context_;
   deploy::Blobs& blobs_;
@@ -81,6 +87,8 @@ class Writer {
   std::optional<Head> stored_;
   // By GroupId. A cluster that is put back in time has a new writer, so its first page of each log shows it.
   std::vector<std::uint64_t> unchecked_sums_;
+  bool has_stored_head_ = false;  // No late head of a predecessor counts any more.
+  StrayEras stray_eras_;
   bool found_old_head_ = false;
   bool may_have_rival_ = false;  // The head that it found is recent, and is not known to be of this cluster's logs.
   Epoch stored_point_;           // The latest that this writer has put into a segment.

@@ -67,7 +67,7 @@ def test_any_damaged_or_missing_file_is_refused_before_anything_changes(
         source.cli("archive", "start", folder)  # Waits until it has caught up.
     source.cli("archive", "stop")
     source.down()
-    needed = [path for path in files_in(folder) if path.suffix != ".draft"]
+    needed = [path for path in files_in(folder) if path.suffix != ".draft" and path.name != "spare-label"]
     assert {path.relative_to(folder).parts[0] for path in needed} == {"label", "bases", "blocks", "heads", "logs"}
     whole = tallyhost("restore", "--check", folder).stdout
     for path in needed:
@@ -80,7 +80,7 @@ def test_any_damaged_or_missing_file_is_refused_before_anything_changes(
         for damaged in (None, sound[:-1], sound[:middle] + bytes([sound[middle] ^ 1]) + sound[middle + 1 :]):
             if damaged is not None:
                 path.write_bytes(damaged)
-            if damaged is not None and path.name == "label":  # The head has a copy.
+            if damaged is not None and path.name == "label":  # The spare stands in.
                 assert tallyhost("restore", "--check", folder).stdout == whole
             else:
                 assert "cannot use" in target.cli("restore", folder, check=False).stderr, path

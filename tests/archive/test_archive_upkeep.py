@@ -1,13 +1,16 @@
 """The archive through stops, purges and loads."""
 
+import errno
 import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from archives import now
+import pytest
+from archives import now, rows_of
 from conftest import StartCluster
-from harness import tallyhost
-from test_archive import archived, files_in, note
+from failing_calls import FailingCalls
+from harness import eventually, tallyhost
+from test_archive import archived, files_in, note, restored
 
 
 def test_an_archive_that_is_started_again_drops_purged_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -63,3 +66,48 @@ def test_an_archive_drops_rows_that_were_purged_under_another(start_cluster: Sta
     source.cli("archive", "start", folder)
     source.stop(1)
     assert not [path for path in files_in(folder) if b"ZQXJ" in path.read_bytes()]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("too_much", ["blocks/*/26/*", "bases/*"])
+def test_a_purge_that_does_not_fit_gives_its_room_back(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, too_much: str, restarts: bool
+) -> None:
+    calls = FailingCalls(tmp_path, monkeypatch)
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.insert("notes", [note(0, key) for key in range(2, 50)])
+    source.cli("archive", "start", folder)
+    moment = now()
+    with calls.failing("open", errno.ENOSPC, folder / f"{too_much}.draft"):
+        assert b"No space" in source.request("POST", "/v1/tables/notes/purge").body
+        if restarts:
+            source.kill(1)
+    with calls.failing("open", errno.ENOSPC, folder / "*.draft"):
+        if restarts:
+            source.start(1)
+        eventually(lambda: [era.name for era in (folder / "blocks").iterdir()] == ["0"], "the half copy to go")
+    source.insert("notes", [note(1)])
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+    tallyhost("restore", "--check", folder, "--to", moment)
+
+
+def test_a_missed_purge_that_cannot_remove_copies_only_once(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    calls = FailingCalls(tmp_path, monkeypatch)
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.insert("notes", [note(0, key=2, text="ZQXJ")])
+    source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
+    source.cli("archive", "stop")
+    source.cli("table", "purge", "notes")
+    with calls.failing("remove-within", errno.EACCES, folder / "blocks/0*"):
+        source.retrying("PUT", "/v1/archive", {"destination": str(folder)}).ok()
+        eventually(lambda: source.log(1).count("failed on purpose") >= 4, "some attempts")
+        assert len(files_in(folder / "bases")) == 2
+        assert all("Permission denied" in source.status()["archive"]["trouble"] for _ in range(20))
+        source.insert("notes", [note(1)])
+    source.cli("archive", "stop")
+    assert len(files_in(folder / "bases")) == 1
+    assert not [path for path in files_in(folder) if b"ZQXJ" in path.read_bytes()]
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]

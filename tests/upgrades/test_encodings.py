@@ -30,3 +30,10 @@ def test_a_new_field_is_seen_and_passes_only_at_its_level() -> None:
     assert not broken(present, patched, LEVELS[-1] + 1)
     assert broken(present, patched, LEVELS[-1]) == changed
     assert broken(patched, present, LEVELS[-1] + 1) == patched - present
+
+
+def test_the_first_release_reads_the_head_of_any_archive() -> None:
+    """The one head also names the times before an upgrade, which are the way back."""
+    names = {"archive::Head", "archive::Span", "archive::Label"}
+    first = {(name, shape) for name, shape in of_level(1) if name in names}
+    assert len(first) == len(names) and first <= of_program(TALLYHOST)

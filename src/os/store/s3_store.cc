@@ -140,7 +140,10 @@ class S3Store final : public ExternalStore {
     S3Client::Request request{.query = {{"uploads", ""}}};
     for (;;) {
       pugi::xml_document document;
-      const pugi::xml_node page = TH_TRY(ask(request, "ListMultipartUploadsResult", document));
+      Result<pugi::xml_node> listed = ask(request, "ListMultipartUploadsResult", document);
+      if (!listed && listed.error().reason == kS3Forbids)
+        listed.error().detail += "; a purge needs s3:ListBucketMultipartUploads";
+      const pugi::xml_node page = TH_TRY(listed);
       for (const pugi::xml_node upload : page.children("Upload")) {
         const std::string key = upload.child_value("Key");
         if (!key.starts_with(start) || !is_old(key.substr(start.size(), key.find('/', start.size()) - start.size())))
