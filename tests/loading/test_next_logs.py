@@ -158,6 +158,23 @@ def test_any_number_of_logs_may_open_alike(cluster: Cluster, tmp_path: Path) -> 
         log.rename(f"{log}.{day}")
 
 
+def test_a_command_may_be_repeated_with_its_answers(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING + "1,tea\n")
+    load(cluster, table, log, ROTATED, COPY)
+    old, copy = log.rename(f"{log}.1"), write(tmp_path / "copy.csv", OPENING)
+    os.utime(write(log, OPENING), (0, copy.stat().st_mtime + 1))
+    job = (log, old, copy, ROTATED, COPY, f"--new-log={copy}", f"--same-log={log}")
+    assert [load(cluster, table, *job)[0] for _ in range(2)] == [1, 0]
+
+
+def test_a_new_log_is_no_copy_of_an_older_one(cluster: Cluster, tmp_path: Path) -> None:
+    table, old = create(cluster, schema()), write(tmp_path / "a.csv.2", OPENING)
+    os.utime(old, (0, 1))
+    load(cluster, table, old, log := write(tmp_path / "a.csv", "k,item\n1,tea\n"), ROTATED, COPY)
+    load_new_logs(cluster, table, old, write(log, OPENING), ROTATED, COPY)
+    assert items(cluster, table) == ["open", "open", "tea"]
+
+
 @pytest.mark.xfail(reason="a file that is copied and then grows leaves the same", raises=AssertionError, strict=True)
 def test_the_first_repeat_of_a_log_is_kept(cluster: Cluster, tmp_path: Path) -> None:
     table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)

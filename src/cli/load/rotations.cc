@@ -197,6 +197,9 @@ Result<const SourceRecord*> SourcePlan::choose_log(const NamedFile& named, const
     why = kOpensOthers;
   } else if (longest.origin->renamed && std::ranges::any_of(files_, goes_on) && is_here(longest)) {
     why = "whose file has been rotated without any more";
+  } else if (new_logs_.contains(named.name) && named.earlier &&
+             longest.origin->modified_ns < named.earlier->origin->modified_ns && is_here(longest)) {
+    why = "which is older than the last log of this name";
   }
   if (why == nullptr || TH_TRY(ask(named, longest, why)) == Answer::same_log) return &longest;
   return missing != &longest && !is_next_log ? missing : nullptr;

@@ -396,7 +396,8 @@ Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   const bool is_copy = named.name != source.name;
   const SourceRecord left_behind = as_copy(source, source.name);
   note_origin(source, named);
-  if (is_copy && named.file.rows() > source.rows && source.name != retired_name(source.name, source.ticket.id)) {
+  const bool takes_over = named.file.rows() > source.rows || source.origin->inode != left_behind.origin->inode;
+  if (is_copy && takes_over && source.name != retired_name(source.name, source.ticket.id)) {
     retire(source);
     want(left_behind);
   }
