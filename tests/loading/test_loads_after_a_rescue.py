@@ -72,3 +72,17 @@ def test_a_load_after_a_rescue_brings_no_erased_key_back(start_cluster: StartClu
     assert load(cluster, resent, file, "--resend") == (2, 1)
     assert [load(cluster, table, file) for table in tables] == [(0, 3)] * 3
     assert [count(cluster, table) for table in tables] == [3, 2, 3]
+
+
+def test_a_lost_record_goes_to_no_file_that_only_shares_some_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    table = next(table for table in lose_rows(cluster, file) if not sources(cluster, table))
+    others = [
+        write(
+            tmp_path / f"{day}.csv", "k,item\n" + "".join(f"{k},{'tea' if k % 4 == 3 else day}\n" for k in range(ROWS))
+        )
+        for day in range(8)
+    ]
+    assert f"--new-log={others[0]}" in refusal(cluster, table, others[0], "--resend")
+    load(cluster, table, *others, file, "--resend")
+    assert count(cluster, table) == (len(others) + 1) * ROWS

@@ -40,7 +40,9 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
       std::vector<Value> as_read = row;
       as_read[numbers.row] = as_read[numbers.digest] = Value();
       const SoughtRow stored{position, hasher.hash_of({.numbered = true, .as_read = as_read})};
-      if (std::ranges::binary_search(sought, stored)) equal.push_back({stored, digest});
+      const SoughtRow by_digest{position, static_cast<std::uint64_t>(digest)};
+      if (std::ranges::binary_search(sought, stored) || std::ranges::binary_search(sought, by_digest))
+        equal.push_back({stored, digest});
     }
     if (digest != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;

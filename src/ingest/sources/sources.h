@@ -20,7 +20,7 @@ Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 // Stands for the declared losses that may have taken acknowledged rows. It is zero if there is none.
 std::uint16_t mark_of_rescues(const Catalog& catalog);
 
-// A row of a file, by its position and its RowHasher::hash_of().
+// A row of a file, by its position and either its RowHasher::hash_of() or its digest.
 struct SoughtRow {
   std::uint64_t position = 0;
   std::uint64_t hash = 0;
@@ -28,7 +28,7 @@ struct SoughtRow {
   auto operator<=>(const SoughtRow&) const = default;
 };
 struct EqualRow {
-  SoughtRow sought;
+  SoughtRow sought;  // With its hash_of(), however it was found.
   std::int64_t digest = 0;
 
   bool operator==(const EqualRow&) const = default;
