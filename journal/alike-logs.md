@@ -16,7 +16,7 @@ Files are planned oldest first, and a log after all that its predecessor may hav
 | Take the oldest candidate for the log that was rotated | In the seeded test that log had been removed, and a quiet one lost its rows in its place |
 
 **Evidence.** `tests/loading/test_drawn_logs.py` draws 50 steps of growth, rotation, packing, copying, touching, mirroring, removal and loads, and answers each question truly. It found five faults in drafts of the rule. 80 seeds pass
-with openings of no, one and two rows. Its sales are all different, and its first log has one, so it does not draw [what is left](bugs/new-log-passes-for-a-grown-one.md). With only two kinds of sale, so that logs repeat each other whole, 5 seeds of 24 still end with wrong rows.
+with openings of no, one and two rows. Its sales are all different, and its first log has one, so it does not draw [what is left](bugs/new-log-passes-for-a-grown-one.md). With only two kinds of sale, so that logs repeat each other whole, 4 seeds of 24 still end with wrong rows.
 
 **Cost.** Up to 65 bytes in a record. A job whose logs open alike stops after a quiet log, and after one that was copied or packed with more rows than the opening ones that were loaded. Other logs stop it only if a copy of the live log is packed, and that log is then replaced or moved and goes on.
 With more than 16 logs of one first row, a load or a follower lists all records for each new file.

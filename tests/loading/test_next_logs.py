@@ -175,6 +175,16 @@ def test_a_new_log_is_no_copy_of_an_older_one(cluster: Cluster, tmp_path: Path) 
     assert items(cluster, table) == ["open", "open", "tea"]
 
 
+def test_a_log_may_grow_to_the_rows_of_an_earlier_copy(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING + "1,tea\n")
+    load(cluster, table, log, ROTATED, COPY)
+    first = shutil.copy(log, f"{log}.1")
+    load(cluster, table, first, write(log, OPENING), ROTATED, COPY)
+    second = write(tmp_path / "a.csv.2", OPENING + "1,tea\n")
+    load_new_logs(cluster, table, first, second, write(log, "k,item\n"), ROTATED, COPY)
+    assert items(cluster, table) == ["open", "open", "tea", "tea"]
+
+
 @pytest.mark.xfail(reason="a file that is copied and then grows leaves the same", raises=AssertionError, strict=True)
 def test_the_first_repeat_of_a_log_is_kept(cluster: Cluster, tmp_path: Path) -> None:
     table, log = create(cluster, schema()), write(tmp_path / "a.csv", OPENING)

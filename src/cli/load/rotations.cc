@@ -121,15 +121,16 @@ Result<std::optional<SourceRecord>> SourcePlan::proven_source(const NamedFile& n
   std::set<std::string> names = names_alike(file);
   if (choices_.if_alike != IfAlike::copy || !file.can_send_all() || names.empty()) return std::nullopt;
   std::optional<SourceRecord> best;
-  const auto repeats_a_copy = [&](const SourceRecord& record) {
+  const auto repeats_a_short_copy = [&](const SourceRecord& record) {
     return record.copy_of && file.run() == RowRun{record.rows, record.hash} && !named.earlier &&
+           record.rows < source_of(record).value_or(record).rows &&
            !is_an_opening({.ticket = record.ticket,
                            .first_row = file.first_row(kMaxColumns),
                            .rows = record.rows,
                            .hash = record.hash});
   };
   const auto consider = [&](const SourceRecord& record) -> Result<> {
-    const bool is_equal = has_time_and_rows_of(file, record) || repeats_a_copy(record);
+    const bool is_equal = has_time_and_rows_of(file, record) || repeats_a_short_copy(record);
     if (!is_equal && (record.copy_of || !file.snapshot().is(*record.origin))) return {};
     std::optional<SourceRecord> source = source_of(record);
     if (!source || !source->numbers_rows() || source->deleting) return {};
