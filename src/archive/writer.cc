@@ -12,6 +12,7 @@ constexpr Duration kRoundInterval = 1s;     // What a lost cluster loses. Each r
 constexpr Duration kRetryPause = 200ms;     // Time for the router to find a new leader.
 constexpr Duration kLongestHandover = 10s;  // From one writer's last head to the next writer, as in a failover.
 constexpr Duration kSilenceOfARival = 3s;   // A writer at work stores a head in this time.
+constexpr Duration kSweepInterval = 10s;    // Each costs five listings.
 constexpr std::string_view kGap = "the times from";  // How the Loss of a gap begins.
 
 std::unexpected<Error> other_writer() {
@@ -35,6 +36,18 @@ Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
     return write(store, kLabelName, label);
   if (TH_TRY(read_own_label(store, label.cluster)) == label) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
+}
+
+// Removes all that was begun before the head's first span. `clear` is remove_before() or purge_before().
+Result<> remove_unnamed_past(ObjectStore& store, const Head& head, decltype(remove_before)& clear) {
+  const Span& kept = head.spans.front();
+  const Epoch writer = head.writers.begin()->second;
+  TH_TRY(clear(store, kBlocks, kept.era.value));
+  TH_TRY(clear(store, kLogs, writer.value));
+  TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
+  TH_TRY(remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
+  // Last, as an old base tells the next writer that this is unfinished.
+  return clear(store, kBases, kept.base.value);
 }
 
 }  // namespace
@@ -201,21 +214,27 @@ void Writer::drop_stray_eras(Task then) {
 }
 
 void Writer::drop_older(Task then) {
-  if (!is_dropping() || !has_stored_head_) return then();
+  if (!has_stored_head_) return then();
+  if (!is_dropping()) return sweep(std::move(then));
+  connection_->run([head = head_](ObjectStore& store) { return remove_unnamed_past(store, head, purge_before); },
+                   [this, then = std::move(then)]() mutable {
+                     for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
+                     then();
+                   });
+}
+
+// A put that a deposed writer began before a purge may end at any time after it, and no store lets us prevent that.
+void Writer::sweep(Task then) {
+  const bool was_purged = head_.growing && head_.spans.front().era;
+  if (!was_purged || context_.env.loop.now() < sweep_at_) return then();
+  sweep_at_ = context_.env.loop.now() + kSweepInterval;
   connection_->run(
-      [head = head_, writer = head_.writers.begin()->second](ObjectStore& store) -> Result<> {
-        const Span& kept = head.spans.front();
-        TH_TRY(purge_before(store, kBlocks, kept.era.value));
-        TH_TRY(purge_before(store, kLogs, writer.value));
-        TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
-        TH_TRY(remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
-        // Last, as an old base tells the next writer that this is unfinished.
-        return purge_before(store, kBases, kept.base.value);
+      [head = head_](ObjectStore& store) -> Result<> {
+        if (const Result<> removed = remove_unnamed_past(store, head, remove_before); !removed)
+          log::warn("the archive may keep objects from before its last purge: {}", removed.error().detail);
+        return {};
       },
-      [this, then = std::move(then)]() mutable {
-        for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
-        then();
-      });
+      std::move(then));
 }
 
 void Writer::break_off(std::string_view why, bool is_planned) {

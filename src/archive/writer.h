@@ -72,6 +72,7 @@ class Writer {
   void store_round(Segment segment, std::optional<std::string> name, Duration pause);
   void begin_base_if_due();
   void drop_older(Task then);
+  void sweep(Task then);
   void drop_stray_eras(Task then);
 
   Context context_;
@@ -94,6 +95,7 @@ class Writer {
   Epoch stored_point_;           // The latest that this writer has put into a segment.
   std::optional<std::pair<std::string, Segment>> idle_segment_;  // For the next store_round(), with its name.
   Instant round_began_;
+  Instant sweep_at_;
   std::optional<Instant> covered_at_;
   std::string trouble_;
 

@@ -111,3 +111,28 @@ def test_a_missed_purge_that_cannot_remove_copies_only_once(
     assert len(files_in(folder / "bases")) == 1
     assert not [path for path in files_in(folder) if b"ZQXJ" in path.read_bytes()]
     assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_what_arrives_only_after_a_purge_is_removed_too(
+    start_cluster: StartCluster, tmp_path: Path, restarts: bool
+) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    source.insert("notes", [note(0, key=2, text="ZQXJ")])
+    source.cli("archive", "stop")
+    late = {path: path.read_bytes() for name in ("blocks", "logs") for path in files_in(folder / name)}
+    assert any(b"ZQXJ" in content for content in late.values())
+    source.cli("archive", "start", folder)
+    source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
+    source.cli("table", "purge", "notes")
+    source.insert("notes", [note(1)])
+    source.cli("archive", "start", folder)
+    moment = now()
+    source.stop(1) if restarts else source.pause(1)
+    for path, content in late.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+    source.start(1) if restarts else source.resume(1)
+    eventually(lambda: not any(path.exists() for path in late), "the late objects to go")
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder, "--to", moment)) == [note(0), note(1)]
