@@ -340,3 +340,17 @@ def test_a_new_reading_keeps_rows_that_were_made_again(
         with following(cluster, table, url, *flags) as follower:
             assert "offset 2" in follower.failure()
     assert read(*flags) == [(1, 7, 2), (2, 7, 5)]
+
+
+@pytest.mark.xfail(strict=True, reason="A tombstone that comes after the first catching up keeps the stored version")
+def test_a_mirror_that_lags_keeps_rows_that_were_made_again(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    cluster.insert(table, [{"id": 1, "account": 7, "step": 2}])
+    with following(cluster, table, broker.create(table)) as follower:
+        follower.until(lambda: report_of(cluster, table).get("copying") is False)
+        (log,) = broker.topics[table]
+        add_rows(log, [1])
+        log.add(None, {"id": 1, "account": 7})
+        add_rows(log, [1, 2], step=2)
+        follower.until(lambda: (2, 7, 2) in stored(cluster, table))
+    assert (1, 7, 2) in stored(cluster, table)
