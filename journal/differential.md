@@ -135,7 +135,7 @@ For the same reason it checks a quantile's bracket and rank, which are exact.
 
 ## What it does not draw
 
-Writes to the second table that race calls, two tables whose partition columns have different names, arrays of measures, clusters of more than about ten nodes, tables of more than 100,000 rows, cuts of the network, and pauses
+Writes to the second table that race calls, two tables whose partition columns have different names, arrays of measures, clusters of more than about ten nodes, tables of more than 140,000 rows, cuts of the network, and pauses
 long enough for an idle cache to end. A call that races a write is checked only if the write has one row; after larger ones, the next calls are.
 
 ## Three seeds that failed when the declared rankings were first drawn
@@ -184,3 +184,20 @@ We ran the generator and the model alone for 100 seeds, with tables of 300 rows,
 
 The simulator restarts, kills and pauses a leader that is probed, one that merges a slice and one whose slice is fetched. Its service has two windows, a difference, a ratio with a condition and the lowest sums.
 It also has rankings within groups, sums by label and the latest rows.
+
+## SQL and lexicons
+
+The test missed [a `key` function's wrong groups after two rankings](bugs/lexicon-splits-the-groups-of-a-key-function.md): it sent no SQL, and reached no lexicon. Every seed now mixes in rankings in SQL, from a generator of their own.
+Seeds that end in 0 or 9 also have a string for their partition key, ids that come and go, blocks of 17,000 rows, and some tables of 140,000.
+
+Smaller blocks did not catch it: those of up to 16,384 rows are kept whole while the cache has room. Nor did rankings that were drawn freely. So each table of such a seed begins with a ranking by a mean over windows that grow
+into the past, and then a call of every `key` function.
+
+Both fixes were reverted in one scratch build of 91e52552:
+
+| Reverted | Generator | Outcome |
+|---|---|---|
+| 3be2becc, the lexicon | this one, one table a seed | Seed 9 failed twice of two: its only replica stopped answering at the first `key` calls. A probe showed the array outgrown. It passes with the fix, and is now in CI. Seeds 0, 10 and 20 did not catch it |
+| 2725e98b, names in `ORDER BY` and quoted constants | `test_random_queries`, against DuckDB | Both of CI's seeds failed within 3 s, on a quoted time beside a date and on an alias that hides a column |
+
+The fixes of quotients and of negative zeros were not reverted.

@@ -89,7 +89,7 @@ def first_difference(given: Any, right: Any, place: str = "") -> str:
         if not unequal:
             return f"{place} has {len(given)} items for {len(right)}"
         given, right, place = given[unequal[0]], right[unequal[0]], f"{place}[{unequal[0]}]"
-    return f"{place} is {json.dumps(given)} for {right!r}"
+    return f"{place} is {json.dumps(given, default=str)} for {right!r}"
 
 
 def shortened(value: object) -> str:

@@ -33,12 +33,19 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     "partial_cache_bytes": (0.2, [0, "32KiB", "1MiB"]),
     "slice_rows": (0.8, [4, 16, 64, 256, 2048]),
 }
+# A block's strings enter a lexicon if over 256 differ, it has over 16,384 rows, and a long scan reads it.
+WORDY_LIMITS: dict[str, tuple[float, list[object]]] = {
+    "memory_table_rows": (1, [17_000]),
+    "block_rows": (1, [17_000]),
+    "slice_rows": (0.3, [2048]),
+    "row_cache_bytes": (0.3, ["32MiB"]),
+}
 
 
-def draw_limits(seed: str) -> dict[str, object]:
+def draw_limits(seed: str, wordy: bool) -> dict[str, object]:
     """Each limit has its own generator, so a change to the table leaves the other limits of a seed as they were."""
     drawn = {}
-    for name, (chance, values) in LIMITS.items():
+    for name, (chance, values) in (LIMITS | WORDY_LIMITS if wordy else LIMITS).items():
         random = Random(f"{seed} {name}")
         if random.random() < chance:
             drawn[name] = random.choice(values)

@@ -19,30 +19,38 @@ from typing import Any
 
 from tests import harness
 
-from . import calls, model
+from . import calls, model, queries
 from .model import Compare, Condition, Question
 from .owners import Owners
 from .questions import SECOND, StandingQuestion
 from .schema import AXIS, EXACT_NUMBERS, KEY, Row, Type, draw_schema, weighted
 from .shapes import YEAR_2024_US, any_size
 from .source import service_source
-from .stages import LOOKUP, Holder, Order, Stage, draw_stages
+from .stages import LOOKUP, Function, Holder, Order, Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
 from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 
 STAGES = 9
 STEPS = 60
+SQL_CHANCE = 0.04  # That rankings in SQL come before a step.
 # Calls that are sent at once, so that they share waves and find one another's work half done.
 AT_ONCE = 6
 # A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
 MOST_ROWS_MODELLED = 12_000_000
+# Enough for several blocks before the newest 65,536 rows, which a grouped scan reads without a lexicon.
+WORDY_ROWS = 140_000
 # Of a new table, the keys of this many rows are written to the second.
 MOST_OWNERS = 5000
 # Retention's horizon moves on with the clock. The rows just after it are deleted, so that it meets none.
 EXPIRY_GAP_US = 300 * SECOND
 # Horizons lie between 1970 and the middle of 2024, which is in the past on any machine.
 LATEST_HORIZON_US = YEAR_2024_US + 2 * 10**13
+
+
+def is_wordy(seed: int) -> bool:
+    """Such a seed has a string for its partition key, and now and then a table whose strings reach lexicons."""
+    return seed % 10 in (0, 9)
 
 
 @dataclass
@@ -62,11 +70,16 @@ class Run:
         self._watchdog = Watchdog(LONGEST_STEP_S, LONGEST_STEP_S + tables * SLOWEST_PACE_S_A_TABLE)
         self._folder, self._verbose, self._began = folder, verbose, time.monotonic()
         self._random = random = Random(seed)
+        self._sql_random = Random(f"{seed} sql")  # Its own, so that a seed's other requests do not depend on it.
+        self._wordy = is_wordy(seed)
         self._schema = draw_schema(random)
+        if self._wordy:
+            self._schema = self._schema.with_column(KEY, replace(self._schema.columns[KEY], type=Type.STRING, scale=0))
         self._services = [draw_stages(random, self._schema, STAGES) for _ in range(weighted(random, {1: 5, 2: 1}))]
         self._live = 0
         self._versions: dict[int, int] = {}  # For each service that was deployed, its latest version.
-        self._target = Target(folder, random.choice([1, 2, 3, 6, 6, 6, 12, 12, 40]))
+        partitions = random.choice([1] if self._wordy else [1, 2, 3, 6, 6, 6, 12, 12, 40])
+        self._target = Target(folder, partitions, self._wordy)
         self._pool = ThreadPoolExecutor(AT_ONCE)
         self._events: list[str] = []
         self._table: Table
@@ -118,10 +131,14 @@ class Run:
         self._create_table(number)
         if number > 0 and random.random() < 0.15:
             random.choice([self._restart, self._restore])()
+        if self._wordy:
+            self._ask_after_a_lexicon()
         enough = self.outcome.counts["rows_modelled"] + MOST_ROWS_MODELLED
         for step in range(STEPS):
             if self.outcome.counts["rows_modelled"] > enough or not self._may_go_on():
                 break
+            if self._sql_random.random() < SQL_CHANCE:
+                self._ask_in_sql()
             weighted(random, steps)()
             if step >= STEPS // 3 and len(self._table.schema.columns) < len(self._schema.columns):
                 self._add_column()
@@ -134,6 +151,7 @@ class Run:
         random, schema = self._random, self._schema
         size = any_size(random, 50) - 1 if random.random() < 0.1 else 200 * any_size(random, 80)
         size = 20_000 * any_size(random, 5) if random.random() < 0.04 else size
+        size = WORDY_ROWS if self._wordy and number % 8 == 0 else size
         # The live service then disagrees with the table, which lacks a column or has one of another type.
         if number > 0 and random.random() < 0.12:
             schema = replace(schema, columns=schema.columns[:-1])
@@ -142,12 +160,12 @@ class Run:
             scale = random.choice([each for each in (0, 1, 2, 4) if each != schema.columns[at].scale])
             schema = schema.with_column(at, replace(schema.columns[at], type=Type.DECIMAL, scale=scale))
         self._note(f"table {number}: about {size} rows in {schema}")
-        self._table = Table(random, self._target, schema, len(self._schema.columns), size)
+        self._table = Table(random, self._target, schema, len(self._schema.columns), size, self._wordy)
         if random.random() < 0.35:
             self._change_version_by()
         if number == 0:
             self._deploy(0)
-        pieces = random.choice([1, 1, 3, 10])
+        pieces = 8 if size == WORDY_ROWS else random.choice([1, 1, 3, 10])
         for _ in range(pieces):
             self._table.append(-(-size // pieces))
         self._owners.change([row[KEY] for row in self._table.rows.values()][:MOST_OWNERS])
@@ -245,8 +263,7 @@ class Run:
         if changed is not None and calls.names_column(response, self._schema.columns[changed]):
             self.outcome.counts["refused_for_column"] += 1
             return
-        cramped = "default_budget.call_bytes" in self._target.limits and not stage.asks_for_room
-        if cramped and calls.is_over_budget(response):
+        if not stage.asks_for_room and self._is_cramped(response):
             self.outcome.counts["refused_for_budget"] += 1
             return
         self.outcome.counts["answers"] += 1
@@ -279,6 +296,29 @@ class Run:
                 f"cluster   {calls.shortened(response.body.decode())}",
                 *(f"model     {calls.shortened(each)}" for each in right),
             )
+
+    def _is_cramped(self, response: harness.Response) -> bool:
+        return "default_budget.call_bytes" in self._target.limits and calls.is_over_budget(response)
+
+    def _ask_in_sql(self, for_lexicon: bool = False) -> None:
+        rows = list(self._table.rows.values())
+        self._note("rankings in SQL")
+        for ranking in queries.draw_rankings(self._sql_random, self._table.schema, rows, for_lexicon):
+            call = ranking.call()
+            response = self._target.call(call)
+            if self._is_cramped(response):
+                self.outcome.counts["refused_for_budget"] += 1
+                continue
+            self.outcome.counts.update(["answers", "answers_of_sql"])
+            given = queries.rows_of(response.body) if response.status == 200 else response.json()
+            if given != (right := ranking.answer(rows)):
+                self.outcome.counts["wrong"] += 1
+                self._fail(f"wrong answer: {calls.shortened(calls.first_difference(given, right))}", call.body)
+
+    def _ask_after_a_lexicon(self) -> None:
+        """Asks every `key` function, before other calls have filled the caches in their own way."""
+        self._ask_in_sql(for_lexicon=True)
+        self._ask([Question(at) for at, stage in enumerate(self._stages) if stage.function is Function.KEY])
 
     # ---- Writes
 

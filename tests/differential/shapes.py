@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Callable
 from random import Random
@@ -58,6 +59,19 @@ def strings(random: Random) -> Source:
     prefix = random.choice(["", "", "merchant-", "p" * 40])
     odd_chance = random.choice([0, 0.02, 0.5])
     return lambda: random.choice(ODD_STRINGS) if random.random() < odd_chance else f"{prefix}{random.getrandbits(20):x}"
+
+
+def passing_strings(random: Random, column: Column) -> Source:
+    """Ids that come into use and fall out of it, as cards do. A block repeats hundreds, and has some that are new."""
+    prefix, in_use = random.choice(["", "card-", "p" * 40]), random.choice([600, 1200])
+    rows_for_each, rows = random.choice([3, 10, 40]), itertools.count()
+    null_chance = random.choice([0, 0.05]) if column.nullable else 0
+
+    def draw() -> Cell:
+        number = next(rows) // rows_for_each + random.randrange(in_use)
+        return None if random.random() < null_chance else f"{prefix}{number}"
+
+    return draw
 
 
 def cells(random: Random, column: Column, distinct: int | None, ids_chance: float) -> Source:
@@ -128,8 +142,8 @@ class Timeline:
 class Rows:
     """The source of one table's rows. `expected` is about how many it will be asked for."""
 
-    def __init__(self, random: Random, schema: Schema, width: int, expected: int) -> None:
-        self._random = random
+    def __init__(self, random: Random, schema: Schema, width: int, expected: int, wordy: bool) -> None:
+        self._random, self._wordy = random, wordy
         self._expected = max(expected, 20)
         self._serial = 0
         self.timeline = Timeline(random, schema.columns[AXIS], expected)
@@ -142,6 +156,9 @@ class Rows:
     def reshape(self, schema: Schema, at: int) -> None:
         """Gives the later cells of one column another shape."""
         if at in (SERIAL, AXIS):
+            return
+        if self._wordy and schema.columns[at].type is Type.STRING and (at == KEY or self._random.random() < 0.7):
+            self._sources[at] = passing_strings(self._random, schema.columns[at])
             return
         many = self._expected
         sizes = {1: 1, 3: 2, 20: 2, 150: 2, many // 8: 3, many // 2: 3, None: 1 if at == KEY else 5}

@@ -20,10 +20,12 @@ COUNTS = ("inserted", "duplicates", "updated", "stale")
 class Table:
     """Creates the table. Its rows have `width` cells, of which those beyond the schema's columns are null."""
 
-    def __init__(self, random: Random, target: Target, schema: Schema, width: int, expected_rows: int) -> None:
+    def __init__(
+        self, random: Random, target: Target, schema: Schema, width: int, expected_rows: int, wordy: bool
+    ) -> None:
         self._random, self._target = random, target
         self.schema = schema
-        self.source = Rows(random, schema, width, expected_rows)
+        self.source = Rows(random, schema, width, expected_rows, wordy)
         self.rows: dict[object, Row] = {}
         self._key_of = itemgetter(*schema.primary_key)
         self._written: list[Row] = []  # In order, and also those that have gone since.

@@ -55,13 +55,13 @@ def draw_shape(random: Random, partitions: int) -> dict[str, int]:
 class Target:
     """Requests may come from any thread. All else belongs to the thread that runs the seed."""
 
-    def __init__(self, folder: Path, partitions: int) -> None:
+    def __init__(self, folder: Path, partitions: int, wordy: bool) -> None:
         self.paths: Counter[str] = Counter()
         self.cpu_s: dict[tuple[int, str], float] = {}  # Of each node's process, by its id and start.
         self.shape: dict[str, int] = {}
         self.limits: dict[str, object] = {}
         self.cluster: harness.Cluster
-        self._folder, self._partitions = folder, partitions
+        self._folder, self._partitions, self._wordy = folder, partitions, wordy
         self._slice_files = SliceFiles(folder, partitions)
         self._defaults = {}
         for name, value in tomllib.loads(harness.tallyhost("node", "--show-config").stdout)["limits"].items():
@@ -178,7 +178,7 @@ class Target:
     def _up(self, random: Random, **shape: int) -> None:
         # `cluster up` remembers limits, so those that are no longer drawn go back to their defaults.
         earlier = {name: self._defaults[name] for name in self.limits}
-        drawn = draw_limits(str(random.random()))
+        drawn = draw_limits(str(random.random()), self._wordy)
         self.limits = {name: value for name, value in drawn.items() if name in self._defaults}
         self.cluster.up({**earlier, **self.limits}, **shape)
         self._find_nodes()

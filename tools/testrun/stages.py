@@ -70,11 +70,11 @@ class Plan:
     def smoke(self, name: str, folder: str) -> Step:
         return self.pytest(name, folder, self.jobs // MANY_JOBS, "-m", "smoke")
 
-    def differential(self, name: str, folder: str, seeds: int, tables: int) -> Step:
-        """From seed 1, so that a failure belongs to the change under test."""
+    def differential(self, name: str, folder: str, seeds: int, tables: int, first: int = 1) -> Step:
+        """From a fixed seed, so that a failure belongs to the change under test."""
         scratch = self.scratch / name
         command = [sys.executable, "-m", "tests.differential", f"--build={folder}"]
-        command += [f"--seeds={seeds}", f"--tables={tables}", f"--jobs={seeds}"]
+        command += [f"--seed={first}", f"--seeds={seeds}", f"--tables={tables}", f"--jobs={seeds}"]
         return Step(name, Lane.LIVE, command, width=seeds, environment={"TMPDIR": str(scratch)}, scratch=scratch)
 
     def sanitized(self, step: Step) -> Step:
@@ -95,6 +95,7 @@ class Plan:
             self.pytest("system-shared", "build", self.workers, "-m", "not serial"),
             self.pytest("system-timed", "build", 1, "-m", "serial", lane=Lane.TIMED),
             self.differential("differential", "build", min(self.jobs, MANY_JOBS), 24),
+            self.differential("differential-lexicons", "build", 1, 1, first=9),
             pack := Step("bundle-pack", Lane.COMPUTE, shell("assemble_bundle; pack build/tallyhost.tar.gz")),
         )
         yield from after(product, tests := build("unit-build", "all"))
