@@ -48,11 +48,21 @@ Result<> MemoryAccount::Lease::adopt(std::uint64_t size_bytes) {
 
 Result<> MemoryAccount::Lease::take(std::uint64_t size_bytes) {
   TH_TRY(adopt(size_bytes));
+  displace_caches();
+  return {};
+}
+
+void MemoryAccount::Lease::insist_on(std::uint64_t size_bytes) {
+  if (size_bytes <= std::max(size_bytes_, kSmallBytes)) return;
+  account_->leased_ += size_bytes - std::exchange(size_bytes_, size_bytes);
+  displace_caches();
+}
+
+void MemoryAccount::Lease::displace_caches() {
   MemoryAccount& account = *account_;
-  if (size_bytes <= kSmallBytes || account.leased_ + account.cached_ <= account.share_) return {};
+  if (size_bytes_ <= kSmallBytes || account.leased_ + account.cached_ <= account.share_) return;
   const std::lock_guard lock(account.mutex_);
   if (account.fit_caches()) account.give_back_();
-  return {};
 }
 
 void MemoryAccount::Lease::shrink_to(std::uint64_t size_bytes) {

@@ -37,10 +37,13 @@ class MemoryAccount {
     Result<> grow_to(std::uint64_t size_bytes) { return size_bytes <= size_bytes_ ? Result<>() : take(size_bytes); }
     // For memory that is allocated already. Never blocks.
     Result<> adopt(std::uint64_t size_bytes);
+    // For a short step that cannot wait. Caches shrink first, and other work is refused the sooner.
+    void insist_on(std::uint64_t size_bytes);
     void shrink_to(std::uint64_t size_bytes);
 
    private:
     Result<> take(std::uint64_t size_bytes);
+    void displace_caches();
 
     MemoryAccount* account_;
     std::uint64_t size_bytes_ = 0;

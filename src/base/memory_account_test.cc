@@ -56,6 +56,16 @@ TEST_F(Memory, N2LargeWorkTakesNothingFromCachesThatCheapCallsUse) {
   EXPECT_TRUE(lease.grow_to(1_GiB));
 }
 
+TEST_F(Memory, AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork) {
+  review();
+  MemoryAccount::Lease step(account_);
+  step.insist_on(1200_MiB);
+  EXPECT_LE(cached_, 208_MiB);
+  EXPECT_EQ(MemoryAccount::Lease(account_).grow_to(16_MiB).error().reason, kNoMemory);
+  step.shrink_to(0);
+  EXPECT_TRUE(MemoryAccount::Lease(account_).grow_to(16_MiB));
+}
+
 TEST_F(Memory, WhatCanNeverFitIsNotWorthARetry) {
   EXPECT_EQ(MemoryAccount::Lease(account_).grow_to(1200_MiB).error().code, Code::budget);
   EXPECT_EQ(account_.leased_bytes(), 0);

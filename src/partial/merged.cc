@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_account.h"
 #include "partial/ordering.h"
 
 namespace th {
@@ -209,6 +210,8 @@ Footprint MergedTallies::footprint() const {
 }
 
 Bytes MergedTallies::write_whole() const {
+  MemoryAccount::Lease lease;
+  lease.insist_on(2 * footprint().bytes);  // The buffer is copied as it grows.
   Bytes bytes;
   TallyWriter out(tallies_.size(), {&bytes});
   for (const MergedTally& tally : tallies_) tally.write(out);

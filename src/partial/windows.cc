@@ -1,5 +1,6 @@
 #include "partial/windows.h"
 
+#include "base/memory_account.h"
 #include "partial/key_union.h"
 #include "partial/merged.h"
 
@@ -81,6 +82,8 @@ Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_
   if (like.empty()) return windows[0];
   std::size_t size_bytes = 0;
   for (const auto& window : windows) size_bytes += window->bytes().size();
+  MemoryAccount::Lease lease;
+  lease.insist_on(size_bytes);
   bytes.reserve(size_bytes + size_bytes / 4);
   TallyWriter out(like.size(), {&bytes});
   Footprint total;

@@ -1,0 +1,27 @@
+# Large rankings over many windows, beside other large calls, take a node past its `memory`
+
+**Status:** Fixed in part. Nodes of 512 MiB still pass it by a tenth.
+
+**Found by:** a run of `tests/overload/test_mixed_load.py`, at 91e52552.
+
+**How it showed:** At `TALLYHOST_MIXED_SCALE=6`, 21 clients ask three nodes for a minute, beside writes: rankings of 300,000 keys, twelve windows, 120,000 labels, and keys of 2 KB.
+These are the highest peaks of each run, in MiB, on four busy cores.
+
+| Code | `memory` of 512 | of 1,024 |
+|---|---|---|
+| As it was | 790, 779 | |
+| With [small thread caches](thread-caches-keep-a-nodes-memory.md) | 570, 615 | 1,067, 1,045, 1,075 |
+| And this fix | 561 | 985, 963, 993, 1,013 |
+
+The runs of the last row shared their cores with one another, and the first three got about a quarter as many answers. So they prove less than the row above. All served again, with the same answers as before the load.
+
+**Cause:** Heap profiles showed memory without a lease: an order's merged tallies, their written copy, the join of its windows, and the windows of a lone order that was refused room. Caches gave way only afterwards.
+
+**Fix:** The written copy and the join take a lease that cannot be refused, before they allocate. Caches shrink first, and other work waits.
+
+**What is left:** Merged tallies have no lease, and a lone order still keeps windows that it cannot lease. A lease that can be refused would make such an order wait for itself. It should wait only for the work of others, which was not tried.
+In one early run at 512 MiB, a call with twelve windows also got `budget` under load after its like had been answered. That was before a949e5b3, and has not been seen since.
+
+**Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. What is left shows only with `TALLYHOST_MIXED_SCALE=6`, which CI does not run.
+
+**Cost:** Caches are evicted sooner beside partials of over 4 MiB. It has not been timed.
