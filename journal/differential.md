@@ -201,3 +201,10 @@ Both fixes were reverted in one scratch build of 91e52552:
 | 2725e98b, names in `ORDER BY` and quoted constants | `test_random_queries`, against DuckDB | Both of CI's seeds failed within 3 s, on a quoted time beside a date and on an alias that hides a column |
 
 The fixes of quotients and of negative zeros were not reverted.
+
+| Fresh seeds | Answers | CPU, hours | Outcome |
+|---|---|---|---|
+| 480008-480011, each ended after 11 minutes | 42,386 | 0.30 | clean |
+| Against DuckDB: 48000-48059, and 48000-48009 with a failover | 25,800 queries | 0.04 as `time` counted it, which may lack the nodes' | clean |
+
+That is far from the five core-hours that are wanted, and none of it ran under AddressSanitizer.
