@@ -17,3 +17,4 @@ first. The catalog then equals that after two labels are added and one is used, 
 `tests/follow/test_postgres_backlogs.py`. There `test_an_older_transaction_swaps_new_labels` is expected to fail for a key.
 
 **Cost:** A query in each look for each column of an enum, and one for each doubtful change, whose row is ahead until the log has caught up.
+A backlog of 100,000 such changes took 33 s instead of 1.6 s, on shared cores.

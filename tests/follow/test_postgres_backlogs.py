@@ -3,11 +3,13 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
+from pathlib import Path
 
 import pytest
+from exports import table_rows
 from harness import Cluster
 from pairs import IGNORE, NOTED, PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
-from servers import Follower, Postgres, following
+from servers import Follower, Postgres, catches_up, following
 
 __all__ = ["server"]
 
@@ -183,6 +185,23 @@ def test_a_doubtful_change_takes_the_row_of_the_source(cluster: Cluster, server:
     pair = migrated_unwatched(cluster, server, *DOUBTFUL[name])
     with pair.follow(IGNORE) as follower:
         assert pair.catches_up(follower), follower.said()
+
+
+def test_a_doubtful_change_outlasts_a_later_bad_one(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    backlog = f"""{NEW_LABELS} update $ set step = 2, note = 'x'; insert into $ values (2, 2, 2, 'y');
+        update $ set step = null where id < 6"""
+    pair = migrated_unwatched(cluster, server, LABELS + PLAIN.replace("text", "$_label"), backlog)
+    with pair.follow(f"--rejects={tmp_path / 'rejects'}") as follower:
+        assert catches_up(cluster, pair.name, follower), follower.said()
+    assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 2, "x"), (2, 2, 2, "y"), (6, 1, 2, "x")]
+    assert len((tmp_path / "rejects").read_text().splitlines()) == 2
+
+
+def test_a_bad_value_that_a_renaming_brings_is_not_passed_over(cluster: Cluster, server: Postgres) -> None:
+    backlog = f"""alter table $ drop gone, add tmp int; {swap("step", "other")} update $ set step = 2, other = null;
+        {swap("step", "other")} alter table $ drop tmp"""
+    definition = PLAIN.replace("step int, note text", "note text, gone int, step int")
+    assert "column step: there is no value" in migrated_unwatched(cluster, server, definition, backlog).refusal()
 
 
 IN_THE_KEY = pytest.mark.xfail(reason="no row can be looked up by a doubtful key", raises=AssertionError, strict=True)

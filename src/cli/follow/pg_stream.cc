@@ -230,12 +230,17 @@ Result<> PgStream::check_relations() {
   return stop_following(TH_TRY(watch_.check_names(relation_, begin_.commit)));
 }
 
-Result<bool> PgStream::doubts_values(Lsn place, const pg::Tuple& logged, const PgRows::Row& arranged) {
+Result<std::set<std::uint32_t>> PgStream::doubted_values(Lsn place, const pg::Tuple& logged,
+                                                         const PgRows::Row& arranged) {
   const auto has_value = [&logged](std::size_t at) { return logged.at(at).kind != pg::Field::Kind::null; };
   for (const auto& [at, error] : misread_.breaks)
     if (has_value(at)) return std::unexpected(error);
-  return TH_TRY(watch_.doubts_labels(begin_, place, arranged.fields)) || begin_.commit < misread_.swapped_to ||
-         std::ranges::any_of(misread_.strays, has_value);
+  std::set<std::uint32_t> doubted = TH_TRY(watch_.doubted_labels(begin_, place, arranged.fields));
+  for (const auto& [position, end] : misread_.swapped_to)
+    if (begin_.commit < end) doubted.insert(position);
+  for (const auto& [at, position] : misread_.strays)
+    if (has_value(at)) doubted.insert(position);
+  return doubted;
 }
 
 void PgStream::note_identity(const pg::Relation& relation) {
@@ -292,13 +297,15 @@ Result<> PgStream::take(const pg::Change& change) {
   if (change.before) TH_TRY(rows_.arrange(*change.before, std::nullopt, before_));
   if (change.after) TH_TRY(rows_.arrange(*change.after, change.before, after_));
   TH_TRY(check_identity(change));
-  if (change.before) std::ignore = TH_TRY(doubts_values(change.place, *change.before, before_));
-  const bool is_doubtful = change.after && TH_TRY(doubts_values(change.place, *change.after, after_));
-  if (change.after) watch_.note_values(relation_, *change.after, begin_.commit);
-  return apply(change, is_doubtful, first, second);
+  if (change.before) std::ignore = TH_TRY(doubted_values(change.place, *change.before, before_));
+  if (!change.after) return apply(change, {}, first, second);
+  const std::set<std::uint32_t> doubted = TH_TRY(doubted_values(change.place, *change.after, after_));
+  watch_.note_values(relation_, *change.after, begin_.commit);
+  return apply(change, doubted, first, second);
 }
 
-Result<> PgStream::apply(const pg::Change& change, bool is_doubtful, FeedPosition first, FeedPosition second) {
+Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>& doubted, FeedPosition first,
+                         FeedPosition second) {
   const Result<> old_key = change.before ? rows_.read_key(before_) : Result<>();
   const Result<> row = change.after ? rows_.read(after_) : Result<>();
   TH_TRY(rows_.check_options());
@@ -318,15 +325,20 @@ Result<> PgStream::apply(const pg::Change& change, bool is_doubtful, FeedPositio
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
-  const bool needs_source = puts && (is_doubtful || (!after_.kept.empty() && (erases || !old_key || !can_patch())));
-  const bool can_move = needs_source && erases && !is_doubtful && is_in_step(before_);  // To read the source ends that.
+  const bool lacks_values = puts && !after_.kept.empty() && (erases || !old_key || !can_patch());
+  const bool can_move = lacks_values && erases && is_in_step(before_);  // To read the source ends that.
+  bool is_doubtful = puts && !doubted.empty();
   const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
-      needs_source ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
+      is_doubtful || lacks_values ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
+  // No renaming explains such a bad value. A later change has brought it, whose reject leaves the row as it was logged.
+  if (is_doubtful && present && present_rows_.is_bad_only_outside(*present, doubted)) is_doubtful = false;
+  const bool needs_source = is_doubtful || lacks_values;
+  if (!needs_source) notebook_.proof.read_ahead_to = read_ahead_to;
   // A later change of the row may be rejected, which would leave it under no key.
   const bool may_miss =
       needs_source && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
-  if (may_miss && can_move && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
+  if (may_miss && can_move && !is_doubtful && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
   if (needs_source) mark_stale(may_miss && present ? &PgStaleKeys::rejected : &PgStaleKeys::read_ahead);
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (needs_source) {

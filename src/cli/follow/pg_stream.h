@@ -20,6 +20,9 @@ class PgCopiedRows {
   Result<> put(std::string_view line, ChangeSink& sink, FeedPosition position);
   // Otherwise put() rejects it.
   bool is_good(std::string_view line) { return arrange(line) && rows_.read(row_); }
+  bool is_bad_only_outside(std::string_view line, const std::set<std::uint32_t>& positions) {
+    return arrange(line) && !rows_.read(row_) && rows_.can_read(row_, positions);
+  }
   // For a row that an earlier follower has read. Gives the hash of its key, unless that is bad.
   Result<std::optional<std::uint64_t>> learn_key(std::string_view line);
 
@@ -72,12 +75,13 @@ class PgStream {
   Result<> pass(Lsn lsn);
   Result<> convert(std::string& name);
   Result<> check_relations();
-  // It is true if the log may give a column outside the key a wrong value.
-  Result<bool> doubts_values(Lsn place, const pg::Tuple& logged, const PgRows::Row& arranged);
+  // The positions of the columns outside the key to which the log may give a wrong value.
+  Result<std::set<std::uint32_t>> doubted_values(Lsn place, const pg::Tuple& logged, const PgRows::Row& arranged);
   Result<> check_identity(const pg::Change& change) const;
   Result<> stop_following(std::span<const std::uint32_t> dropped_columns);
   void note_identity(const pg::Relation& relation);
-  Result<> apply(const pg::Change& change, bool is_doubtful, FeedPosition first, FeedPosition second);
+  Result<> apply(const pg::Change& change, const std::set<std::uint32_t>& doubted, FeedPosition first,
+                 FeedPosition second);
   // The key is that of the new row.
   void mark_stale(PgStaleKeys::Filter PgStaleKeys::* filter);
   bool is_in_step(const PgRows::Row& row);

@@ -211,6 +211,12 @@ Result<> PgRows::read_key(Row& row) {
   return {};
 }
 
+bool PgRows::can_read(Row& row, const std::set<std::uint32_t>& positions) {
+  row.values.assign(fields_.size(), Value());
+  return std::ranges::all_of(positions,
+                             [&](std::uint32_t at) { return read_cell(at, row.fields.at(at), row).has_value(); });
+}
+
 Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& row) {
   const Column& column = schema_.columns[position];
   if (const auto converted = row.converted.find(position); converted != row.converted.end() && !converted->second)

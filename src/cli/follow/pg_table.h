@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <set>
+
 #include "cli/follow/feed_options.h"
 #include "cli/follow/pg_encoding.h"
 #include "cli/follow/pg_key_spellings.h"
@@ -82,6 +84,8 @@ class PgRows {
   // These give its fields their values: all, or only those of the primary key.
   Result<> read(Row& row);
   Result<> read_key(Row& row);
+  // Whether the fields at these positions have good values.
+  bool can_read(Row& row, const std::set<std::uint32_t>& positions);
   // Fails if the rows so far show that an option is missing, which makes none of them a bad record.
   Result<> check_options() const;
 

@@ -99,8 +99,8 @@ bool PgWatch::has_partition(std::uint32_t id) const {
   return std::ranges::binary_search(catalog_.leaves, id, {}, &PgCatalog::Leaf::id);
 }
 
-Result<bool> PgWatch::doubts_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row) {
-  bool doubts = false;
+Result<std::set<std::uint32_t>> PgWatch::doubted_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row) {
+  std::set<std::uint32_t> doubted;
   for (std::uint32_t position = 0; position < row.size(); ++position) {
     if (row[position].kind != pg::Field::Kind::text) continue;
     Naming naming = judge_labels(begin, place, position, row[position].text);
@@ -109,9 +109,9 @@ Result<bool> PgWatch::doubts_labels(const pg::Begin& begin, Lsn place, const pg:
       naming = judge_labels(begin, place, position, row[position].text);
     }
     if (naming == Naming::changed) return label_renamed(schema_.columns[position].name, table_);
-    doubts = doubts || naming == Naming::doubtful;
+    if (naming == Naming::doubtful) doubted.insert(position);
   }
-  return doubts;
+  return doubted;
 }
 
 // A row cannot be looked up by a doubtful key.

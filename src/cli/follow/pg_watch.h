@@ -18,8 +18,10 @@ class PgWatch {
   // What a description of the table says against the values at its places.
   struct Misread {
     std::map<std::size_t, Error> breaks;
-    std::set<std::size_t> strays;  // A value there may belong to a followed column that had another name.
-    Lsn swapped_to = 0;            // In commits before here, a followed name may have meant another column.
+    // A value there may belong to the column at this position here, which had another name.
+    std::multimap<std::size_t, std::uint32_t> strays;
+    // By position here. In commits before that, its name may have meant another column.
+    std::map<std::uint32_t, Lsn> swapped_to;
   };
 
   // The other arguments outlive it.
@@ -40,9 +42,9 @@ class PgWatch {
   Result<> look();
   // The same, unless the last look has seen this transaction.
   Result<> look_after(const pg::Begin& begin);
-  // A label may have been added and renamed between two looks. It is true if only the source's row can tell. The row
-  // has the columns of the table here, and `place` is that of its change.
-  Result<bool> doubts_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row);
+  // A label may have been added and renamed between two looks. Gives the positions at which only the source's row can
+  // tell. The row has the columns of the table here, and `place` is that of its change.
+  Result<std::set<std::uint32_t>> doubted_labels(const pg::Begin& begin, Lsn place, const pg::Tuple& row);
   void note_type(const pg::Type& type) { types_[type.id] = type; }
   // The log has been read up to here. Gives the latest look that this has caught up with, once.
   std::optional<Look> reach(Lsn lsn);

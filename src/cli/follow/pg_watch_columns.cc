@@ -81,13 +81,13 @@ Result<PgWatch::Misread> PgWatch::find_misread(const pg::Relation& relation, Lsn
                                                           commit < column->second.named &&
                                                           last_place(column->second, commit) > theirs.place) {
       if (theirs.is_key) return name_passed_on(schema_.columns[position].name, table_);
-      misread.swapped_to = std::max(misread.swapped_to, column->second.named);
+      misread.swapped_to[position] = column->second.named;
     }
     if (place || commit < old.since || theirs.number <= old.last_column) continue;
     for (std::size_t at = *now; at < std::min<std::size_t>(theirs.number, relation.columns.size()); ++at) {
       const std::string& name = relation.columns[at].name;
       if (!old.has_name(name) && !contains(std::span(catalog_.names).first(theirs.place), name))
-        misread.strays.insert(at);
+        misread.strays.emplace(at, position);
     }
   }
   return misread;
