@@ -5,47 +5,38 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [An archive keeps rows that were purged while another ran](archive-misses-a-purge-under-another.md)
-- [A rescue that did nothing ends the tokens](cancelled-rescue-ends-tokens.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
-- [A file that only looks rotated is stored again](file-only-looks-rotated.md)
-- [A folder's number with an exponent is stored times 1,000](folder-with-an-exponent-is-multiplied.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
+- [A function that joins by another column than the partition key is published](key-function-joins-by-another-column.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
-- [A link below a `name=value` folder loses the values that it skips](link-below-a-folder-loses-a-value.md)
-- [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
-- [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
-- [A log that is packed to a reused name loses its opening rows](log-packed-to-a-reused-name-loses-rows.md)
-- [A long constant inside an expression misses its float](long-constant-in-an-expression-misses-its-float.md)
+- [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
+- [A topic that lags behind the table erases rows that were made again](lagging-mirror-loses-reborn-rows.md)
+- [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
+- [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
-- [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
+- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
+- [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
-- [The restore of a once rescued cluster stops its followers](restore-of-a-rescued-cluster-stops-followers.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
-- [A deploy under another name lifts the check of a table's order](second-name-lifts-the-order-check.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed in part
 
-- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
-- [An interrupted rescue leaves revoked tokens working](interrupted-rescue-revives-tokens.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
+- [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
-- [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 
 ## Fixed
@@ -55,7 +46,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A flattened delete of Debezium was stored as a row](a-flattened-delete-is-stored-as-a-row.md)
 - [The `--timezone` that a follower asked for moved date keys, so updates doubled rows](a-followers-new-zone-moves-keys.md)
 - [An exported CSV that was loaded through a link kept its apostrophes](a-link-to-an-export-keeps-apostrophes.md)
+- [Nothing showed that a node lacked the archive's key](a-missing-key-shows-only-at-a-failover.md)
 - [A new column stops a live follower of a compacted, transactional topic](a-new-column-stops-a-transactional-topic.md)
+- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A connector's restart stops the follower of flattened rows](a-repeated-flattened-log-stops-the-follower.md)
 - [With a retention, a moved flattened row vanishes in silence](a-retention-hides-a-flattened-move.md)
 - [An idle, ended or newly copied source forgets its options](a-source-forgets-its-options.md)
@@ -67,6 +60,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
+- [The `declare-lost` that `status` advised was refused](advised-declaration-lacks-the-secret.md)
 - [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
@@ -75,7 +69,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A good update of Debezium was rejected if the row's old key was bad](an-update-that-mends-a-key-is-rejected.md)
 - [After an upgrade, a topic that is made again still loses its first messages](an-upgraded-source-has-no-witness.md)
 - [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
+- [An archive keeps rows that were purged while another ran](archive-misses-a-purge-under-another.md)
 - [`archive stop` exited with 0 while the archive lacked confirmed writes](archive-stop-succeeds-without-confirmed-writes.md)
+- [`archive stop` waited without bound](archive-stop-waits-without-bound.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
 - [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
@@ -85,6 +81,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A backup that ran while a table moved to a new one held its rows in neither](backup-over-a-migration.md)
 - [A backup that began just before a restore ended well, with only some of the restored rows](backup-over-a-restore.md)
 - [A backup ended well without a table's rows, if it was rebuilt beside a scratch table](backup-passes-over-a-rebuilt-table.md)
+- [A backup released the log that the archive had yet to read](backup-releases-the-archives-log.md)
 - [A backup could save a table's definition from after its rows](backup-saves-a-later-catalog.md)
 - [A backup saved narrowed rights without the writes that had used the wider ones](backup-saves-later-rights.md)
 - [A backup succeeded though S3 had not completed an upload](backup-succeeds-without-an-object.md)
@@ -98,6 +95,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Calls count a table that `--copy-again` has emptied](calls-count-a-half-copied-table.md)
 - [Calls fail for as long as two zones are cut from each other, though both reach the third](calls-fail-beside-a-cut-between-zones.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
+- [A rescue that did nothing ends the tokens](cancelled-rescue-ends-tokens.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
 - [A node that caught up lost the results that were published while its copy was made](catch-up-drops-a-result.md)
@@ -133,6 +131,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
+- [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
 - [One cut link stops the repair of a dead node, a drain or a growth, and `status` says to wait](cut-link-stops-repairs-and-drains.md)
@@ -214,10 +213,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--backslashes=escape` was ignored in a file of one column](escapes-in-one-column.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
 - [An expiry that followed a drop counted as a fault of the replica](expiry-after-a-drop-is-a-fault.md)
+- [An export that was switched to a repartitioned cluster had half of the rows, some twice](export-across-a-restore-mixes-partitions.md)
 - [`least` and `greatest` gave the other zero than DuckDB](extreme-of-two-zeros.md)
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
 - [One failed listing made `load` store the deleted rows of a Delta table](failed-listing-loads-delta-rows.md)
+- [A purge that failed at the archive left a gap in it](failed-purge-leaves-a-gap.md)
 - [Compactions that kept failing blocked all storage threads of a node](failing-compactions-block-storage.md)
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
@@ -226,6 +227,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A field whose name fits two columns was left out as unknown](field-that-fits-two-columns-is-dropped.md)
 - [`TH_FIELDS` could miss a member if the struct or its base had a constructor](fields-miss-a-member-beside-a-constructor.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
+- [A file that only looks rotated is stored again](file-only-looks-rotated.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
@@ -240,6 +242,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Removing a folder stopped at a file that another thread had just removed, and reported success](folder-is-removed-in-part.md)
 - [A decimal comma multiplied a Parquet file's partition value by 1,000](folder-number-times-1000.md)
 - [A followed file skipped new values of known keys](folder-skips-new-values-of-known-keys.md)
+- [A folder's number with an exponent is stored times 1,000](folder-with-an-exponent-is-multiplied.md)
 - [Following PostgreSQL again after `--end` kept deleted rows and doubled moved ones](follow-after-end-keeps-deleted-rows.md)
 - [`follow` printed the password of a malformed URL](follow-prints-its-password.md)
 - [A follower missed an edit of a growing file](followed-edit-missed.md)
@@ -250,7 +253,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower stored half of a value after a pause](followed-half-line.md)
 - [A running follower ignored a new `version_by`](follower-ignores-a-new-version-column.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)
+- [A follower said `Following` while its table still refused every read](follower-says-following-before-its-copy-is-whole.md)
 - [`follow` stopped at the first append to a Delta table](follower-stops-at-a-delta-append.md)
+- [A follower waits without end for a place that PostgreSQL's log has lost](follower-waits-for-a-lost-place-in-the-log.md)
 - [Followers did not notice changes that a rescue had lost](followers-miss-a-rescue.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A database that was forgotten and followed again kept its deleted rows](forgotten-source-keeps-deleted-rows.md)
@@ -281,6 +286,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A fork that an emptied node has joined sets sound replicas aside, and takes the catalog](grown-fork-sets-sound-replicas-aside.md)
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
+- [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
+- [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
 - [Three harmless migrations stop a follower of PostgreSQL](harmless-migrations-stop-a-follower.md)
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
@@ -301,6 +308,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
 - [A disk without inodes got no warning and no reserve, and then no table could be dropped](inodes-are-not-counted.md)
 - [An interrupted load undoes the run that replaced it](interrupted-load-undoes-rerun.md)
+- [An interrupted rescue leaves revoked tokens working](interrupted-rescue-revives-tokens.md)
 - [An interrupted restore into another number of partitions leaves rows in the clear](interrupted-restore-leaves-plain-rows.md)
 - [An interrupted `cluster up` leaves nodes that `down` does not stop](interrupted-up-leaves-nodes.md)
 - [A job that runs just after a rotation drops a row, and is then refused](job-just-after-a-rotation.md)
@@ -320,19 +328,24 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a restore, a token asked for under its earlier key got 200 and did not work](key-replays-a-token-that-was-not-restored.md)
 - [A write whose key was used anew after the backup only replays after a restore](key-used-anew-after-a-backup.md)
 - [A table without a key keeps one of five equal sales that have keys of their own](keyed-bodies-share-rows.md)
+- [A folder's follower ignored a rescue if its table had a key](keyed-folder-misses-a-rescue.md)
 - [Values that were never stored were "already there"](keyed-values-are-called-stored.md)
 - [`.keys()` applied to whatever column partitioned each table](keys-of-another-column.md)
 - [`.keys()` selected from two unrelated tables that were both keyed `id`](keys-of-two-tables-called-id.md)
 - [One principal pushed out another's idempotency keys, and a retried drop erased a new table](keys-pushed-out-by-another-principal.md)
 - [A kill hides a flattened row that was lost](kill-hides-a-missing-row.md)
+- [A `TallyVia` took its labels from a half-copied table](labels-come-from-half-a-copy.md)
 - [The lag stayed at a second behind an open transaction](lag-hides-an-open-transaction.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
+- [A batch of an ended feed was applied after the next feed's copy](late-batch-outlives-the-end-of-its-feed.md)
 - [A column that was followed late, or added with a default, stayed null](late-column-stays-null.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
 - [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
+- [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
+- [A deposed writer's late put kept purged rows in the archive](late-put-outlasts-a-purge.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [Work that missed its deadline was not counted as load](late-work-is-no-load.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
@@ -344,11 +357,15 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [`LIMIT` changed which of two nearly equal averages came first](limit-changes-the-order-of-averages.md)
+- [A link below a `name=value` folder loses the values that it skips](link-below-a-folder-loses-a-value.md)
 - [A link at the old path of a moved local cluster ended its archive](link-passes-for-an-original.md)
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
+- [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
+- [A `load` that waited through a restore reported success and lacked rows](load-across-a-restore-loses-rows.md)
 - [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
+- [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
 - [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
@@ -359,13 +376,20 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A deep page of a `LocalTop` was refused once nodes were added](local-top-stops-fitting-on-more-nodes.md)
+- [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
+- [A follower stops if a log is copied and truncated just after its scan](log-is-truncated-after-the-scan.md)
+- [A log that is packed to a reused name loses its opening rows](log-packed-to-a-reused-name-loses-rows.md)
+- [Every lone call misses its deadline while more than eight hosts are out of reach](lone-call-waits-for-a-silent-zone.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A lone call with many large windows scans until its deadline](lone-windows-never-answer.md)
+- [A long constant inside an expression misses its float](long-constant-in-an-expression-misses-its-float.md)
+- [A long chain in `HAVING` was refused if one of its comparisons was a key](long-having-chain-loses-a-key.md)
 - [A list after `IN` was refused long before the body was full](long-list-is-refused-within-the-body-limit.md)
 - [One long record of a source made a partition unreadable on every replica](long-source-record-ruins-a-partition.md)
 - [A longer retention that was sent last undid later changes of its table](longer-retention-sent-last.md)
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
+- [Damage to a block that the last base shares brought no new base](lost-block-is-called-restorable.md)
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
 - [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
@@ -377,6 +401,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
 - [A `rank` with another signature was ignored in a stage of `partition`, and in any final stage](misdeclared-rank-is-ignored.md)
+- [An archive that could not finish a missed purge copied the cluster again and again](missed-purge-copies-for-ever.md)
 - [Two fine times beside a long list get `422 plan_bytes`](mixed-runs-pass-plan-bytes.md)
 - [A module's own names reached the generated C](module-names-reach-the-compiler.md)
 - [A move between two draining nodes is taken back for ever](move-between-draining-nodes-flaps.md)
@@ -394,7 +419,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
-- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
+- [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
+- [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
@@ -427,6 +453,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
 - [Parquet that b4b186c had loaded with `--null=nan` was stored again](old-parquet-text-nan-doubles.md)
+- [After the finish, 0.7.0 could not restore an archive to a time before the upgrade](old-program-cannot-read-the-way-back.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
@@ -475,10 +502,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
 - [Changes were lost while a table was out of its publication](publication-gap-is-passed-over.md)
 - [On PostgreSQL 18, a follower made the source's own updates fail](publication-stops-the-sources-updates.md)
+- [A purge that did not fit left its half copy, which stopped the archive](purge-fills-the-archive-disk.md)
 - [`table purge` gave up on a backup after 90 s](purge-gives-up-before-a-backup.md)
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
 - [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
+- [Beside one full disk, a purge never ended while writes went on](purge-never-ends-beside-a-full-disk.md)
 - [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
 - [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
@@ -498,6 +527,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A quoted time beside a date lost a day, and `least` compared quoted numbers as text](quoted-constants-get-the-wrong-type.md)
 - [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
 - [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
+- [A table keeps values that a crash of PostgreSQL has undone](read-ahead-survives-a-crash.md)
 - [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
@@ -529,6 +559,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a shared certificate had expired, the advice of `status` took the renewed node out of service](renewed-node-refuses-its-peers.md)
 - [After a topic had gained a partition, rows got their newest version with an old long text](reordered-placeholder-keeps-an-old-text.md)
 - [A restore into another number of partitions ran out of open files](repartition-runs-out-of-files.md)
+- [After a restore into other partitions, a followed truncation erased the rows of clients](repartitioning-forgets-other-writers.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
 - [A keyed repeat was read by a newer table, and doubled its rows or got `400`](repeat-is-read-by-a-newer-table.md)
 - [The Python client still reports a stored write as refused, and a refused `HEAD` call as open](repeat-is-still-reported-as-refused.md)
@@ -547,7 +578,10 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
+- [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
+- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
+- [After a rescue, a feed could be neither ended nor copied again](rescue-puts-a-feed-behind-its-partitions.md)
 - [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
@@ -560,6 +594,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Right after a rescue, a write gets a final `404` for a table that the last disk had missed](rescued-partition-denies-a-table-at-first.md)
 - [Right after a rescue, a read gets a final `404` and a call a final `500` for a table that the last disk had missed](rescued-partition-denies-a-table-to-reads.md)
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
+- [`--resend` gave a lost record's id to another file](resend-gives-a-lost-id-to-another-file.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
@@ -573,11 +608,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
+- [A restore of PostgreSQL between two tries of a copy leaves rows that it has lost](restore-between-two-tries-keeps-lost-rows.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
 - [A restore forgot the proof that an `additive` mark is wrong](restore-forgets-wrong-marks.md)
 - [The repair of old backups ran on those of this release too](restore-invents-claims.md)
+- [After a restore, rows that a longer retention had saved expired before that change was sent again](restore-loses-rows-that-a-longer-retention-saved.md)
 - [A restore ended well without its rows if its last step waited for a rescue, or if one node was declared lost](restore-misses-a-rescue.md)
 - [A restore of a running archive could not be taken up with its printed time](restore-of-a-live-archive-cannot-be-resumed.md)
+- [The restore of a once rescued cluster stops its followers](restore-of-a-rescued-cluster-stops-followers.md)
 - [A restore that outlasted a rescue ended well without its rows](restore-outlasts-a-rescue.md)
 - [A restore that met a bad byte and was run again doubled rows](restore-run-again-doubles-rows.md)
 - [After a restore on a machine whose clock is fast, live rows count as overdue and are overwritten](restore-takes-one-fast-clock.md)
@@ -594,6 +632,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
 - [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
+- [A `--copy-again` that started again erased what others had written](retried-copy-erases-other-writers-rows.md)
 - [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
 - [Calls that found no line were not paced in an overload](retry-storm-passes-its-bounds.md)
 - [A call that fits its cap on keys got a final `422` as a node took its partitions back](returning-leaders-give-a-final-budget.md)
@@ -612,6 +651,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
 - [A top that fits its cap on keys got a final `422` from its rounds while a node was away](rounds-of-a-top-pass-its-cap-on-keys.md)
 - [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
+- [A read of rows can lose every race for a place, and is told that there is no leader](row-reads-wait-by-luck.md)
 - [Rows above the header are dropped](rows-above-the-header-are-dropped.md)
 - [A rescued partition never learns of a table whose job was still running at the `declare-lost`](running-table-job-skips-a-rescued-partition.md)
 - [`tallyhost test` merged the first rows of sample files that start alike](sample-files-that-start-alike-share-rows.md)
@@ -621,6 +661,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [On a short disk, a scrub or purge makes a drop free nothing](scrub-blocks-a-drop-on-a-short-disk.md)
 - [The SDK cut or changed numbers in silence](sdk-doors-lose-values.md)
 - [A second header was stored if the numeric columns had numbers as names](second-header-of-years.md)
+- [A deploy under another name lifts the check of a table's order](second-name-lifts-the-order-check.md)
 - [A second pass over rows got some of them, or none](second-pass-sees-some-rows.md)
 - [A second run of `restore` let the first finish after a rescue](second-restore-hides-a-rescue.md)
 - [The second run for a fine time sees the first run's statics](second-run-shares-statics.md)
@@ -658,17 +699,21 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
 - [A new source of PostgreSQL counted as current before its copy began](source-is-current-before-its-copy.md)
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
+- [Timing decides whether a call with many windows is refused for good](spare-capacity-refuses-a-call.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
 - [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
 - [A keyed insert is stored twice if the restore's own admin is put between its first use and its repeat](stand-in-admin-doubles-a-repeat.md)
 - [A call that fits `memory_bytes` or `keys` got a final `422` while a node was away](stand-ins-pass-memory-and-keys.md)
 - [The runs with stand-ins failed right reducers](stand-ins-trap-right-reducers.md)
+- [A standby that answers during a restart breaks the feed](standby-is-taken-for-a-lost-slot.md)
 - [`--if-changed=rotated` doubled a corrected file](standing-option-doubles-a-file.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
+- [`status` called a plain archive encrypted](status-calls-a-plain-archive-encrypted.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)
 - [Status and /readyz passed over missing, damaged and stalled replicas](status-hides-unsound-replicas.md)
 - [`status` takes a node of another wire version for one that is down](status-misses-another-wire-version.md)
+- [`status` offered a restore while a whole replica was serving](status-offers-a-restore-beside-a-whole-replica.md)
 - [`status` misses a full node whose reserve is larger than the asked node's](status-uses-its-own-disk-reserve.md)
 - [Steady writes on a starved node kept a purge from ending](steady-writes-starve-a-purge.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
@@ -676,6 +721,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
+- [A follower that stops in its copy blocks a change of the number of partitions](stopped-copy-blocks-repartitioning.md)
 - [A cluster that is stopped and started five times by its operator counts as a crash loop](stops-on-request-count-as-a-crash-loop.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
@@ -694,6 +740,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A reducer that tests an absent argument against a null is refused](tested-absent-argument-is-refused.md)
 - [`--backslashes=escape` stripped quotes from values](text-format-loses-quotes.md)
 - [The advised `min.compaction.lag.ms` does not end the stops](the-advised-compaction-lag-still-stops.md)
+- [After a mixed load, an idle node refused large calls for want of memory](thread-caches-keep-a-nodes-memory.md)
 - [The trial still takes a tie for a wrong join if the inputs have unlike columns](tie-between-unlike-inputs-is-refused.md)
 - [The best cards of two tables through a `Top` got `wrong_join`](tie-through-a-top-is-refused.md)
 - [`ts <= 23:59:59.9999999` counted the next midnight](times-finer-than-a-microsecond.md)
@@ -705,6 +752,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Tombstones stopped a restarted follower at every start](tombstones-stop-a-restarted-follower.md)
 - [The top of each group was refused once nodes were added](top-of-each-group-stops-fitting-on-more-nodes.md)
 - [A top ten with sketches was refused once nodes were added](top-with-sketches-stops-fitting-on-more-nodes.md)
+- [A new reading of a topic erased the rows that had been deleted and made again](topic-read-anew-loses-reborn-rows.md)
 - [Totals and second headers are stored as rows, and a title passes for the header](totals-and-second-headers-become-rows.md)
 - [A totals row with an empty key was stored in the table that was proposed for it](totals-row-in-a-proposed-table.md)
 - [The join trial's late times and negative numbers make right stages miss their deadline](trial-loops-on-late-times-and-negative-numbers.md)
@@ -723,7 +771,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A truncation and a new default stopped a follower of PostgreSQL](truncation-and-a-default-stop-a-follower.md)
+- [A followed truncation erased the rows of an ended topic](truncation-erases-an-ended-topics-rows.md)
 - [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
+- [A followed truncation erased rows that `on_conflict=update` had added](truncation-erases-rows-that-an-update-added.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
 - [With one name defined in two files, a route ran the other's code](two-definitions-of-one-name.md)
