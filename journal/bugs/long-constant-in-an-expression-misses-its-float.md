@@ -14,4 +14,4 @@ since hosts of two releases would otherwise split one group in two.
 
 **Test:** `test_a_long_constant_keeps_its_value_in_an_expression`, `test_a_long_decimal_equals_the_float_of_its_digits`.
 
-**Cost:** A decimal with more than 53 bits of digits is printed and parsed to become a float. That was not timed.
+**Cost:** A decimal with more than 53 bits of digits takes a long division to become a float. That was not timed.

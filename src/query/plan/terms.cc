@@ -171,7 +171,11 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   a = TH_TRY(number(a, what));
   b = TH_TRY(number(b, what));
   if (type(a).kind == Kind::exact && type(b).kind == Kind::exact && (sign == '*' || sign == '/')) {
-    if (sign == '/') return add({.op = Op::divide, .type = kReal, .args = {a, b}});
+    if (sign == '/') {
+      const bool is_nearest =
+          level_ >= kLevelOfNearestReals || (terms_[a].op == Op::constant && terms_[b].op == Op::constant);
+      return add({.op = Op::divide, .type = kReal, .args = {a, b}, .low = {is_nearest ? 1 : 0}});
+    }
     const int scale = type(a).scale + type(b).scale;
     if (scale > kMostDigits) return bad_sql("a product may have {} digits after the point", kMostDigits);
     return add({.op = Op::multiply, .type = {Kind::exact, static_cast<std::uint8_t>(scale)}, .args = {a, b}});

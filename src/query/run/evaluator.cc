@@ -1,7 +1,7 @@
 #include "query/run/evaluator.h"
 
 #include <algorithm>
-#include <charconv>
+#include <boost/multiprecision/cpp_int.hpp>
 
 #include "query/run/calendar.h"
 
@@ -179,6 +179,9 @@ class Step {
     };
     if (term_.op == Op::to_real && term_.low.low == 1)
       return fill([&](std::size_t at) { return cell_of(nearest_real(a[at], types_[0].scale)); });
+    if (b != nullptr && types_[0].kind != Kind::real && term_.low.low == 1)
+      return fill(
+          [&](std::size_t at) { return cell_of(nearest_real(a[at], types_[0].scale - types_[1].scale, b[at])); });
     if (types_[0].kind != Kind::real) {
       const auto a_unit = static_cast<long double>(power_of_ten(types_[0].scale));
       const auto b_unit = static_cast<long double>(power_of_ten(types_[1].scale));
@@ -324,16 +327,26 @@ std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow", "a value of the query passes 64 bits in a row, or 120 bits in a group");
 }
 
-double nearest_real(Int128 value, int scale) {
-  constexpr Int128 kExactBelow = Int128{1} << 53U;
-  constexpr int kMostExactZeros = 22;
-  if (scale == 0 || (value > -kExactBelow && value < kExactBelow && scale <= kMostExactZeros))
-    return static_cast<double>(value) / static_cast<double>(power_of_ten(scale));
-  fmt::memory_buffer text;
-  fmt::format_to(fmt::appender(text), "{}e-{}", value, scale);
-  double nearest = 0;
-  std::from_chars(text.begin(), text.end(), nearest);
-  return nearest;
+double nearest_real(Int128 value, int scale, Int128 divisor) {
+  const Int128 raise = power_of_ten(std::max(-scale, 0));
+  const Int128 lower = power_of_ten(std::max(scale, 0));
+  const double over = static_cast<double>(value) * static_cast<double>(raise);
+  const double under = static_cast<double>(divisor) * static_cast<double>(lower);
+  constexpr double kExactBelow = 0x1p53;
+  if (value == 0 || divisor == 0 || (scale == 0 && divisor == 1) ||
+      std::max(std::fabs(over), std::fabs(under)) < kExactBelow)
+    return over / under;
+  // A quotient of 62 or 63 bits, whose last one tells of any remainder, rounds as the exact one does.
+  using Long = boost::multiprecision::uint512_t;
+  Long numerator = Long(value < 0 ? -value : value) * Long(raise);
+  Long denominator = Long(divisor < 0 ? -divisor : divisor) * Long(lower);
+  const int shift = 62 + static_cast<int>(msb(denominator)) - static_cast<int>(msb(numerator));
+  (shift > 0 ? numerator : denominator) <<= static_cast<unsigned>(std::abs(shift));
+  Long whole;
+  Long rest;
+  divide_qr(numerator, denominator, whole, rest);
+  const std::uint64_t bits = static_cast<std::uint64_t>(whole) | (rest == 0 ? 0U : 1U);
+  return std::copysign(std::ldexp(static_cast<double>(bits), -shift), over / under);
 }
 
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {

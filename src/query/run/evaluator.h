@@ -16,8 +16,8 @@ inline constexpr std::array<std::uint8_t, abi::kChunkRows> kNoFlags{};
 
 std::unexpected<Error> overflow();
 
-// The float that the digits of an exact number would be read as. A division in more bits would round twice.
-double nearest_real(Int128 value, int scale);
+// The float nearest to value / (10^scale * divisor). A division in long double would round twice.
+double nearest_real(Int128 value, int scale, Int128 divisor = 1);
 
 // A column of up to abi::kChunkRows values. One with a flag has no meaning. A view.
 template <class Number>

@@ -93,7 +93,8 @@ enum class Op : std::uint8_t {
   add,
   subtract,
   multiply,
-  divide,     // Gives a real. A divisor of zero counts as positive, unless `low` is 1, which needs level 2.
+  divide,     // Gives a real. If `low` is 1, which needs level 2, it is the nearest, and the sign of a zero divisor
+              // counts.
   remainder,  // Null if the second is zero.
   less,
   equal,
