@@ -9,8 +9,10 @@ namespace th {
 RowOrder row_order(const Schema& schema) {
   RowOrder order;
   const auto add = [&](ColumnId id) {
-    if (id && id != schema.partition_by && !contains(order, schema.find(id)->name))
-      order.push_back(schema.find(id)->name);
+    if (!id || id == schema.partition_by) return;
+    const Column& column = *schema.find(id);
+    const std::string name = column.type == ColumnType::string ? column.name + " as text" : column.name;
+    if (!contains(order, name)) order.push_back(name);
   };
   add(schema.order_by);
   std::ranges::for_each(schema.primary_key, add);

@@ -185,7 +185,8 @@ struct ExpiryHold {
   std::int64_t until_us = 0;
 };
 
-// The columns that order the rows of one partition key, the most significant first.
+// The columns that order the rows of one partition key, the most significant first. A string column is "NAME as text",
+// since "10" comes before "9". All other types order by value.
 using RowOrder = std::vector<std::string>;
 RowOrder row_order(const Schema& schema);
 

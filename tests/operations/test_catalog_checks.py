@@ -62,6 +62,31 @@ def test_a_table_made_again_in_another_order_changes_no_answer(
     assert "deploy the service again" in cluster.call("app/last", {}).json()["detail"]
 
 
+def test_a_key_that_is_made_again_as_text_is_another_order(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1)
+
+    def make_table(kind: str, first: object, last: object) -> None:
+        columns = [{"name": name, "type": kind if name == "at" else "int64"} for name in ("account", "at", "amount")]
+        cluster.create_table(
+            "balances", {"columns": columns, "partition_by": "account", "primary_key": ["account", "at"]}
+        )
+        cluster.insert(
+            "balances", [{"account": 1, "at": first, "amount": 500}, {"account": 1, "at": last, "amount": 7}]
+        )
+
+    make_table("int32", 9, 10)
+    (tmp_path / "app.cc").write_text(LAST_BALANCE)
+    tallyhost("build", tmp_path, "--output", tmp_path / "app.wasm")
+    cluster.deploy("app", tmp_path / "app.wasm")
+    cluster.retrying("DELETE", "/v1/tables/balances").ok()
+    make_table("string", "9", "10")
+    answer = cluster.call("app/last", {})
+    assert answer.status != 200 and "deploy the service again" in answer.json()["detail"]
+    cluster.retrying("DELETE", "/v1/tables/balances").ok()
+    make_table("int64", 9, 10)
+    assert cluster.call("app/last", {}).ok() == 7
+
+
 def test_the_catalog_does_not_outgrow_a_message(start_cluster: StartCluster) -> None:
     most_bytes = 2**20
     cluster = start_cluster(
