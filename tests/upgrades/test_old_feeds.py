@@ -1,12 +1,13 @@
 """The fixture is a folder of 0.7.0 that has followed the topic of `make_topic` with OPTIONS. Its key is `id, at`."""
 
 import contextlib
+import functools
 from pathlib import Path
 
 import pytest
 from broker import Broker
 from conftest import StartCluster
-from harness import eventually
+from harness import Cluster, eventually
 from servers import Postgres, following
 from test_old_keys import upgrade
 
@@ -36,6 +37,14 @@ def test_an_old_topic_that_is_read_anew_doubles_no_row(start_cluster: StartClust
     assert count(0) == 1
 
 
+def bills_at_level_1(start_cluster: StartCluster, tmp_path: Path) -> tuple[Cluster, str]:
+    cluster, token = upgrade(start_cluster, tmp_path, "old-feed")
+    columns = [{"name": "id", "type": "int64"}, {"name": "paid", "type": "bool"}]
+    schema = {"columns": columns, "partition_by": "id", "primary_key": ["id", "paid"]}
+    cluster.retrying("PUT", "/v1/tables/bills", schema, token=token).ok()
+    return cluster, token
+
+
 MIXED = pytest.mark.xfail(reason="stored keys have both spellings", raises=AssertionError, strict=True)
 
 
@@ -50,10 +59,7 @@ MIXED = pytest.mark.xfail(reason="stored keys have both spellings", raises=Asser
 def test_a_follower_without_a_proof_lets_no_two_texts_become_one_key(
     start_cluster: StartCluster, tmp_path: Path, held: str, refusal: str
 ) -> None:
-    cluster, token = upgrade(start_cluster, tmp_path, "old-feed")
-    columns = [{"name": "id", "type": "int64"}, {"name": "paid", "type": "bool"}]
-    schema = {"columns": columns, "partition_by": "id", "primary_key": ["id", "paid"]}
-    cluster.retrying("PUT", "/v1/tables/bills", schema, token=token).ok()
+    cluster, token = bills_at_level_1(start_cluster, tmp_path)
 
     def has_last_row() -> bool:
         return bool(cluster.retrying("GET", "/v1/tables/bills/rows?key=3", token=token).ok()["rows"])
@@ -67,3 +73,38 @@ def test_a_follower_without_a_proof_lets_no_two_texts_become_one_key(
             server.run("insert into bills values (1, 'Y'), (3, 'yes')")
             eventually(lambda: follower.process.poll() or has_last_row())
             assert refusal in follower.said()
+
+
+@pytest.mark.parametrize(
+    ("backlog", "left"),
+    [
+        ("delete from bills where id = 2", [1, 3]),
+        ("update bills set id = id; update bills set paid = 'yes'", [1, 2, 3]),
+        ("delete from bills where id = 2; insert into bills values (2, 'yes')", [1, 2, 3]),
+        ("insert into bills values (2, 'yes'); delete from bills where paid = 'Y'", None),
+    ],
+)
+def test_a_follower_without_a_proof_applies_changes_of_a_spelling_that_has_gone(
+    start_cluster: StartCluster, tmp_path: Path, backlog: str, left: list[int] | None
+) -> None:
+    cluster, token = bills_at_level_1(start_cluster, tmp_path)
+
+    def has(key: int) -> bool:
+        return bool(cluster.retrying("GET", f"/v1/tables/bills/rows?key={key}", token=token).ok()["rows"])
+
+    with contextlib.closing(Postgres()) as server:
+        server.run("create table bills (id int, paid text, primary key (id, paid))")
+        server.run("insert into bills values (1, 'yes'), (2, 'yes')")
+        for last, statements in [(8, "update bills set paid = 'Y' where id = 2"), (9, backlog)]:
+            with following(cluster, "bills", server.url, "--token", token) as follower:
+                follower.await_following()
+                server.run(f"insert into bills values ({last}, 'yes')")
+                follower.until(functools.partial(has, last))
+                follower.stop()
+            server.run(statements)
+        server.run("insert into bills values (3, 'yes')")
+        with following(cluster, "bills", server.url, "--token", token) as follower:
+            if left:
+                follower.until(lambda: list(filter(has, [1, 2, 3])) == left)
+                server.run("insert into bills values (1, 'Y')")
+            assert ("could give the same key" if left else "are one value here") in follower.failure()

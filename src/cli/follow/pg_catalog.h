@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "cli/follow/pg_labels.h"
@@ -147,6 +148,8 @@ class PgCatalog {
   // table that has been written anew looks empty.
   Result<> lock_rows(PgConnection& connection) const;
   Result<std::int64_t> count_rows(PgConnection& connection) const;
+  // Gives each row as a line of COPY, with the columns of the table here.
+  Result<> scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take) const;
   // SQL for what fills this column here, and for all rows with all such columns.
   std::string spell_column(std::size_t position) const;
   std::string select() const;

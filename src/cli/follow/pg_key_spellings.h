@@ -22,6 +22,9 @@ struct PgKeySpellings {
 
   std::map<std::uint32_t, std::uint32_t> forms;  // By trait, both hashed. Zero allows any.
   bool covers_stored_keys = false;
+  // The forms are those of the source's rows at this place in its log. Earlier changes may name keys that had gone by
+  // then.
+  std::uint64_t learned_at = 0;
 };
 
 // Refuses all texts of a number but the plain one, which needs no memory of other keys.

@@ -18,6 +18,9 @@ struct PgWitness {
 };
 
 inline std::unexpected<Error> gone_back() { return broken_off("PostgreSQL has gone back to an earlier state"); }
+inline std::unexpected<Error> has_twin_keys(const PgTable& table) {
+  return broken_off("two texts in the key of {} are one value here", table.name);
+}
 
 // FeedState::note of a table of PostgreSQL.
 struct PgNote {

@@ -1,7 +1,5 @@
 #include "cli/follow/pg_stream.h"
 
-#include <absl/hash/hash.h>
-
 #include "base/contains.h"
 #include "cli/follow/stored_values.h"
 #include "ingest/write/partition_key.h"
@@ -115,6 +113,8 @@ Result<> PgStream::take(const pg::Begin& begin) {
     awaits_witness_ = false;
   }
   begin_ = begin;
+  rows_.treat_odd_keys(begin.commit < notebook_.proof.keys.learned_at ? PgRows::OddKeys::tolerate
+                                                                      : PgRows::OddKeys::refuse);
   if (std::optional<PgStaleKeys>& stale = notebook_.proof.stale; begin.commit >= notebook_.proof.read_ahead_to) {
     if (stale) stale->read_ahead = {};
     if (!stale && sink_.state().rejected == 0) stale.emplace();
@@ -142,7 +142,7 @@ Result<> PgStream::pass(Lsn lsn) {
   if (lsn < std::max(copied_, resumed_)) return {};
   const std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
   if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by) return truncated(table_);
-  if (!TH_TRY(watch_.census().settle(lsn, table_))) return {};
+  if (!TH_TRY(watch_.census().settle(lsn, table_)) || !TH_TRY(rule_out_twins(lsn))) return {};
   const std::optional<PgWatch::Look> look = watch_.reach(lsn);
   if (!look) return {};
   TH_TRY(stop_following(look->dropped));
@@ -155,6 +155,33 @@ Result<> PgStream::pass(Lsn lsn) {
   TH_TRY(sink_.flush());
   announce();
   return {};
+}
+
+void PgStream::note_twin(const PgRows::Row& row) {
+  if (row.has_odd_key) {
+    twins_.insert(PgStaleKeys::key_of(sink_.schema(), row.values));
+    twins_seen_at_.reset();
+  } else if (!twins_.empty()) {
+    twins_.erase(PgStaleKeys::key_of(sink_.schema(), row.values));
+  }
+}
+
+// The odd texts have gone. A row that has such a key now, and that no later change has brought, was there beside one.
+Result<bool> PgStream::rule_out_twins(Lsn reached) {
+  if (twins_.empty() || reached < notebook_.proof.keys.learned_at) return twins_.empty();
+  if (!twins_seen_at_) {
+    PgConnection source = TH_TRY(PgConnection::open(follower_.options().place, PgConnection::Use::only_sql));
+    const std::set<std::uint64_t> suspects = std::exchange(twins_, {});
+    const auto take = [&](std::string_view line) -> Result<> {
+      if (const auto key = TH_TRY(present_rows_.key_of(line)); key && suspects.contains(*key)) twins_.insert(*key);
+      return report(/*at_once=*/false);
+    };
+    TH_TRY(watch_.catalog().scan(source, take));
+    TH_TRY(watch_.look());
+    twins_seen_at_ = watch_.catalog().written;
+  }
+  if (twins_.empty() || reached < *twins_seen_at_) return twins_.empty();
+  return has_twin_keys(table_);
 }
 
 // A column that its source lacks is null in every row.
@@ -325,6 +352,8 @@ Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>
     if (puts) gone_.erase(key_of(after_));
     return {};
   }
+  if (change.before && old_key) note_twin(before_);
+  if (puts) note_twin(after_);
   const bool lacks_values = puts && !after_.kept.empty() && (erases || !old_key || !can_patch());
   const bool can_move = lacks_values && erases && is_in_step(before_);  // To read the source ends that.
   bool is_doubtful = puts && !doubted.empty();
@@ -410,10 +439,9 @@ Result<> PgCopiedRows::arrange(std::string_view line) {
   return rows_.arrange(tuple_, std::nullopt, row_);
 }
 
-Result<std::optional<std::uint64_t>> PgCopiedRows::learn_key(std::string_view line) {
+Result<std::optional<std::uint64_t>> PgCopiedRows::key_of(std::string_view line) {
   TH_TRY(arrange(line));
-  rows_.trust_keys();
-  return rows_.read_key(row_) ? std::optional(absl::HashOf(row_.values)) : std::nullopt;
+  return rows_.read_key(row_) ? std::optional(PgStaleKeys::key_of(rows_.schema(), row_.values)) : std::nullopt;
 }
 
 Result<> PgCopiedRows::put(std::string_view line, ChangeSink& sink, FeedPosition position) {

@@ -23,8 +23,9 @@ class PgCopiedRows {
   bool is_bad_only_outside(std::string_view line, const std::set<std::uint32_t>& positions) {
     return arrange(line) && !rows_.read(row_) && rows_.can_read(row_, positions);
   }
-  // For a row that an earlier follower has read. Gives the hash of its key, unless that is bad.
-  Result<std::optional<std::uint64_t>> learn_key(std::string_view line);
+  void treat_odd_keys(PgRows::OddKeys how) { rows_.treat_odd_keys(how); }
+  // As PgStaleKeys::key_of() gives it, unless it is bad.
+  Result<std::optional<std::uint64_t>> key_of(std::string_view line);
 
  private:
   Result<> arrange(std::string_view line);
@@ -73,6 +74,9 @@ class PgStream {
   static Result<> take(const pg::Remark& /*remark*/) { return {}; }
   // All that was committed before `lsn` has been read.
   Result<> pass(Lsn lsn);
+  void note_twin(const PgRows::Row& row);
+  // It is false until the log has been read far enough to tell.
+  Result<bool> rule_out_twins(Lsn reached);
   Result<> convert(std::string& name);
   Result<> check_relations();
   // The positions of the columns outside the key to which the log may give a wrong value.
@@ -121,6 +125,9 @@ class PgStream {
   PgRows::Row after_;
   std::optional<FeedPosition> position_;  // Of the last change, within a transaction.
   std::set<Key> gone_;                    // Within the copy, the keys whose last change has erased them.
+  // The keys whose last change spelled them oddly, so it may have hit the row of another text.
+  std::set<std::uint64_t> twins_;
+  std::optional<Lsn> twins_seen_at_;  // The source had a row for each of them by then.
   Lsn received_ = 0;
   Clock::time_point reported_;
 };

@@ -185,6 +185,7 @@ Result<> PgRows::arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>&
     return fail(Code::failed, "postgres", "PostgreSQL has sent a row of {} columns, not {}", tuple.size(), width_);
   row.fields.clear();
   row.converted.clear();
+  row.has_odd_key = false;
   for (const std::optional<std::size_t> at : fields_) {
     pg::Field& field = row.fields.emplace_back(at ? tuple[*at] : pg::Field{null});
     if (at && field.kind == unchanged && before && (*before)[*at].kind == text) field = (*before)[*at];
@@ -217,6 +218,13 @@ bool PgRows::can_read(Row& row, const std::set<std::uint32_t>& positions) {
                              [&](std::uint32_t at) { return read_cell(at, row.fields.at(at), row).has_value(); });
 }
 
+Result<> PgRows::admit_key(const Column& column, std::string_view text, std::int64_t value, Row& row) {
+  if (odd_keys_ != OddKeys::tolerate) return keys_.admit(column, text, value, options_, odd_keys_ == OddKeys::learn);
+  PgKeySpellings trial = keys_;  // A key that has gone settles no form.
+  if (!trial.admit(column, text, value, options_, /*may_be_stored=*/false)) row.has_odd_key = true;
+  return {};
+}
+
 Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& row) {
   const Column& column = schema_.columns[position];
   if (const auto converted = row.converted.find(position); converted != row.converted.end() && !converted->second)
@@ -235,7 +243,7 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
     if (is_key && spelling == PgSpelling::text && types_.tells_rows_apart.at(position))
       TH_TRY(check_sole_spelling(column, field.text));
     if (types_.converts_key(schema_, position))
-      TH_TRY(keys_.admit(column, field.text, std::get<std::int64_t>(*value), options_, may_be_stored_));
+      TH_TRY(admit_key(column, field.text, std::get<std::int64_t>(*value), row));
     row.values[position] = *value;
   } else if (!column.nullable) {
     return bad_value("column {}: there is no value, and the column is not nullable", column.name);

@@ -69,16 +69,20 @@ class PgRows {
     std::map<std::size_t, std::optional<std::string>> converted;  // The fields that were not UTF-8.
     std::vector<Value> values;                                    // Its strings point into the tuples.
     std::vector<std::uint32_t> kept;                              // The columns that an update has left out.
+    bool has_odd_key = false;                                     // It was only tolerated.
   };
+  // What becomes of a key that is not spelled like the known ones.
+  enum class OddKeys : std::uint8_t { refuse, learn, tolerate };
 
   // The arguments outlive it. At first it expects the columns of the schema.
   PgRows(const Schema& schema, const ReadOptions& options, PgEncoding& encoding, const PgTypes& types,
          PgKeySpellings& keys);
 
+  const Schema& schema() const { return schema_; }
   // For the tuples from now on.
   void describe(std::span<const pg::Relation::Column> columns);
   void take_types_of(const PgRows& other) { spellings_ = other.spellings_; }
-  void trust_keys() { may_be_stored_ = true; }
+  void treat_odd_keys(OddKeys how) { odd_keys_ = how; }
   // Sets the row's fields. `before` may have what an update has left out.
   Result<> arrange(const pg::Tuple& tuple, const std::optional<pg::Tuple>& before, Row& row) const;
   // These give its fields their values: all, or only those of the primary key.
@@ -91,13 +95,14 @@ class PgRows {
 
  private:
   Result<> read_cell(std::uint32_t position, const pg::Field& field, Row& row);
+  Result<> admit_key(const Column& column, std::string_view text, std::int64_t value, Row& row);
 
   const Schema& schema_;
   PgEncoding& encoding_;
   const ReadOptions& options_;
   const PgTypes& types_;
   PgKeySpellings& keys_;
-  bool may_be_stored_ = false;         // Also a key that `keys_` would refuse.
+  OddKeys odd_keys_ = OddKeys::refuse;
   std::vector<PgSpelling> spellings_;  // By column.
   CellReader cells_;
   const ZoneDoubt zone_doubt_{options_};

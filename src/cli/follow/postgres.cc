@@ -141,19 +141,20 @@ class Postgres {
     for (std::size_t at = 0; at < schema.columns.size(); ++at) converts = converts || types_.converts_key(schema, at);
     if (!converts) return {};
     const auto scan = [&](auto take) -> Result<> {
-      std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
       PgCopiedRows rows(schema, reading_, encoding, types_, proof_.keys);
-      while (const std::optional<std::string_view> line = TH_TRY(connection.next_line()))
-        if (const std::optional<std::uint64_t> key = TH_TRY(rows.learn_key(*line))) take(*key);
-      std::ignore = TH_TRY(connection.run("{}", PgEncoding::kConverted));
-      return {};
+      rows.treat_odd_keys(PgRows::OddKeys::learn);
+      return catalog.scan(connection, [&](std::string_view line) -> Result<> {
+        if (const std::optional<std::uint64_t> key = TH_TRY(rows.key_of(line))) take(*key);
+        return {};
+      });
     };
     TH_TRY(scan([](std::uint64_t /*key*/) {}));
     absl::flat_hash_set<std::uint64_t> keys;
     bool has_twins = false;
     if (proof_.keys.is_mixed()) TH_TRY(scan([&](std::uint64_t key) { has_twins |= !keys.insert(key).second; }));
-    if (has_twins) return broken_off("two texts in the key of {} are one value here", catalog.table.name);
+    if (has_twins) return has_twin_keys(catalog.table);
     proof_.keys.covers_stored_keys = true;
+    proof_.keys.learned_at = catalog.written;
     return {};
   }
 
@@ -216,13 +217,14 @@ class Postgres {
   }
 
   Result<> copy_rows(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding, ChangeSink& sink) {
-    std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, catalog.select()));
     PgCopiedRows rows(sink.schema(), reading_, encoding, types_, proof_.keys);
-    for (std::uint64_t number = 1; const std::optional<std::string_view> line = TH_TRY(connection.next_line());) {
-      TH_TRY(rows.put(*line, sink, {0, ++number}));
-      TH_TRY(sink.send_if_due(/*idle=*/false));
-    }
-    std::ignore = TH_TRY(connection.run("COMMIT; {}", PgEncoding::kConverted));
+    std::uint64_t number = 1;
+    const auto put = [&](std::string_view line) -> Result<> {
+      TH_TRY(rows.put(line, sink, {0, ++number}));
+      return sink.send_if_due(/*idle=*/false);
+    };
+    TH_TRY(catalog.scan(connection, put));
+    std::ignore = TH_TRY(connection.run("COMMIT"));
     return {};
   }
 
