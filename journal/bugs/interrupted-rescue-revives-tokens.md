@@ -12,6 +12,6 @@
 
 A first fix had the asked node propose the ending for 10 s more. That failed if the node died, and [ended tokens needlessly](cancelled-rescue-ends-tokens.md).
 
-**Test:** `test_an_interrupted_rescue_revives_no_removed_admin` and `Rescue.EndsTheTokensThoughTheAskedNodeDiesInIt`.
+**Test:** `test_an_interrupted_rescue_revives_no_removed_admin` and `Rescue.EndsTheTokensThoughTheAskedNodeDiesInIt`. The second also asks through a gateway, in a cluster of five. Four nodes cannot show it: a rescue waits for a gateway that is down, and with one that runs, half of the nodes are left and the tokens rightly stay.
 
 **Cost:** A file and three fields of level 2. After a start of all nodes, the first request waits for one sweep. A keeper whose disk cannot store the file keeps the terms only in memory.

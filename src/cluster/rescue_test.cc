@@ -54,27 +54,37 @@ TEST(Rescue, WaitsWhileOthersHearTheNodesThatWereDeclaredLost) {
 }
 
 TEST(Rescue, EndsTheTokensThoughTheAskedNodeDiesInIt) {
-  TestBed bed;
-  ASSERT_TRUE(bed.start(3, kPartitions));
-  const Author author{sha256("kept"), {.admin = true}};
-  ASSERT_TRUE(bed.change(1, PutPrincipal{"operator", author.rights}));
-  for (const char* token : {"kept", "other"}) ASSERT_TRUE(bed.change(1, AddToken{"operator", {sha256(token)}}));
-  for (std::uint32_t id = 2; id <= 3; ++id) bed.host(id).crash();
-  bed.world.run_for(5s);
-  bed.cluster(1).change(DeclareLost{NodeId(2)}, [](const auto&) {}, {.author = author, .lost_with = {NodeId(3)}});
-  ASSERT_TRUE(bed.world.run_until(
-      [&] {
-        const GroupStatus group = bed.replicas(1).status(kCatalogGroup).value();
-        return group.members.voters.size() == 1 && group.members_committed;
-      },
-      20s));
-  bed.host(1).crash();
-  bed.boot(1);
-  ASSERT_TRUE(bed.world.await<Result<>>([&](auto done) { bed.cluster(1).refresh(30s, done); }));
-  EXPECT_EQ(bed.catalog(1).principals.at("operator").tokens.size(), 1);
-  EXPECT_TRUE(bed.catalog(1).lost.empty());
-  bed.world.run_for(10s);
-  EXPECT_EQ(*bed.catalog(1).token_endings, 1);
+  for (const std::uint32_t nodes : {3U, 5U}) {  // Of four nodes, half would be left, and the tokens would stay.
+    SCOPED_TRACE(nodes);
+    TestBed bed;
+    bed.gateways = {4, 5};
+    ASSERT_TRUE(bed.start(nodes, kPartitions));
+    const Author author{sha256("kept"), {.admin = true}};
+    ASSERT_TRUE(bed.change(1, PutPrincipal{"operator", author.rights}));
+    for (const char* token : {"kept", "other"}) ASSERT_TRUE(bed.change(1, AddToken{"operator", {sha256(token)}}));
+    std::vector<NodeId> others{NodeId(3)};
+    if (nodes == 5) others.emplace_back(5);
+    bed.host(2).crash();
+    for (const NodeId id : others) bed.host(id.value).crash();
+    bed.world.run_for(5s);
+    bed.cluster(1).change(DeclareLost{NodeId(2)}, [](const auto&) {}, {.author = author, .lost_with = others});
+    ASSERT_TRUE(bed.world.run_until(
+        [&] {
+          const GroupStatus group = bed.replicas(1).status(kCatalogGroup).value();
+          return group.members.voters.size() == 1 && group.members_committed;
+        },
+        20s));
+    bed.host(1).crash();
+    if (nodes == 5) bed.host(4).crash();  // Only now, as a rescue waits for every node that it does not name.
+    bed.boot(1);
+    if (nodes == 5) bed.boot(4);
+    const std::uint32_t asked = bed.running().back();
+    ASSERT_TRUE(bed.world.await<Result<>>([&](auto done) { bed.cluster(asked).refresh(30s, done); }));
+    EXPECT_EQ(bed.catalog(asked).principals.at("operator").tokens.size(), 1);
+    EXPECT_TRUE(bed.catalog(asked).lost.empty());
+    bed.world.run_for(10s);
+    EXPECT_EQ(*bed.catalog(asked).token_endings, 1);
+  }
 }
 
 TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
