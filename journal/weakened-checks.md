@@ -54,11 +54,11 @@ back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for
 |---|---|
 | Z1, S4 | A partial holds rows if its service keeps them, and labels go to every host. `call_bytes` bounds both |
 | Z2, S5 | 2,000 calls a second on 40 billion rows is a target that is missed. The pages agreed already |
-| Z3 | A retry gets the identical result for `result_retention`, and then `410`. Only the README's summary lacks the period |
+| Z3 | A retry gets the identical result for `result_retention`, and then `410` |
 | Z4, V1 | Recovery needs no operator, but for two kinds of reboot. Keeping the stronger promise would serve an old disk |
 | Z5, W7 | Versions only rise under writes. A followed table equals its source, also where that lowers one |
 | Z6 | A partition that is down stops the writes that have rows or their key in it. The stronger promise has its expected failure |
-| Z7, V9 | Data and backups open in later releases. A service that loops over two inputs needs a rebuild. Only the changelog's first line says more |
+| Z7, V9 | Data and backups open in later releases. A service that loops over two inputs needs a rebuild |
 | Z8 | The stronger one: during an upgrade either release's command serves. Each restored the other's backup of a 0.7.0 cluster |
 | Z9 | A ready node is warm, or has tried for `slicing_patience`, which can be raised |
 | Z10 | A successor has warm caches |

@@ -24,20 +24,28 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
+- [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed in part
 
+- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
+- [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
+- [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
+- [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
+- [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
+- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
+- [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
 
 ## Fixed
 
@@ -48,7 +56,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An exported CSV that was loaded through a link kept its apostrophes](a-link-to-an-export-keeps-apostrophes.md)
 - [Nothing showed that a node lacked the archive's key](a-missing-key-shows-only-at-a-failover.md)
 - [A new column stops a live follower of a compacted, transactional topic](a-new-column-stops-a-transactional-topic.md)
-- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A connector's restart stops the follower of flattened rows](a-repeated-flattened-log-stops-the-follower.md)
 - [With a retention, a moved flattened row vanishes in silence](a-retention-hides-a-flattened-move.md)
 - [An idle, ended or newly copied source forgets its options](a-source-forgets-its-options.md)
@@ -73,6 +80,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`archive stop` exited with 0 while the archive lacked confirmed writes](archive-stop-succeeds-without-confirmed-writes.md)
 - [`archive stop` waited without bound](archive-stop-waits-without-bound.md)
 - [The audit log kept queries, and a proxy could cache answers](audit-log-and-caches-keep-too-much.md)
+- [An average was above the maximum](average-above-the-maximum.md)
 - [The steps of a restore erase the old rows that were written after a longer retention](backfill-is-lost-by-the-steps-of-a-restore.md)
 - [A backup that a newer program took was no way back from an upgrade](backup-by-a-newer-program.md)
 - [A backup dropped the keys of calls that were answered before 0.7.0](backup-drops-call-keys-of-earlier-releases.md)
@@ -131,7 +139,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
-- [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
 - [One cut link stops the repair of a dead node, a drain or a growth, and `status` says to wait](cut-link-stops-repairs-and-drains.md)
@@ -343,7 +350,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A column that was followed late, or added with a default, stayed null](late-column-stays-null.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
 - [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
-- [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A deposed writer's late put kept purged rows in the archive](late-put-outlasts-a-purge.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
@@ -365,7 +371,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
 - [A `load` that waited through a restore reported success and lacked rows](load-across-a-restore-loses-rows.md)
 - [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
-- [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
 - [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
@@ -421,6 +426,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
+- [Good changes are rejected after two new labels](new-labels-reject-good-changes.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
@@ -462,6 +468,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A copy from when the cluster had one node is served, if that node has no other seed](only-node-without-seeds-serves-old-copy.md)
 - [An only voter serves its original folder after a copy of it has run elsewhere](only-voter-misses-that-its-copy-ran.md)
 - [`ORDER BY` applied an expression twice, or sorted by another column or by none](order-by-binds-the-wrong-name.md)
+- [The check of a table's order missed a key that had become text](order-check-misses-a-key-of-text.md)
 - [With `partition`, a top ignored the order that a constructor had declared](order-declared-in-a-constructor.md)
 - [Hosts went on with the orders of calls that had ended](orders-of-ended-calls-pile-up.md)
 - [Other options still double some moved files](other-options-still-double-some-files.md)
@@ -578,8 +585,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
-- [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
-- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [After a rescue, a feed could be neither ended nor copied again](rescue-puts-a-feed-behind-its-partitions.md)
 - [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
@@ -734,6 +739,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
+- [A follower without a proof rejects good changes of stored keys](takeover-rejects-a-good-delete.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [A `TallyVia` that fitted was refused after a restart, a changed label or added nodes](tally-via-counts-once-for-each-host.md)
 - [The test runner could move a step before it had its cores](test-step-is-moved-before-it-has-its-cores.md)
@@ -772,7 +778,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A truncation and a new default stopped a follower of PostgreSQL](truncation-and-a-default-stop-a-follower.md)
 - [A followed truncation erased the rows of an ended topic](truncation-erases-an-ended-topics-rows.md)
-- [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
 - [A followed truncation erased rows that `on_conflict=update` had added](truncation-erases-rows-that-an-update-added.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)

@@ -1,6 +1,6 @@
 # A repeated message after a gap lowers a row's version
 
-**Status:** Fixed
+**Status:** Fixed in part: for the gaps of transactions, and not for those of a true compaction.
 
 **Found by:** the reviewer of the Kafka fixes, at 119b36a8.
 
@@ -16,7 +16,7 @@ A gap whose offsets are all still there has hidden nothing.
 
 If compaction has truly dropped unread offsets and the key's earlier messages, a repeat and a row that was deleted and born again leave the same log. No rule is right for both, and the later message wins.
 
-**Test:** `test_a_repeat_after_a_stop_and_a_gap_is_stale`, `test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired`. `test_markers_hide_no_dropped_delete_beside_them` guards the other outcome.
+**Test:** `test_a_repeat_after_a_stop_and_a_gap_is_stale`, `test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired`. `test_markers_hide_no_dropped_delete_beside_them` guards the other outcome. `test_a_repeat_after_a_compaction_of_unread_messages_is_stale` is expected to fail.
 
 **Cost:** The first reading, once in a run, for a compacted topic with gaps whose table has a `version_by` and whose deletes have no version.
 While a follower catches up with a compacted topic of transactions, it reads the messages twice, and makes one more fetch for each abort. librdkafka calls that function deprecated.

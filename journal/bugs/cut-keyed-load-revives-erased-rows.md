@@ -1,6 +1,6 @@
 # Finishing the killed first load of a keyed file brought erased rows back
 
-**Status:** Fixed.
+**Status:** Fixed in part.
 
 **Found by:** the operator's tester.
 
@@ -14,4 +14,8 @@ that the last load meant to send.
 **Test:** `test_finishing_a_first_load_brings_no_erased_row_back`. `test_a_value_that_has_changed_since_a_cut_load_is_a_conflict` guards the other side.
 
 **Cost:** One more small request for each piece, as for rows without keys. A load that has failed midway now counts as unfinished, for a restore into another
-number of partitions too. One that an earlier release left is still sent again as a whole, and so are the rows beyond the position after a rescue, which voids the partitions' ranges.
+number of partitions too.
+
+**What is left:** A cut load that an earlier release left is still sent again as a whole, and so are the rows beyond the position after a rescue, which voids the partitions' ranges.
+
+No fix has been tried for those. `test_finishing_a_load_after_a_rescue_brings_no_erased_row_back` is expected to fail.

@@ -9,7 +9,7 @@
 **Cause:** A folder that may not be listed counted as a plain one.
 
 **Fix:** The log's first commit and `_last_checkpoint` are asked for by name. For a role that may not read them either, S3 answers
-exactly as for plain files, so the only rule left would refuse all Parquet under such roles.
+exactly as for plain files, so the only rule left would refuse all Parquet under such roles. Nor can `--live-files` be checked for mapped columns or partition values there.
 
 **Test:** `test_a_delta_table_that_may_not_be_listed_is_refused`, whose second case is expected to fail.
 

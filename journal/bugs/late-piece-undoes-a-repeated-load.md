@@ -1,6 +1,6 @@
 # A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys
 
-**Status:** Fixed from level 2 on.
+**Status:** Fixed in part: from level 2 on, and for input with a name.
 
 **Found by:** the connectors' tester.
 
@@ -21,4 +21,8 @@ same time, the earlier now fails. A file that is sent again or deleted leaves a 
 
 **What failed:** Giving every piece a `place` was weighed. The partitions would then pass over rows that a repeat must replace, and the entry
 of an update has no span. At level 1 a node refuses any new option of a piece, and a record has no room for an id, so the fence waits for
-level 2. Input without a name has no record, and so no turn.
+level 2.
+
+**What is left:** Input without a name has no record, and so no turn. And a load that starts during a deletion is not refused: the deletion then
+fails, or succeeds if it had sent all its pieces, and the load's rows stay. No fix has been tried for either.
+`test_a_late_piece_of_a_pipe_does_not_undo_the_next_load` and `test_no_load_of_rows_with_keys_starts_during_their_deletion` are expected to fail.

@@ -1,6 +1,6 @@
 # After a rescue, a repeated load brings deleted rows with keys back
 
-**Status:** Fixed
+**Status:** Fixed in part.
 
 **Found by:** a tester of rescues.
 
@@ -12,4 +12,6 @@
 
 **Test:** `test_a_load_after_a_rescue_brings_no_erased_key_back`.
 
-**Cost:** The first such load of a file reads the table's keys, which needs the right to read. A file whose record was lost is still sent whole.
+**Cost:** The first such load of a file reads the table's keys, which needs the right to read.
+
+**What is left:** A file whose record was lost is still sent whole. No fix has been tried. `test_a_keyed_file_whose_record_was_lost_brings_no_erased_row_back` is expected to fail.

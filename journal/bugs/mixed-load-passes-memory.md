@@ -1,6 +1,6 @@
 # Large rankings over many windows, beside other large calls, take a node past its `memory`
 
-**Status:** Fixed in part. Nodes of 512 MiB still pass it by a tenth.
+**Status:** Fixed in part. Nodes of 512 MiB still pass it by up to about a quarter.
 
 **Found by:** a run of `tests/overload/test_mixed_load.py`, at 91e52552.
 
@@ -22,6 +22,6 @@ The runs of the last row shared their cores with one another, and the first thre
 **What is left:** Merged tallies have no lease, and a lone order still keeps windows that it cannot lease. A lease that can be refused would make such an order wait for itself. It should wait only for the work of others, which was not tried.
 In one early run at 512 MiB, a call with twelve windows also got `budget` under load after its like had been answered. That was before a949e5b3, and has not been seen since.
 
-**Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. What is left shows only with `TALLYHOST_MIXED_SCALE=6`, which CI does not run.
+**Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. `test_nodes_stay_within_memory_with_three_times_the_keys` is expected to fail, and has reached 647 MiB.
 
 **Cost:** Caches are evicted sooner beside partials of over 4 MiB. It has not been timed.

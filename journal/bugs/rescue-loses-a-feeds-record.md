@@ -1,6 +1,6 @@
 # A follower whose record a rescue had lost kept deleted rows
 
-**Status:** Fixed
+**Status:** Fixed in part: for PostgreSQL.
 
 **Found by:** the connectors' tester.
 
@@ -13,3 +13,6 @@
 **Test:** `test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new`.
 
 **Cost:** A source that is really new needs that flag once, unless its token may read the table and finds it empty. The user drops the lost source's slot.
+
+**What is left:** A topic without its record is read as new. If its early messages have expired, the rows that the rescue lost stay missing, and nothing says so. No fix has been tried.
+`test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new` is expected to fail. Both tests imitate the loss of the record.

@@ -10,6 +10,6 @@
 
 **Fix:** The check of folders now knows the table, and the third went with [the other readings](../sources.md). The first stays, since two joined exports have the same bytes; its refusal names `--headers=keep`.
 
-**Test:** `test_a_row_that_has_the_names_in_another_order_is_stored_on_request` and `test_a_load_may_run_inside_a_folder_that_names_no_column`.
+**Test:** `test_a_row_that_has_the_names_in_another_order_is_stored_on_request` and `test_a_load_may_run_inside_a_folder_that_names_no_column`. `test_a_row_may_have_the_names_in_another_order` is expected to fail.
 
 **Cost:** None.

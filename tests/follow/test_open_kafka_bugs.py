@@ -2,13 +2,14 @@
 
 import pytest
 from broker import Broker
-from feeds import stored
+from conftest import StartCluster
+from feeds import MOVING, as_object, stored
 from harness import Cluster, eventually
-from servers import following, report_of
+from servers import catches_up, following, report_of
 from small_tables import create
 from test_debezium_events import KEY, noted, with_columns
 from test_follow_kafka import UNCHANGED
-from test_kafka_history import broker
+from test_kafka_history import VERSIONED, broker, change
 
 __all__ = ["broker"]
 
@@ -27,3 +28,34 @@ def test_a_compaction_just_behind_a_live_follower_stops_it(cluster: Cluster, bro
             log.compact()
         eventually(lambda: follower.process.poll() is not None or stored(cluster, table) == [(1, 7, 3)])
     assert stored(cluster, table) == [(1, 7, 1)]
+
+
+@pytest.mark.xfail(reason="a row that was made again leaves the same log", raises=AssertionError, strict=True)
+def test_a_repeat_after_a_compaction_of_unread_messages_is_stale(cluster: Cluster, broker: Broker) -> None:
+    table = create(cluster, VERSIONED)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    log.add(change("c", 3), KEY)
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: stored(cluster, table))
+        follower.stop()
+    for _ in range(2):
+        log.add(change("u", 2), KEY)
+    log.compact()
+    with following(cluster, table, url) as follower:
+        catches_up(cluster, table, follower)
+    assert stored(cluster, table) == [(1, 7, 3)]
+
+
+@pytest.mark.xfail(reason="a topic without a record counts as new", raises=AssertionError, strict=True)
+def test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new(
+    start_cluster: StartCluster, broker: Broker
+) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table, url = create(cluster, MOVING), broker.create("rescued", first=2)
+    cluster.insert(table, [as_object((1, 1, 1))])  # What is left of the two expired messages once the record has gone.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    broker.topics["rescued"][0].add(as_object((3, 3, 1)))
+    with following(cluster, table, url) as follower:
+        assert not catches_up(cluster, table, follower)

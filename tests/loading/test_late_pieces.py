@@ -15,13 +15,13 @@ FIRST, SECOND = "k,id,v\n1,1,1\n", "k,id,v\n1,1,2\n"
 
 
 def run_through(
-    cluster: Cluster, admit: Callable[[str, str, bytes], bool], *words: object
+    cluster: Cluster, admit: Callable[[str, str, bytes], bool], *words: object, piped: str | None = None
 ) -> subprocess.CompletedProcess[str]:
     with relay(cluster, admit, tells_level=True) as url:
-        return tallyhost(*words, "--url", url, "--token", cluster.token, check=False)
+        return tallyhost(*words, "--url", url, "--token", cluster.token, check=False, input=piped)
 
 
-def late_piece(cluster: Cluster, *words: object) -> Callable[[], Response]:
+def late_piece(cluster: Cluster, *words: object, piped: str | None = None) -> Callable[[], Response]:
     """Ends the command at its first piece, and gives a way to let that arrive."""
     held: list[tuple[str, bytes]] = []
 
@@ -30,7 +30,7 @@ def late_piece(cluster: Cluster, *words: object) -> Callable[[], Response]:
             held.append((path, body))
         return not held
 
-    assert run_through(cluster, admit, *words).returncode == 1
+    assert run_through(cluster, admit, *words, piped=piped).returncode == 1
     return lambda: cluster.request("POST", *held[0], headers={"Content-Type": "text/csv"})
 
 

@@ -8,13 +8,14 @@ from small_tables import create_with, refusal
 from tills import count, erase, load, schema, sources, write
 
 ROWS = 200
+KEYED = {"columns": schema()["columns"][:2], "partition_by": "k", "primary_key": ["k"]}
 
 
-def lose_rows(cluster: Cluster, file: Path) -> list[str]:
+def lose_rows(cluster: Cluster, file: Path, has_key: bool = False) -> list[str]:
     """Gives the tables, each of which was loaded while the survivor of a partition was away."""
     tables = [f"sales{number}" for number in range(16)]
     for table in tables:
-        cluster.create_table(table, schema())
+        cluster.create_table(table, KEYED if has_key else schema())
     status = cluster.await_healthy()
     keepers = status["catalog"]["replicas"]
     group = next(one["replicas"] for one in status["partitions"] if set(one["replicas"]) != set(keepers))

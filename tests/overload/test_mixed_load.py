@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pytest
 from conftest import StartCluster
 from harness import Cluster, tallyhost
 
@@ -102,7 +103,8 @@ def call_of(kind: str, least: int) -> tuple[str, str, dict[str, Any]]:
     return "POST", f"/services/app/{kind}", {"least": least}
 
 
-def test_nodes_stay_within_memory_and_then_serve_again(start_cluster: StartCluster, tmp_path: Path) -> None:
+def peak_mib_under_load(start_cluster: StartCluster, tmp_path: Path) -> float:
+    """Also checks that every node serves again."""
     cluster = start_cluster(partitions=12, cores=4, memory_mib=MEMORY_MIB, limits={"default_budget.cpu_ms": 10_000})
     fill(cluster)
     (tmp_path / "app.cc").write_text(SOURCE)
@@ -132,4 +134,17 @@ def test_nodes_stay_within_memory_and_then_serve_again(start_cluster: StartClust
         assert cluster.retrying(*call_of(kind, 0), headers=PATIENT, node=node).ok() == before[kind]
     peaks = [cluster.peak_mib(node) for node in cluster.ids]
     print(f"peaks of {peaks} MiB; all had answered {time.monotonic() - end:.0f} s after the load")
-    assert max(peaks) <= MEMORY_MIB
+    return max(peaks)
+
+
+def test_nodes_stay_within_memory_and_then_serve_again(start_cluster: StartCluster, tmp_path: Path) -> None:
+    assert peak_mib_under_load(start_cluster, tmp_path) <= MEMORY_MIB
+
+
+@pytest.mark.xfail(reason="merged tallies have no lease", raises=AssertionError, strict=False)
+def test_nodes_stay_within_memory_with_three_times_the_keys(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ("SALES", "NOTES", "SHOPS"):
+        monkeypatch.setitem(globals(), name, 3 * globals()[name])
+    assert peak_mib_under_load(start_cluster, tmp_path) <= MEMORY_MIB
