@@ -10,6 +10,8 @@
 
 #include "base/log.h"
 
+#include "os/loop/allocator.h"
+
 namespace th {
 namespace {
 
@@ -32,6 +34,7 @@ void leave_stop_signals_to_others() {
 
 void set_up_thread(const char* name, int niceness) {
   pthread_setname_np(pthread_self(), name);
+  join_an_arena();
   leave_stop_signals_to_others();
   lowered_priority = niceness > 0;
   // On Linux each thread has a niceness of its own.

@@ -8,10 +8,7 @@
 #include <fstream>
 
 #include "base/memory_account.h"
-
-// jemalloc's. Null in programs that have another allocator.
-extern "C" __attribute__((weak)) int mallctl(const char* name, void* old_value, std::size_t* old_size, void* new_value,
-                                             std::size_t new_size);
+#include "os/loop/allocator.h"
 
 namespace th {
 namespace {
@@ -19,11 +16,6 @@ namespace {
 // A core touches new pages at about 2 GB/s, so it takes this long to use up the eighth of 256 MiB that is kept free.
 constexpr Duration kShortestPause = 15ms;
 constexpr Duration kLongestPause = 100ms;
-
-// Otherwise freed pages stay for 10 s. 4096 is MALLCTL_ARENAS_ALL.
-void give_back_freed_pages() {
-  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
-}
 
 }  // namespace
 
@@ -35,6 +27,7 @@ std::uint64_t resident_bytes() {
 }
 
 void MemoryWatch::set_bound(std::uint64_t memory_bytes) {
+  fit_arenas_to(memory_bytes);
   MemoryAccount::of_process().set_bound(memory_bytes, give_back_freed_pages);
 }
 
@@ -53,7 +46,7 @@ MemoryWatch::MemoryWatch(std::uint64_t memory_bytes, Metrics& metrics) {
         account.take_stock();
       }
       // A sanitizer's own memory is no fault of the caches.
-      account.review([] { return mallctl != nullptr ? resident_bytes() : 0; });
+      account.review([] { return has_jemalloc() ? resident_bytes() : 0; });
       leased.Set(static_cast<double>(account.leased_bytes()));
       refusals.Increment(static_cast<double>(account.refusals()) - refusals.Value());
       never.wait_for(lock, stop, resident_bytes() > memory_bytes / 2 ? kShortestPause : kLongestPause,

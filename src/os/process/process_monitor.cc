@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "base/log.h"
+#include "base/memory_account.h"
 #include "os/process/memory_watch.h"
 #include "os/process/process.h"
 
@@ -13,6 +14,8 @@ constexpr Duration kTick = 100ms;
 constexpr std::uint64_t kTicksInSample = 10;
 constexpr Duration kStall = 200ms;
 constexpr std::uint64_t kHugePagesFromBytes = 192_MiB;
+// Huge pages add some tens of MiB in a burst, for which a smaller node keeps too little free.
+constexpr std::uint64_t kLeastMemoryForHugePages = 2_GiB;
 
 void follow(prometheus::Counter& counter, clockid_t clock) {
   timespec used{};
@@ -49,7 +52,8 @@ void ProcessMonitor::sample() {
   follow(loop_cpu_, CLOCK_THREAD_CPUTIME_ID);
   const std::uint64_t resident = resident_bytes();
   resident_.Set(static_cast<double>(resident));
-  if (resident > kHugePagesFromBytes) allow_huge_pages(true);
+  if (resident > kHugePagesFromBytes && MemoryAccount::of_process().bound_bytes() >= kLeastMemoryForHugePages)
+    allow_huge_pages(true);
 }
 
 }  // namespace th
