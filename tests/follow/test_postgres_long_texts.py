@@ -108,6 +108,31 @@ def test_a_row_that_is_read_ahead_keeps_nothing_that_a_crash_undoes(cluster: Clu
         assert pair.catches_up(follower), follower.said()
 
 
+@pytest.mark.parametrize(
+    ("lost", "later"),
+    [
+        ("update $ set step = 9", ""),
+        ("delete from $", ""),
+        ("update $ set note = repeat('new', 1000)", "select pg_switch_wal(); update $ set step = 2 where id = 1"),
+    ],
+)
+def test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes(
+    cluster: Cluster, server: Postgres, lost: str, later: str
+) -> None:
+    rows = "insert into $ select n, 1, 1, repeat('old', 1000) from generate_series(1, 2) n"
+    pair = Pair(cluster, server, definition=f"{LONG}; {rows}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("update $ set account = 2; insert into $ values (5, 5, null); delete from $ where id = 5")
+    server.take_snapshot()
+    pair.run(lost)
+    assert "--rejects" in pair.refusal()
+    server.restore_snapshot()
+    pair.run(later)
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
 UNSEEN = pytest.mark.xfail(reason="nothing tells of a past retention", raises=AssertionError, strict=True)
 
 

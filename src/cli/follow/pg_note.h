@@ -37,6 +37,8 @@ struct PgNote {
     bool has_had_retention = false;    // So the table may lack rows of the source.
     PgKeySpellings keys;
     std::optional<PgStaleKeys> stale;  // Unless rows went stale before there was a proof.
+    std::string reading_server;        // The start time of the server from which rows were last read ahead.
+    bool must_read_again = false;      // Those rows, since the server has restarted and may have lost their commits.
   };
 
   std::string system;       // The server's identifier. It is empty until a copy begins.

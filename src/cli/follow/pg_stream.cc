@@ -115,7 +115,7 @@ Result<> PgStream::take(const pg::Begin& begin) {
   begin_ = begin;
   rows_.treat_odd_keys(begin.commit < notebook_.proof.keys.learned_at ? PgRows::OddKeys::tolerate
                                                                       : PgRows::OddKeys::refuse);
-  if (std::optional<PgStaleKeys>& stale = notebook_.proof.stale; begin.commit >= notebook_.proof.read_ahead_to) {
+  if (std::optional<PgStaleKeys>& stale = notebook_.proof.stale; !may_be_ahead()) {
     if (stale) stale->read_ahead = {};
     if (!stale && sink_.state().rejected == 0) stale.emplace();
   }
@@ -138,8 +138,9 @@ Result<> PgStream::pass(Lsn lsn) {
   adopt_witness(lsn);
   if (awaits_witness_) return lsn > notebook_.proof.witness.commit ? gone_back() : Result<>();
   if (lsn >= copied_) TH_TRY(erase_gone_rows());
+  if (notebook_.proof.must_read_again) TH_TRY(read_again(lsn));
   if (!is_within_copy()) sink_.reach(0, {lsn, 0});
-  if (lsn < std::max(copied_, resumed_)) return {};
+  if (lsn < std::max(copied_, resumed_) || notebook_.proof.must_read_again) return {};
   const std::optional<PgFingerprint>& fingerprint = notebook_.proof.fingerprint;
   if (fingerprint && fingerprint->truncated_by != 0 && lsn >= fingerprint->truncated_by) return truncated(table_);
   if (!TH_TRY(watch_.census().settle(lsn, table_)) || !TH_TRY(rule_out_twins(lsn))) return {};
@@ -155,33 +156,6 @@ Result<> PgStream::pass(Lsn lsn) {
   TH_TRY(sink_.flush());
   announce();
   return {};
-}
-
-void PgStream::note_twin(const PgRows::Row& row) {
-  if (row.has_odd_key) {
-    twins_.insert(PgStaleKeys::key_of(sink_.schema(), row.values));
-    twins_seen_at_.reset();
-  } else if (!twins_.empty()) {
-    twins_.erase(PgStaleKeys::key_of(sink_.schema(), row.values));
-  }
-}
-
-// The odd texts have gone. A row that has such a key now, and that no later change has brought, was there beside one.
-Result<bool> PgStream::rule_out_twins(Lsn reached) {
-  if (twins_.empty() || reached < notebook_.proof.keys.learned_at) return twins_.empty();
-  if (!twins_seen_at_) {
-    PgConnection source = TH_TRY(PgConnection::open(follower_.options().place, PgConnection::Use::only_sql));
-    const std::set<std::uint64_t> suspects = std::exchange(twins_, {});
-    const auto take = [&](std::string_view line) -> Result<> {
-      if (const auto key = TH_TRY(present_rows_.key_of(line)); key && suspects.contains(*key)) twins_.insert(*key);
-      return report(/*at_once=*/false);
-    };
-    TH_TRY(watch_.catalog().scan(source, take));
-    TH_TRY(watch_.look());
-    twins_seen_at_ = watch_.catalog().written;
-  }
-  if (twins_.empty() || reached < *twins_seen_at_) return twins_.empty();
-  return has_twin_keys(table_);
 }
 
 // A column that its source lacks is null in every row.
@@ -392,8 +366,11 @@ bool PgStream::is_in_step(const PgRows::Row& row) {
 
 // Whether each stored row is surely the one that this transaction met: none has missed a change, expired or run ahead.
 bool PgStream::can_patch() {
-  return sink_.state().rejected == 0 && !notebook_.proof.has_had_retention &&
-         begin_.commit >= notebook_.proof.read_ahead_to;
+  return sink_.state().rejected == 0 && !notebook_.proof.has_had_retention && !may_be_ahead();
+}
+
+bool PgStream::may_be_ahead() const {
+  return notebook_.proof.must_read_again || begin_.commit < notebook_.proof.read_ahead_to;
 }
 
 // Only the source has the values that the log lacks or leaves in doubt. It may have changed the row since, so the whole

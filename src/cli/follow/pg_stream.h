@@ -74,6 +74,7 @@ class PgStream {
   static Result<> take(const pg::Remark& /*remark*/) { return {}; }
   // All that was committed before `lsn` has been read.
   Result<> pass(Lsn lsn);
+  Result<> read_again(Lsn reached);
   void note_twin(const PgRows::Row& row);
   // It is false until the log has been read far enough to tell.
   Result<bool> rule_out_twins(Lsn reached);
@@ -90,6 +91,7 @@ class PgStream {
   void mark_stale(PgStaleKeys::Filter PgStaleKeys::* filter);
   bool is_in_step(const PgRows::Row& row);
   bool can_patch();
+  bool may_be_ahead() const;
   Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
   Result<bool> move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to);
   void adopt_witness(Lsn reached);

@@ -153,7 +153,6 @@ void PgWatch::note_values(const pg::Relation& relation, const pg::Tuple& row, Ls
 
 Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, const pg::Tuple& key) {
   TH_TRY(await_visible(after));
-  if (notebook_.proof.fingerprint) notebook_.proof.fingerprint->trusts_labels = true;
   std::vector<std::string> tests;
   for (const ColumnId id : schema_.primary_key) {
     const std::size_t position = position_of(schema_, id);
@@ -166,10 +165,16 @@ Result<std::optional<std::string>> PgWatch::read_row(const pg::Begin& after, con
   }));
   std::optional<std::string> line;
   while (const std::optional<std::string_view> next = TH_TRY(connection_.next_line())) line = *next;
+  TH_TRY(note_read_ahead());
+  return line;
+}
+
+Result<> PgWatch::note_read_ahead() {
+  if (notebook_.proof.fingerprint) notebook_.proof.fingerprint->trusts_labels = true;
   notebook_.proof.read_ahead_to =
       parse_lsn(TH_TRY(connection_.run("{}; SELECT {}", PgEncoding::kConverted, kWrittenLsn)).at(0).at(0));
   has_unflushed_rows_ = true;
-  return line;
+  return {};
 }
 
 // An asynchronous commit is seen before it is flushed. An idle server flushes the rest of its log only for a commit, so

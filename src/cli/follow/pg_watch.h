@@ -59,6 +59,8 @@ class PgWatch {
   void note_values(const pg::Relation& relation, const pg::Tuple& row, Lsn commit);
   // The row as the table has it now, as a line of COPY. Both have the columns of the table here.
   Result<std::optional<std::string>> read_row(const pg::Begin& after, const pg::Tuple& key);
+  // For rows that are about to be stored from a snapshot which has been taken by now.
+  Result<> note_read_ahead();
   // Waits until no crash of the source can undo what read_row() has given.
   Result<> await_durable();
 

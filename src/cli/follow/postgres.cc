@@ -103,6 +103,14 @@ class Postgres {
     return broken_off("PostgreSQL has been restarted or restored during a second try of the copy");
   }
 
+  // A row that was read ahead has values from commits for which there is no witness yet.
+  Result<> note_restart(PgConnection& connection) {
+    const std::string earlier = std::exchange(proof_.reading_server, TH_TRY(read_server_start(connection)));
+    if (position() < proof_.read_ahead_to && !earlier.empty() && earlier != proof_.reading_server)
+      proof_.must_read_again = true;
+    return {};
+  }
+
   // The values that have been passed over do not come again. The last batch of an earlier follower may be stored too.
   void forget_filled_blanks() {
     if (!proof_.fingerprint) return;
@@ -119,6 +127,7 @@ class Postgres {
     types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
     if (note_.copied == 0) TH_TRY(copy(connection, table, slot, encoding));
+    TH_TRY(note_restart(connection));
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
                   follower_.table().schema(), reading_, notebook_);
     TH_TRY(watch.look());

@@ -1,0 +1,19 @@
+# A table keeps values that a restore of PostgreSQL has undone
+
+**Status:** Fixed. At level 1 that holds only while the follower keeps running, as for all of its proof.
+
+**Found by:** the tester of the PostgreSQL fixes.
+
+**How it showed:** A follower that was behind read the present row for a move with a long text. PostgreSQL was then restored to between the
+move and that row's last update. The table was called current with the lost value.
+
+**Cause:** The witness covers only the commits that the log has brought, and the row came from a later one.
+
+**Fix:** The proof keeps the server's start time. If that changes while rows are ahead, the follower scans the source and stores those rows
+again before the table counts as current. To stop instead would ask for a new copy after a plain restart, and to compare the end of the log
+would miss a busy server.
+
+**Test:** `test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes` in `tests/follow/test_postgres_long_texts.py`.
+
+**Cost:** One scan after such a restart. The keys are in a Bloom filter, so after some hundreds of them other rows are stored again too, up
+to all, and are ahead until the log has caught up. The proof has new fields.

@@ -1,0 +1,63 @@
+// The doubts of a stream that only a reading of the whole source can settle.
+
+#include "cli/follow/pg_stream.h"
+
+namespace th::follow {
+
+// Replaces the rows that were read ahead. One that the source lacks by now has a delete still to come in the log. The
+// rows take positions just before `reached`, at which no commit starts, and after all that may have been sent.
+Result<> PgStream::read_again(Lsn reached) {
+  FeedPosition position = std::max(sink_.state().positions.at(0), FeedPosition{reached - 1, 0});
+  if (const auto sent = sink_.state().sent.find(0); sent != sink_.state().sent.end())
+    position = std::max(position, sent->second);
+  if (position.major >= reached || is_within_copy()) return {};
+  TH_TRY(watch_.look());
+  PgConnection source = TH_TRY(PgConnection::open(follower_.options().place, PgConnection::Use::only_sql));
+  std::ignore = TH_TRY(source.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
+  TH_TRY(watch_.catalog().lock_rows(source));
+  TH_TRY(watch_.note_read_ahead());
+  const std::optional<PgStaleKeys>& stale = notebook_.proof.stale;
+  const auto take = [&](std::string_view line) -> Result<> {
+    const std::optional<std::uint64_t> key = TH_TRY(present_rows_.key_of(line));
+    // A bad row is rejected with the change that made it so.
+    if (key && (!stale || stale->may_have(*key)) && present_rows_.is_good(line)) {
+      ++position.minor;
+      TH_TRY(present_rows_.put(line, sink_, position));
+      TH_TRY(sink_.send_if_due(/*idle=*/false));
+    }
+    return report(/*at_once=*/false);
+  };
+  TH_TRY(watch_.catalog().scan(source, take));
+  TH_TRY(sink_.flush());
+  notebook_.proof.must_read_again = false;
+  return {};
+}
+
+void PgStream::note_twin(const PgRows::Row& row) {
+  if (row.has_odd_key) {
+    twins_.insert(PgStaleKeys::key_of(sink_.schema(), row.values));
+    twins_seen_at_.reset();
+  } else if (!twins_.empty()) {
+    twins_.erase(PgStaleKeys::key_of(sink_.schema(), row.values));
+  }
+}
+
+// The odd texts have gone. A row that has such a key now, and that no later change has brought, was there beside one.
+Result<bool> PgStream::rule_out_twins(Lsn reached) {
+  if (twins_.empty() || reached < notebook_.proof.keys.learned_at) return twins_.empty();
+  if (!twins_seen_at_) {
+    PgConnection source = TH_TRY(PgConnection::open(follower_.options().place, PgConnection::Use::only_sql));
+    const std::set<std::uint64_t> suspects = std::exchange(twins_, {});
+    const auto take = [&](std::string_view line) -> Result<> {
+      if (const auto key = TH_TRY(present_rows_.key_of(line)); key && suspects.contains(*key)) twins_.insert(*key);
+      return report(/*at_once=*/false);
+    };
+    TH_TRY(watch_.catalog().scan(source, take));
+    TH_TRY(watch_.look());
+    twins_seen_at_ = watch_.catalog().written;
+  }
+  if (twins_.empty() || reached < *twins_seen_at_) return twins_.empty();
+  return has_twin_keys(table_);
+}
+
+}  // namespace th::follow
