@@ -103,6 +103,17 @@ DOUBTFUL = {
         "alter table $ drop other, add draft text; update $ set draft = 'x'; alter table $ rename draft to note",
         IGNORE,
     ),
+    "filled_under_a_dropped_name": (
+        PLAIN.replace("note text, ", ""),
+        "alter table $ drop other, add other text; update $ set other = 'x'; alter table $ rename other to note",
+        IGNORE,
+    ),
+    "under_a_dropped_name_and_back": (
+        PLAIN.replace("note text, ", ""),
+        """alter table $ add note text; update $ set note = 'x'; alter table $ drop other;
+        alter table $ rename note to other; update $ set step = 2; alter table $ rename other to note""",
+        IGNORE,
+    ),
     "scratch_column": (
         PLAIN.replace("note text, ", ""),
         "alter table $ add tmp int; update $ set tmp = 1; alter table $ drop tmp; alter table $ add note text",

@@ -84,10 +84,10 @@ Result<PgWatch::Misread> PgWatch::find_misread(const pg::Relation& relation, Lsn
       misread.swapped_to[position] = column->second.named;
     }
     if (place || commit < old.since || theirs.number <= old.last_column) continue;
+    // It may also have had the name of a column that has been dropped or renamed since.
     for (std::size_t at = *now; at < std::min<std::size_t>(theirs.number, relation.columns.size()); ++at) {
       const std::string& name = relation.columns[at].name;
-      if (!old.has_name(name) && !contains(std::span(catalog_.names).first(theirs.place), name))
-        misread.strays.emplace(at, position);
+      if (!contains(std::span(catalog_.names).first(theirs.place), name)) misread.strays.emplace(at, position);
     }
   }
   return misread;
