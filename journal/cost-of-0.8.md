@@ -15,4 +15,17 @@ Every call was on time, and no checked answer was wrong. A cell has the three ru
 | `history` | 3032c238 | 20.3, 21.3, 21.7 | 37.9, 39.4, 98.2 | 6,628; 7,041; 6,984 |
 | | 18b653ae | 21.3, 20.6, 20.5 | 45.9, 38.3, 39.4 | 6,988; 6,792; 6,862 |
 
-No cost shows at this size and rate. The goodput, larger tables, loads and followers were not timed. Each bug's file has what its fix costs in availability.
+No cost shows at this size and rate.
+
+Later fixes lease large copies of partials, and keep large blocks out of the threads' own caches. So 3032c238 and 83d2626b ran in turn in the same way, again with every call on time and no wrong answer:
+
+| Mix | Commit | p50, ms | p99, ms | Hosts' CPU a call, µs | Hosts' memory, MiB |
+|---|---|---|---|---|---|
+| `recent` | 3032c238 | 19.9, 19.2, 19.4 | 161.3, 32.5, 35.4 | 5,870; 5,759; 5,579 | 6,394; 6,686; 6,606 |
+| | 83d2626b | 19.6, 19.3, 19.6 | 32.7, 34.6, 34.9 | 5,943; 5,809; 5,895 | 5,955; 6,285; 6,181 |
+| `history` | 3032c238 | 20.3, 21.4, 19.9 | 36.4, 84.0, 38.5 | 6,498; 6,666; 6,239 | 6,071; 6,266; 6,095 |
+| | 83d2626b | 19.8, 21.1, 20.4 | 39.8, 37.5, 50.2 | 6,139; 6,729; 6,687 | 5,540; 5,625; 5,750 |
+
+The medians of CPU are 2 to 3% higher, which is less than the runs of one commit differ. Memory is 6 to 8% lower.
+
+The goodput, larger tables, loads and followers were not timed. Each bug's file has what its fix costs in availability.
