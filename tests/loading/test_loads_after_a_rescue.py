@@ -13,7 +13,8 @@ KEYED = {"columns": schema()["columns"][:2], "partition_by": "k", "primary_key":
 
 def lose_rows(cluster: Cluster, file: Path, has_key: bool = False) -> list[str]:
     """Gives the tables, each of which was loaded while the survivor of a partition was away."""
-    tables = [f"sales{number}" for number in range(16)]
+    # A table's random id decides which partition has its records, and some must lie in the fifth that goes back.
+    tables = [f"sales{number}" for number in range(64)]
     for table in tables:
         cluster.create_table(table, KEYED if has_key else schema())
     status = cluster.await_healthy()
