@@ -275,6 +275,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The test of a fork wipes its disk before the others have heard from it](fork-test-wipes-a-disk-too-early.md)
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
+- [On a machine with many cores, freed pages took a small node past its `memory`](freed-pages-take-a-node-past-memory.md)
 - [A full node kept an erased result, and failed every purge](full-disk-keeps-erased-results.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
 - [On full disks the versions of deleted rows never expired](full-disk-stops-the-write-clock.md)
@@ -425,6 +426,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
+- [A new column's values are missed if it had the name of a dropped one](new-column-under-a-dropped-name.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
 - [Good changes are rejected after two new labels](new-labels-reject-good-changes.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
@@ -535,6 +537,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
 - [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [A table keeps values that a crash of PostgreSQL has undone](read-ahead-survives-a-crash.md)
+- [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
