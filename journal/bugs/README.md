@@ -5,6 +5,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [A Delta table's partition time in UTC is read in the zone of `--timezone`](delta-folder-in-utc-takes-the-timezone.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
@@ -21,6 +22,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
@@ -34,6 +36,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
+- [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
 - [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
@@ -295,7 +298,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
-- [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
 - [Three harmless migrations stop a follower of PostgreSQL](harmless-migrations-stop-a-follower.md)
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)

@@ -1,6 +1,6 @@
 # Reads of one partition key showed half of a transaction of PostgreSQL
 
-**Status:** Fixed for a transaction that fits a batch.
+**Status:** Fixed in part: for most transactions that fit a batch.
 
 **Found by:** the connectors' tester.
 
@@ -17,3 +17,7 @@ Only a row that ends the batch in another partition leaves early.
 
 **Cost:** None was measured. A transaction of over 2 MiB or 25,000 changes may still come in parts, as a log entry has a bound. So does one
 that truncates the table or makes the follower read stored rows, which needs all earlier changes stored.
+
+**What is left:** A tester of the fix found two cases, and no fix has been tried. A row that moves to another partition leaves its old one before
+the transaction's other changes arrive there. And each unchanged long text counts as 4 KiB, so about 1,500 updates of such rows fill a batch.
+`test_a_row_leaves_with_the_rest_of_its_transaction` and `test_unchanged_long_texts_split_no_transaction` are expected to fail.

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from feeds import stored
 from harness import Cluster
-from pairs import TWO_ROWS, Pair, server
+from pairs import PLAIN, TWO_ROWS, Pair, server
 from servers import Postgres, rejects_in
 
 __all__ = ["server"]
@@ -15,21 +15,43 @@ TRANSFER = "update $ set step = step - 1 where id = 1; update $ set step = step 
 NEW_ID = "update $ set id = id + 1 where id > 1"
 
 
+def seen_during(pair: Pair, change: str, times: int) -> set[tuple[int, int]]:
+    """The counts and sums that reads of account 1 gave."""
+    seen = set()
+    with pair.follow() as follower, ThreadPoolExecutor() as pool:
+        assert pair.catches_up(follower)
+        loop = f"for i in 1..{times} loop {change}; commit; perform pg_sleep(0.025); end loop"
+        writer = pool.submit(pair.run, f"do 'begin {loop}; end'")
+        while not writer.done():
+            rows = pair.cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key=1").ok()["rows"]
+            seen.add((len(rows), sum(row["step"] for row in rows)))
+        writer.result()
+        assert pair.catches_up(follower)
+    return seen
+
+
 @pytest.mark.parametrize("change", [TRANSFER, NEW_ID], ids=["transfer", "new id"])
 def test_no_read_sees_half_a_transaction(cluster: Cluster, server: Postgres, change: str) -> None:
     pair = Pair(cluster, server)
     pair.run(TWO_ROWS)
-    seen = set()
-    with pair.follow() as follower, ThreadPoolExecutor() as pool:
-        assert pair.catches_up(follower)
-        loop = f"for i in 1..150 loop {change}; commit; perform pg_sleep(0.025); end loop"
-        writer = pool.submit(pair.run, f"do 'begin {loop}; end'")
-        while not writer.done():
-            rows = cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key=1").ok()["rows"]
-            seen.add((len(rows), sum(row["step"] for row in rows)))
-        writer.result()
-        assert pair.catches_up(follower)
-    assert seen == {(2, 2)}
+    assert seen_during(pair, change, 150) == {(2, 2)}
+
+
+@pytest.mark.xfail(reason="a row leaves its partition in an earlier round", raises=AssertionError, strict=False)
+def test_a_row_leaves_with_the_rest_of_its_transaction(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ select n, 1, 1 from generate_series(0, 80) n")
+    change = "update $ set step = step + 1 where id = 0; update $ set account = 2 where id = i"
+    assert {total for _, total in seen_during(pair, change, 80)} == {81}
+
+
+@pytest.mark.xfail(reason="each unchanged long text counts as 4 KiB of a batch", raises=AssertionError, strict=False)
+def test_unchanged_long_texts_split_no_transaction(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; alter table $ alter note set storage external")
+    pair.run("insert into $ select n, greatest(n - 1, 1), 1, repeat('x', 3000) from generate_series(1, 2000) n")
+    change = """update $ set step = step - 1 where id = 1; update $ set step = step + 1 where id > 2;
+        update $ set step = step + 1 where id = 2"""
+    assert seen_during(pair, change, 20) == {(2, 2)}
 
 
 def test_a_bad_record_stops_it_before_its_transaction(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
