@@ -13,4 +13,5 @@ To demand that none differs would refuse a file of which one row was updated sin
 
 **Test:** `test_a_lost_record_goes_to_no_file_that_only_shares_some_rows`.
 
-**Cost:** A second scan for such a `--resend`. A file is refused if half of its sampled rows were updated since. One that is resent without the lost file, and mostly equals it, is still taken for it.
+**Cost:** A second scan for such a `--resend`. A file needs `--same-log` if half of its sampled rows were updated since. At first it had no way on at all (`test_a_file_whose_rows_were_mostly_updated_can_be_resent`).
+One that is resent without the lost file, and mostly equals it, is still taken for it.

@@ -88,3 +88,14 @@ def test_a_lost_record_goes_to_no_file_that_only_shares_some_rows(start_cluster:
     assert f"--new-log={others[0]}" in refusal(cluster, table, others[0], "--resend")
     load(cluster, table, *others, file, "--resend")
     assert count(cluster, table) == (len(others) + 1) * ROWS
+
+
+def test_a_file_whose_rows_were_mostly_updated_can_be_resent(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    table = next(table for table in lose_rows(cluster, file) if not sources(cluster, table))
+    path = f"/v1/tables/{table}/rows"
+    rows = [row for k in range(ROWS) if k % 4 for row in cluster.retrying("GET", f"{path}?key={k}").ok()["rows"]]
+    cluster.retrying("POST", f"{path}?on_conflict=update", [{**row, "item": "paid"} for row in rows]).ok()
+    assert f"--same-log={file}" in refusal(cluster, table, file, "--resend")
+    load(cluster, table, file, "--resend", "--on-conflict=skip", f"--same-log={file}")
+    assert count(cluster, table) == ROWS

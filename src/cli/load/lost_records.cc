@@ -51,8 +51,9 @@ struct Match {
   std::int64_t lead;  // Of the id's stored rows that equal the sample over those that differ, as after an update.
 };
 
-// Those with a lead, the greatest first. Files of different days may well share a few rows.
-Result<std::vector<Match>> find_matches(Client& client, const RemoteTable& table, Searches& searches) {
+// Those with a lead or --same-log, the greatest lead first. Files of different days may well share a few rows.
+Result<std::vector<Match>> find_matches(Client& client, const RemoteTable& table, const Choices& choices,
+                                        Searches& searches) {
   const auto by_digest = [](std::uint64_t position, std::int64_t digest) {
     return SoughtRow{position, static_cast<std::uint64_t>(digest)};
   };
@@ -73,7 +74,7 @@ Result<std::vector<Match>> find_matches(Client& client, const RemoteTable& table
         const auto stored = hashes.find(by_digest(row.position, digest_of(id, row.position)));
         if (stored != hashes.end()) match.lead += stored->second == row.hash ? 1 : -1;
       }
-      if (match.lead > 0) matches.push_back(match);
+      if (match.lead > 0 || choices.answer_for(search.named->name) == Answer::same_log) matches.push_back(match);
     }
   }
   std::ranges::stable_sort(matches, std::greater(), &Match::lead);
@@ -102,7 +103,7 @@ Result<> check_lost_records(Client& client, const RemoteTable& table, std::span<
   TH_TRY(find_lost_ids(client, table, searches));
   std::set<std::uint64_t> taken;
   if (choices.resend) {
-    for (const auto& [search, id, lead] : TH_TRY(find_matches(client, table, searches))) {
+    for (const auto& [search, id, lead] : TH_TRY(find_matches(client, table, choices, searches))) {
       if (search->lost_ids.empty() || !taken.insert(id).second) continue;
       search->lost_ids.clear();
       // The partitions may remember the lost record's generation, which rose with each earlier rescue.
@@ -114,14 +115,18 @@ Result<> check_lost_records(Client& client, const RemoteTable& table, std::span<
   }
   for (const auto& [new_id, search] : searches) {
     if (std::ranges::includes(taken, search.lost_ids)) continue;
+    const std::string name = shell_word(search.named->name);
+    const std::string advice =
+        choices.resend ? fmt::format(
+                             "They came with many rows that differ from its own. If those are of another file, resend "
+                             "that. If they were updated since, give --same-log={} and --on-conflict=skip",
+                             name)
+                       : "If it was loaded before, run `tallyhost load --resend`, which stores the missing rows, with "
+                         "any that were deleted or have expired";
     return refuse(*search.named,
                   "disks have been declared lost, and the table has some of its rows but no record of them. {}. If its "
                   "rows only look the same, give --new-log={}",
-                  choices.resend
-                      ? "They came with many rows that differ from its own, so resend the file that has those"
-                      : "If it was loaded before, run `tallyhost load --resend`, which stores the missing "
-                        "rows, with any that were deleted or have expired",
-                  shell_word(search.named->name));
+                  advice, name);
   }
   return {};
 }
