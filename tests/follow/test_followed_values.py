@@ -152,6 +152,23 @@ def test_two_texts_do_not_become_one_key(
     assert "could give the same key" in pair.refusal()
 
 
+@pytest.mark.parametrize("held", ["01", "07"])
+def test_a_later_zone_leaves_texts_of_times_their_rows(cluster: Cluster, postgres: Postgres, held: str) -> None:
+    pair = Pair(
+        cluster, postgres, schema_of("a", a="timestamp"), "create table $ (id int, a text, primary key (id, a))"
+    )
+    pair.run(f"insert into $ values (1, '2026-01-05T10:00:00+01:00'), (3, '2026-{held}-05T10:00:00+01:00')")
+    with pair.follow() as follower:
+        assert catches_up(cluster, pair.name, follower)
+    pair.run("delete from $ where id = 1; insert into $ values (3, '2026-07-05T11:00:00+02:00')")
+    with pair.follow("--timezone=Europe/Paris") as follower:
+        if held == "07":  # The new key is its twin.
+            assert "'2026-07-05T11:00:00+02:00' is not written like" in follower.failure()
+            return
+        assert catches_up(cluster, pair.name, follower), follower.said()
+    assert not values(cluster, pair.name) and len(values(cluster, pair.name, 3)) == 2
+
+
 def test_stored_date_keys_outlast_their_record(cluster: Cluster, kafka: Kafka) -> None:
     table = create(cluster, schema_of("day", day="timestamp", n="int64"))
     url = kafka.create(table, 1)

@@ -108,3 +108,29 @@ def test_a_follower_without_a_proof_applies_changes_of_a_spelling_that_has_gone(
                 follower.until(lambda: list(filter(has, [1, 2, 3])) == left)
                 server.run("insert into bills values (1, 'Y')")
             assert ("could give the same key" if left else "are one value here") in follower.failure()
+
+
+def test_a_new_copy_without_a_proof_keeps_no_dropped_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, token = upgrade(start_cluster, tmp_path, "old-feed")
+    columns = [{"name": "id", "type": "int64"}, {"name": "n", "type": "int64"}]
+    schema = {"columns": columns, "partition_by": "id", "primary_key": ["id"]}
+    cluster.retrying("PUT", "/v1/tables/bills", schema, token=token).ok()
+
+    def has_row(key: int) -> bool:
+        return bool(cluster.retrying("GET", f"/v1/tables/bills/rows?key={key}", token=token).ok()["rows"])
+
+    def follow(*options: str) -> str:
+        with following(cluster, "bills", server.url, *options, "--token", token) as follower:
+            eventually(lambda: follower.process.poll() or "Following" in follower.said())
+            return follower.said()
+
+    with contextlib.closing(Postgres()) as server:
+        server.run(
+            "create table bills (id int primary key, n int) partition by list (id);"
+            "create table early partition of bills for values in (1); create table late partition of bills default;"
+            "insert into bills select id, nullif(id, 60000) from generate_series(1, 60000) id"
+        )
+        assert "Following" not in follow("--copy-again") and has_row(1)
+        server.run("delete from bills where n is null; drop table early")
+        assert "give --copy-again" in follow()
+        assert "Following" in follow("--copy-again") and has_row(2) and not has_row(1)

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
+#include "base/contains.h"
 #include "base/hash.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cell_text.h"
@@ -58,15 +59,11 @@ std::string take_fields(std::string_view text, Traits& traits) {
   return layout;
 }
 
-Traits traits_of_time(std::string_view text, std::int64_t time_us, const TimeParts& parts, const ReadOptions& options) {
+Traits traits_of_time(std::string_view text, std::int64_t time_us, const TimeParts& parts) {
   Traits traits{{fmt::format("{} decimals", count_decimals(time_us, 6)), masked(parts.fraction)}};
   std::string layout = take_fields({text.begin(), parts.fraction.begin()}, traits);
   layout += take_fields({parts.fraction.end(), parts.offset.begin()}, traits);
-  // The zone has one offset at each instant, so that may change with the seasons.
-  const bool is_local =
-      options.timezone && parse_offset(parts.offset) == options.timezone->At(absl::FromUnixMicros(time_us)).offset;
-  const std::string end(parts.offset.begin(), text.end());
-  traits.emplace_back("layout", layout + (is_local ? "local " + masked(end) : end));
+  traits.emplace_back("layout", layout);
   return traits;
 }
 
@@ -74,7 +71,7 @@ Traits traits_of(const Column& column, std::string_view text, std::int64_t value
   if (column.type == ColumnType::boolean) return {{std::to_string(value), std::string(text)}};
   if (column.type != ColumnType::timestamp) return traits_of_number(text, value, column.scale);
   if (const Result<TimeParts> parts = find_time_parts(trimmed(text), options))
-    return traits_of_time(text, value, *parts, options);
+    return traits_of_time(text, value, *parts);
   Traits traits = traits_of_number(text, value, options.epoch_exponent.value_or(0));
   traits.emplace_back("layout", "count");
   return traits;
@@ -82,6 +79,25 @@ Traits traits_of(const Column& column, std::string_view text, std::int64_t value
 
 std::uint32_t hash_of(std::string_view text, const Column& column) {
   return static_cast<std::uint32_t>(checksum(text, column.id.value)) | 1U;
+}
+
+std::vector<std::uint32_t> offset_rules_of(const Column& column, std::string_view text, std::int64_t time_us,
+                                           const ReadOptions& options) {
+  if (column.type != ColumnType::timestamp) return {};
+  const Result<TimeParts> parts = find_time_parts(trimmed(text), options);
+  if (!parts) return {};
+  const std::string_view end(parts->offset.begin(), text.end());
+  std::vector rules{hash_of(end, column)};
+  if (options.timezone && parse_offset(parts->offset) == options.timezone->At(absl::FromUnixMicros(time_us)).offset)
+    rules.push_back(hash_of("local " + masked(end), column));
+  return rules;
+}
+
+std::unexpected<Error> unlike_the_others(const Column& column, std::string_view text) {
+  return bad_value(
+      "column {}: the key {} is not written like the earlier ones, so another text could give the same key. Keep "
+      "such keys in a column of strings",
+      column.name, quoted_text(text));
 }
 
 }  // namespace
@@ -95,15 +111,26 @@ Result<> PgKeySpellings::admit(const Column& column, std::string_view text, std:
       changed[hash_of(trait, column)] = hash_of(form, column);
     } else if (known->second != 0 && known->second != hash_of(form, column)) {
       changed[known->first] = 0;
-      if (may_be_stored) continue;
-      return bad_value(
-          "column {}: the key {} is not written like the earlier ones, so another text could give the same key. Keep "
-          "such keys in a column of strings",
-          column.name, quoted_text(text));
+      if (!may_be_stored) return unlike_the_others(column, text);
     }
+  }
+  if (std::vector<std::uint32_t> rules = offset_rules_of(column, text, value, options); !rules.empty()) {
+    std::vector<std::uint32_t>& known = offset_rules.try_emplace(column.id, rules).first->second;
+    std::erase_if(rules, [&known](std::uint32_t rule) { return !contains(known, rule); });
+    if (rules.empty() && !known.empty() && !may_be_stored) return unlike_the_others(column, text);
+    known = std::move(rules);
   }
   for (const auto& [trait, form] : changed) forms[trait] = form;
   return {};
+}
+
+void PgKeySpellings::add_zone(const PgKeySpellings& present) {
+  for (auto& [column, rules] : offset_rules) {
+    const auto found = present.offset_rules.find(column);
+    if (!rules.empty() && found != present.offset_rules.end())
+      rules.insert(rules.end(), found->second.begin(), found->second.end());
+  }
+  knows_zone = true;
 }
 
 Result<> check_sole_spelling(const Column& column, std::string_view text) {

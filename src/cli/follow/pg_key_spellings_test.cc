@@ -83,6 +83,12 @@ TEST_F(KeySpellings, OneFormatPassesAtAllTimes) {
   }
 }
 
+TEST_F(KeySpellings, OneOffsetPassesThoughTheZoneHasItOnlyInWinter) {
+  EXPECT_TRUE(admits("2026-01-01T00:00+00:00"));
+  EXPECT_TRUE(admits("2026-07-01T00:00+00:00"));
+  EXPECT_FALSE(admits("2026-07-01T01:00+01:00"));
+}
+
 TEST_F(KeySpellings, StoredKeysStayReadable) {
   EXPECT_TRUE(admits("2026-03-01", /*may_be_stored=*/true));
   EXPECT_TRUE(admits("2026-03-2", /*may_be_stored=*/true));

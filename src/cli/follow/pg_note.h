@@ -45,7 +45,7 @@ struct PgNote {
   std::uint32_t table = 0;  // Its id there. Zero after a break, which makes every release refuse to go on.
   std::string publication;
   Lsn copied = 0;       // The moment of the first copy, once that has been read to its end.
-  bool clears = false;  // The copy has yet to erase the table's rows.
+  bool clears = false;  // The copy has yet to erase the table's rows, or did so at level 1.
   Lsn log_start = 0;    // Of the slot, when the first try of the copy began.
   Since<2, Bytes> proof;
 

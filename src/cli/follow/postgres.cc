@@ -131,6 +131,7 @@ class Postgres {
     PgWatch watch(TH_TRY(PgConnection::open(options_.place, PgConnection::Use::only_sql)), table,
                   follower_.table().schema(), reading_, notebook_);
     TH_TRY(watch.look());
+    TH_TRY(learn_zone(connection, watch.catalog(), encoding));
     if (!proof_.keys.covers_stored_keys) TH_TRY(learn_keys(connection, watch.catalog(), encoding));
     if (proof_.witness.commit == 0) TH_TRY(slot.keep_start());
     const Lsn start = std::max(TH_TRY(slot.start()).value_or(0), std::min(position(), proof_.witness.commit));
@@ -143,20 +144,32 @@ class Postgres {
     return PgStream(follower_, connection, table, reading_, encoding, types_, safe_, notebook_, watch, start).run();
   }
 
+  Result<> scan_keys(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding, PgKeySpellings& keys,
+                     const std::function<void(std::uint64_t)>& take) {
+    PgCopiedRows rows(follower_.table().schema(), reading_, encoding, types_, keys);
+    rows.treat_odd_keys(PgRows::OddKeys::learn);
+    return catalog.scan(connection, [&](std::string_view line) -> Result<> {
+      if (const std::optional<std::uint64_t> key = TH_TRY(rows.key_of(line))) take(*key);
+      return {};
+    });
+  }
+
+  Result<> learn_zone(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding) {
+    if (!reading_.timezone || proof_.keys.knows_zone) return {};
+    PgKeySpellings present;
+    if (!proof_.keys.offset_rules.empty())
+      TH_TRY(scan_keys(connection, catalog, encoding, present, [](std::uint64_t /*key*/) {}));
+    proof_.keys.add_zone(present);
+    return {};
+  }
+
   // Where no proof tells how the stored keys were spelled, the source's rows do.
   Result<> learn_keys(PgConnection& connection, const PgCatalog& catalog, PgEncoding& encoding) {
     const Schema& schema = follower_.table().schema();
     bool converts = false;
     for (std::size_t at = 0; at < schema.columns.size(); ++at) converts = converts || types_.converts_key(schema, at);
     if (!converts) return {};
-    const auto scan = [&](auto take) -> Result<> {
-      PgCopiedRows rows(schema, reading_, encoding, types_, proof_.keys);
-      rows.treat_odd_keys(PgRows::OddKeys::learn);
-      return catalog.scan(connection, [&](std::string_view line) -> Result<> {
-        if (const std::optional<std::uint64_t> key = TH_TRY(rows.key_of(line))) take(*key);
-        return {};
-      });
-    };
+    const auto scan = [&](auto take) { return scan_keys(connection, catalog, encoding, proof_.keys, take); };
     TH_TRY(scan([](std::uint64_t /*key*/) {}));
     absl::flat_hash_set<std::uint64_t> keys;
     bool has_twins = false;
@@ -172,6 +185,9 @@ class Postgres {
   Result<> copy(PgConnection& connection, const PgTable& table, const PgSlot& slot, PgEncoding& encoding) {
     fmt::print(stderr, "Copying {}.\n", follower_.name());
     const std::optional<Lsn> earlier = TH_TRY(slot.start());
+    // Rows may have gone without a trace in the log, and to empty the table again could erase what others have written.
+    if (earlier && note_.clears && !proof_.fingerprint)
+      return broken_off("a new copy was cut short before `upgrade finish`");
     std::ignore = TH_TRY(connection.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
     const auto made = TH_TRY(connection.run("CREATE_REPLICATION_SLOT {}{} LOGICAL pgoutput USE_SNAPSHOT", slot.name(),
                                             earlier ? "_copy TEMPORARY" : ""));
@@ -193,6 +209,7 @@ class Postgres {
       proof_.keys = {.covers_stored_keys = true};
       proof_.stale.emplace();
     }
+    TH_TRY(learn_zone(connection, catalog, encoding));
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
@@ -207,12 +224,13 @@ class Postgres {
       return fmt::format("row {} of the first copy", position.minor - 1);
     });
     sink.note_ahead([this] { return notebook_.encoded(); });
-    if (note_.clears) {
+    if (note_.clears && !has_emptied_) {
       TH_TRY(follower_.check_sole_source());  // Any time may have passed since start_over().
       TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
       // A later try is like that of a first copy, and leaves what others have written meanwhile.
-      note_.clears = false;
+      note_.clears = follower_.table().level() == kFirstLevel;
       TH_TRY(sink.flush());
+      has_emptied_ = true;
     }
     if (const Result<> copied = copy_rows(connection, catalog, encoding, sink); !copied) return sink.abandon(copied);
     TH_TRY(sink.flush());
@@ -247,6 +265,7 @@ class Postgres {
   PgNote::Proof& proof_ = notebook_.proof;
   SafePosition safe_;
   PgTypes types_;
+  bool has_emptied_ = false;
 };
 
 }  // namespace
