@@ -50,5 +50,8 @@ def test_a_long_chain_may_have_a_comparison_that_is_a_key(orders: Cluster) -> No
     ids = " or ".join(f"id={n}" for n in range(200))
     assert counts(ids, ids) == [1]
     assert counts(f"not ({ids})", f"not ({ids})") == [3]
+    assert counts("(id=1 or shop=900)", f"(id=1 or shop=900) or {never}") == [1]
+    assert counts("(id<>1 and shop<900000)", f"(id<>1 and shop<900000) and {always}") == [2]
+    assert counts(ids, f"({ids}) or count(*)>900") == [1]
     refused = ask(orders, f"select count(*) from orders group by id=1 having id=2 or {never}")
     assert "must be in GROUP BY" in refused.json()["detail"]

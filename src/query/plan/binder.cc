@@ -257,21 +257,39 @@ class Binder {
     return *std::move(constant);
   }
 
-  // `x = 1 or x = 2` becomes a list, and so does `x <> 1 and x <> 2`. Each comparison would take three terms or four.
-  Result<TermId> bind_long_chain(const Syntax& chain, Place place) {
-    const TermId term = TH_TRY(bind_as_lists(chain, place, Subjects::any));
-    if (!place.clause.empty() || parts_of_keys_.contains(term) || grouped(term)) return term;
+  // In a long chain, `x = 1 or x = 2` becomes a list, and so does `x <> 1 and x <> 2`. Each comparison would take three
+  // terms or four.
+  Result<TermId> bind_links(Op op, std::span<const Syntax> chain, Place place) {
+    if (chain.size() > Terms::kMostOddItems) return bind_as_lists(op, chain, place, Subjects::any);
+    return join(op, TH_TRY(bind_all(chain, place)));
+  }
+
+  Result<TermId> bind_chain(Op op, std::span<const Syntax> chain, Place place) {
+    const TermId term = TH_TRY(bind_links(op, chain, place));
+    chain_lengths_.try_emplace(term, chain.size());
+    if (chain.size() <= Terms::kMostOddItems || !place.clause.empty() || parts_of_keys_.contains(term) || grouped(term))
+      return term;
+    // The parser drops the brackets of `(a or b) or c`, so the first links together may be a key.
+    std::size_t in_key = 0;
+    std::vector<TermId> links;
+    for (const TermId key : bound_.keys) {
+      const auto length = chain_lengths_.find(key);
+      if (length == chain_lengths_.end() || length->second <= in_key || length->second >= chain.size()) continue;
+      if (bind_links(op, chain.first(length->second), place) != key) continue;
+      in_key = length->second;
+      links = {key};
+    }
     // After GROUP BY x = 1, a group has a value for that comparison, but none for x.
-    return bind_as_lists(chain, place, Subjects::of_groups);
+    return bind_as_lists(op, chain.subspan(in_key), place, Subjects::of_groups, std::move(links));
   }
 
   enum class Subjects : std::uint8_t { any, of_groups };
 
-  Result<TermId> bind_as_lists(const Syntax& chain, Place place, Subjects subjects) {
-    const bool any = chain.kind == Form::any;
-    std::vector<TermId> links;
+  Result<TermId> bind_as_lists(Op op, std::span<const Syntax> chain, Place place, Subjects subjects,
+                               std::vector<TermId> links = {}) {
+    const bool any = op == Op::any;
     std::map<TermId, std::vector<std::vector<Constant>>> lists;  // By subject.
-    for (const Syntax& link : chain.args) {
+    for (const Syntax& link : chain) {
       const bool compares = link.kind == Form::sign && link.name == (any ? "=" : "<>") && link.args.size() == 2;
       const std::size_t side = compares && spelled_constant(link.args[0]) ? 0 : 1;
       std::optional<Constant> item = compares ? spelled_constant(link.args[side]) : std::nullopt;
@@ -294,7 +312,7 @@ class Binder {
         links.push_back(any ? list : TH_TRY(terms_.negate(list)));
       }
     }
-    return join(any ? Op::any : Op::all, links);
+    return join(op, links);
   }
 
   Result<TermId> bind_function(const Syntax& call, Place place) {
@@ -362,17 +380,14 @@ class Binder {
   Result<TermId> bind_other(const Syntax& value, Place place) {
     if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
     if (value.kind == Form::word) return bind_word(value.name);
-    if ((value.kind == Form::all || value.kind == Form::any) && value.args.size() > Terms::kMostOddItems)
-      return bind_long_chain(value, place);
+    if (value.kind == Form::all || value.kind == Form::any)
+      return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
     const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
     switch (value.kind) {
       case Form::cast:
         return value.owner.empty() ? cast(terms_, value.name, args) : interval_of(args[0], value.owner);
       case Form::sign:
         return bind_sign(value.name, args);
-      case Form::all:
-      case Form::any:
-        return join(value.kind == Form::all ? Op::all : Op::any, args);
       case Form::negation:
         return terms_.negate(args[0]);
       case Form::between: {
@@ -454,6 +469,7 @@ class Binder {
   Terms& terms_ = bound_.terms;
   std::set<TermId> grouped_;
   std::set<TermId> parts_of_keys_;
+  std::map<TermId, std::size_t> chain_lengths_;  // As written, of each AND and OR.
   std::size_t visits_ = 0;
   int depth_ = 0;
 };
