@@ -15,4 +15,8 @@ seconds of silence for a lost request. A read that has waited for three quarters
 **Test:** `RowReads.ThoseThatWaitAreServedInTurn` failed on all eight seeds without the fix. The test that found it is unchanged.
 `RowReads.ALeaderServesTwoLargeOnesAtATime` now sends its third large read through another node, as that would no longer reach the leader.
 
-**Cost:** More than sixteen reads through one node of a partition without a leader can get `overloaded` in place of `no_leader`. Not timed.
+**What failed:** At first, reads that waited for a partition without a leader got `overloaded`, and those that a leader kept turning away got `no_leader`.
+Now a read gets `no_leader` only if no leader answered its line while it waited, or its own last try. `RowReads.ALineThatStandsStillSaysThatNoLeaderAnswered` and
+`RowReads.OneThatTheLeaderKeepsTurningAwaySaysOverloaded` failed before that.
+
+**Cost:** Not timed.

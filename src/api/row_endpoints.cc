@@ -84,7 +84,8 @@ Result<> read_key(ApiParts& parts, Exchange& exchange) {
   }
   const Duration allowed = TH_TRY(exchange.deadline(parts.env.limits)).value_or(kReadTimeout);
   const Duration timeout = std::max<Duration>(*exchange.request.arrived + allowed - parts.env.loop.now(), 0us);
-  parts.key_reader.read(exchange.parameters[0], options["key"], limit, timeout, exchange.answer<KeyRows>(render_rows));
+  parts.key_reader.read(exchange.parameters[0], options["key"], limit, timeout, exchange.request.given_up,
+                        exchange.answer<KeyRows>(render_rows));
   return {};
 }
 

@@ -89,23 +89,24 @@ Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, Le
 KeyReader::KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
     : env_(env), cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan) {}
 
-void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done) {
+void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout,
+                     ReadLine::GivenUp given_up, Done<KeyRows> done) {
   const Instant deadline = env_.loop.now() + timeout;
-  cluster_.refresh(
-      std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key), limit, deadline,
-                                                done = std::move(done)](Result<> fresh) mutable {
-        // Without a leader for the catalog, the copy that is here serves. It cannot tell that a name has no table now,
-        // or that a key does not fit it.
-        Done<KeyRows> answer = [fresh = std::move(fresh), done = std::move(done)](Result<KeyRows> rows) mutable {
-          done(!rows && !rows.error().retryable() && !fresh ? std::unexpected(fresh.error()) : std::move(rows));
-        };
-        const Catalog& catalog = *cluster_.catalog();
-        const auto found = catalog.tables.find(table);
-        if (found == catalog.tables.end()) return answer(no_such_table(table));
-        Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
-        if (!parsed) return answer(std::unexpected(std::move(parsed).error()));
-        reads_.ask({found->second.id, *std::move(parsed), limit}, deadline, std::move(answer));
-      });
+  cluster_.refresh(std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key),
+                                                             limit, deadline, given_up = std::move(given_up),
+                                                             done = std::move(done)](Result<> fresh) mutable {
+    // Without a leader for the catalog, the copy that is here serves. It cannot tell that a name has no table now,
+    // or that a key does not fit it.
+    Done<KeyRows> answer = [fresh = std::move(fresh), done = std::move(done)](Result<KeyRows> rows) mutable {
+      done(!rows && !rows.error().retryable() && !fresh ? std::unexpected(fresh.error()) : std::move(rows));
+    };
+    const Catalog& catalog = *cluster_.catalog();
+    const auto found = catalog.tables.find(table);
+    if (found == catalog.tables.end()) return answer(no_such_table(table));
+    Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
+    if (!parsed) return answer(std::unexpected(std::move(parsed).error()));
+    reads_.ask({found->second.id, *std::move(parsed), limit}, deadline, std::move(answer), std::move(given_up));
+  });
 }
 
 }  // namespace th

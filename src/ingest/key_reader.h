@@ -35,7 +35,8 @@ class KeyReader {
  public:
   KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
 
-  void read(std::string table, std::string key, std::uint32_t limit, Duration timeout, Done<KeyRows> done);
+  void read(std::string table, std::string key, std::uint32_t limit, Duration timeout, ReadLine::GivenUp given_up,
+            Done<KeyRows> done);
 
  private:
   Env& env_;

@@ -62,6 +62,53 @@ TEST_P(RowReads, ThoseThatWaitAreServedInTurn) {
   lift("watch");
 }
 
+TEST_P(RowReads, TheTurnOfOneWhoseClientHasGoneGoesToTheNewest) {
+  std::vector<std::uint32_t> asked;
+  drop("watch", [&asked](const fake::Packet& packet) {
+    if (const auto request = read<ReadKey>(packet)) asked.push_back(request->limit - 20'000);
+    return false;
+  });
+  std::size_t answers = 0;
+  const auto gone = std::make_shared<std::atomic<bool>>();
+  bed.host(bed.leader(kGroup)).stall(Pool::storage);
+  for (std::uint32_t number = 1; number <= 7; ++number) {
+    HttpRequest request = read_up_to(20'000 + number);
+    if (number == 3 || number == 4) request.given_up = gone;
+    bed.send(kGateway, std::move(request), 5s, [&](const Reply& reply) { answers += reply.has_value(); });
+    world.run_for(20ms);
+  }
+  *gone = true;
+  bed.host(bed.leader(kGroup)).stall(Pool::storage, false);
+  EXPECT_TRUE(world.run_until([&] { return answers == 7; }));
+  EXPECT_EQ(asked, (std::vector<std::uint32_t>{1, 2, 7, 5, 6}));
+  lift("watch");
+}
+
+TEST_P(RowReads, ALineThatStandsStillSaysThatNoLeaderAnswered) {
+  drop("reads", [](const fake::Packet& packet) { return read<ReadKey>(packet).has_value(); });
+  std::vector<std::string> bodies;
+  for (int count = 0; count < 5; ++count)
+    bed.send(kGateway, read_up_to(100'000), 6s,
+             [&](const Reply& reply) { bodies.push_back(reply ? reply->body : ""); });
+  ASSERT_TRUE(world.run_until([&] { return bodies.size() == 5; }));
+  for (const std::string& body : bodies) EXPECT_TRUE(body.contains("no_leader")) << body;
+  lift("reads");
+}
+
+TEST_P(RowReads, OneThatTheLeaderKeepsTurningAwaySaysOverloaded) {
+  const NodeId leader = bed.leader(kGroup);
+  bed.host(leader).stall(Pool::storage);
+  for (int count = 0; count < 2; ++count) bed.send(leader, read_up_to(100'000), 6s, [](const Reply&) {});
+  world.run_for(100ms);
+  std::optional<std::string> body;
+  HttpRequest request = read_up_to(100'000);
+  request.headers.emplace_back("tallyhost-deadline-ms", "1200");
+  bed.send(kGateway, std::move(request), 6s, [&](const Reply& reply) { body = reply ? reply->body : ""; });
+  ASSERT_TRUE(world.run_until([&] { return body.has_value(); }));
+  EXPECT_TRUE(body->contains("overloaded")) << *body;
+  bed.host(leader).stall(Pool::storage, false);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RowReads, kScriptSeeds);
 
 }  // namespace

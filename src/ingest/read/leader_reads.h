@@ -33,20 +33,27 @@ class LeaderReads {
     });
   }
 
-  void ask(Request request, Instant deadline, Done<Reply> done) {
+  void ask(Request request, Instant deadline, Done<Reply> done, ReadLine::GivenUp given_up = {}) {
     const std::pair kind(request.partition(), request.is_large());
-    const auto line =
+    const auto asking =
         asking_.try_emplace(kind, env_.loop, kind.second ? kPlacesForLargeReads : kPlacesForSmallReads).first;
-    auto go_on = [this, line, deadline, request = std::move(request), done = std::move(done)](bool has_place) mutable {
-      if (!has_place) return done(too_many(request));
-      ask(std::move(request), deadline, patience_, [this, line, done = std::move(done)](Result<Reply> reply) mutable {
-        line->second.leave();
-        if (line->second.is_idle()) asking_.erase(line);
-        done(std::move(reply));
-      });
-    };
     // The last quarter is for the read itself. Otherwise a long line would start each one too late.
-    line->second.enter(std::max(deadline - env_.loop.now(), Duration{}) * 3 / 4, std::move(go_on));
+    const Duration longest_wait = std::max(deadline - env_.loop.now(), Duration{}) * 3 / 4;
+    auto go_on = [this, asking, deadline, too_late = env_.loop.now() + longest_wait, served = asking->second.served,
+                  request = std::move(request), done = std::move(done)](bool has_place) mutable {
+      if (!has_place) {
+        const bool stood_still = env_.loop.now() >= too_late && asking->second.served == served;
+        return done(stood_still ? no_leader(request) : too_many(request));
+      }
+      send(std::move(request), deadline, {patience_},
+           [this, asking, done = std::move(done)](Result<Reply> reply) mutable {
+             if (reply || reply.error().reason != "no_leader") ++asking->second.served;
+             asking->second.line.leave();
+             if (asking->second.line.is_idle()) asking_.erase(asking);
+             done(std::move(reply));
+           });
+    };
+    asking->second.line.enter(longest_wait, std::move(go_on), std::move(given_up));
   }
 
  private:
@@ -55,27 +62,41 @@ class LeaderReads {
   static constexpr unsigned kPlacesForLargeReads = 2;
   static constexpr Duration kRetryGap = 25ms;
 
+  struct Asking {
+    Asking(Loop& loop, unsigned places) : line(loop, places) {}
+    ReadLine line;
+    std::uint64_t served = 0;  // Reads that a leader has answered or refused.
+  };
+
+  struct Attempt {
+    Duration patience;
+    bool turned_away = false;  // The last that was heard is that the leader had no place.
+  };
+
+  static auto no_leader(const Request& request) {
+    return fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition());
+  }
+
   static auto too_many(const Request& request) {
     return fail(Code::unavailable, "overloaded", "too many reads wait for partition {}", request.partition());
   }
 
-  void ask(Request request, Instant deadline, Duration patience, Done<Reply> done) {
+  void send(Request request, Instant deadline, Attempt attempt, Done<Reply> done) {
     const GroupId group = group_of(request.partition());
     const Instant asked = env_.loop.now();
-    if (asked >= deadline)
-      return done(
-          fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition()));
+    if (asked >= deadline) return done(attempt.turned_away ? too_many(request) : no_leader(request));
     cluster_.router().ask_leader(
-        group, request, std::min(deadline - asked, patience),
+        group, request, std::min(deadline - asked, attempt.patience),
         Done<Reply>([=, this, done = std::move(done)](Result<Reply> reply) mutable {
           if (reply ? reply->served() : !reply.error().retryable()) return done(std::move(reply));
           // Only the leader can lack memory for the read, and the client is to hear that and pause.
           if (!reply && reply.error().reason == "no_memory") return done(std::move(reply));
           if (reply) cluster_.router().learn(group, reply->leader);
           cluster_.router().doubt(group);
-          if (env_.loop.now() - asked >= patience) patience *= 2;
+          if (env_.loop.now() - asked >= attempt.patience) attempt.patience *= 2;
+          if (env_.loop.now() < deadline) attempt.turned_away = !reply && reply.error().reason == "overloaded";
           env_.loop.start_timer(kRetryGap, [=, this, request = std::move(request), done = std::move(done)]() mutable {
-            ask(std::move(request), deadline, patience, std::move(done));
+            send(std::move(request), deadline, attempt, std::move(done));
           });
         }));
   }
@@ -120,7 +141,7 @@ class LeaderReads {
   Cluster& cluster_;
   Duration patience_;
   Read read_;
-  std::map<std::pair<PartitionId, bool>, ReadLine> asking_;  // Also by whether the reads are large. None is idle.
+  std::map<std::pair<PartitionId, bool>, Asking> asking_;  // Also by whether the reads are large. None is idle.
   ReadLine serving_small_{env_.loop, kPlacesForSmallReads};
   ReadLine serving_large_{env_.loop, kPlacesForLargeReads};
 };
