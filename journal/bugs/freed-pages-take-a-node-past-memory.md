@@ -13,7 +13,7 @@ it allocated. One purge gave back up to 90 MiB, where a node keeps 64 free for w
 
 **What failed:** Doing without huge pages alone still gave 517 MiB. Returning all pages at once, or all blocks from 1 MiB, gave 380 to 440 MiB, but a quarter to a half fewer answers.
 
-**Test:** `test_nodes_stay_within_memory_and_then_serve_again`, unchanged.
+**Test:** `test_nodes_stay_within_memory_and_then_serve_again`, unchanged. With the fix, twelve runs on 32 cores peaked at 445 to 482 MiB, and four on four cores at 428 to 447. A node aims at 448.
 
 **Cost:** Workers may wait for each other to allocate a block of over 32 KiB. Small nodes lose what [huge pages](../transport.md) gave, 1 to 3%.
 The test got about as many answers as before, on a machine too busy to tell more.

@@ -22,6 +22,11 @@ The runs of the last row shared their cores with one another, and the first thre
 **What is left:** Merged tallies have no lease, and a lone order still keeps windows that it cannot lease. A lease that can be refused would make such an order wait for itself. It should wait only for the work of others, which was not tried.
 In one early run at 512 MiB, a call with twelve windows also got `budget` under load after its like had been answered. That was before a949e5b3, and has not been seen since.
 
+**What failed:** A lease that can be refused, of three times the merged tallies, for all scans but those of followed windows. With three times the keys, on 32 cores, peaks fell only from 555-609 MiB
+to 518-572, in two runs each. It could also refuse a lone call that is answered today, so it was not kept.
+At the peak, one order holds about 170 MiB of windows and 110 for their join. Each window should be folded into the join as it ends.
+Also, `MemoryAccount::review` takes every lease for resident. So room that is reserved but still unused is given out again, whenever other memory has cut the share.
+
 **Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. `test_nodes_stay_within_memory_with_three_times_the_keys` is expected to fail, and has reached 647 MiB.
 
 **Cost:** Caches are evicted sooner beside partials of over 4 MiB. It has not been timed.
