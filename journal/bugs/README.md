@@ -67,9 +67,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The Kafka follower stored `1.234` among decimal commas with a decimal point](a-topic-stores-a-doubtful-number.md)
 - [A followed truncation keeps the versions of earlier deletes](a-truncation-keeps-the-versions-of-deletes.md)
 - [Updates with a placeholder stay bad though the row has come whole](a-whole-row-does-not-end-the-rejects.md)
+- [Reads whose clients had gone took every place](abandoned-reads-take-every-place.md)
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
+- [A later `--timezone` made every text of a time in a key a bad record](added-zone-rejects-every-key.md)
 - [The `declare-lost` that `status` advised was refused](advised-declaration-lacks-the-secret.md)
 - [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
@@ -641,6 +643,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The result groups stay on a dead data node though another could take them, and a gateway's stop then ends all calls](result-groups-stay-on-a-dead-node.md)
 - [A node that had lost its log kept erased results through a purge](results-outlive-a-lost-log.md)
 - [Seconds of failed writes left the result store hanging for good](resume-waits-for-a-lost-flush.md)
+- [At level 1, a resumed `--copy-again` kept the rows of a dropped partition](resumed-copy-at-level-1-keeps-dropped-rows.md)
 - [A retention that was set after the backup expires rows by today's time while writes are sent again](retention-that-came-after-the-backup-runs-on-todays-time.md)
 - [A `--copy-again` that started again erased what others had written](retried-copy-erases-other-writers-rows.md)
 - [Retries that had timed out counted against `running_calls`](retries-that-gave-up-count-as-running.md)
