@@ -4,7 +4,7 @@ from pathlib import Path
 
 from conftest import StartCluster
 from harness import Cluster, eventually
-from small_tables import create_with, refusal
+from small_tables import create_with, refusal, values
 from tills import count, erase, load, schema, sources, write
 
 ROWS = 200
@@ -29,6 +29,13 @@ def lose_rows(cluster: Cluster, file: Path, has_key: bool = False) -> list[str]:
     cluster.start(survivor)
     eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
     return tables
+
+
+def rescue_without_loss(cluster: Cluster, *tables: str) -> None:
+    for table in tables:
+        cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
 
 
 def test_lost_rows_are_not_called_stored(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -65,9 +72,7 @@ def test_a_load_after_a_rescue_brings_no_erased_key_back(start_cluster: StartClu
         load(cluster, table, file)
     for table in (kept, resent):
         erase(cluster, table, 1)
-        cluster.cli("table", "purge", table)  # It waits for every replica.
-    cluster.kill(2, 3)
-    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    rescue_without_loss(cluster, kept, resent)
     write(file, file.read_text() + "3,3\n")
     assert "--some-gone" in refusal(cluster, kept, file)
     assert load(cluster, whole, file) == load(cluster, kept, file, "--some-gone") == (1, 2)
@@ -99,3 +104,24 @@ def test_a_file_whose_rows_were_mostly_updated_can_be_resent(start_cluster: Star
     assert f"--same-log={file}" in refusal(cluster, table, file, "--resend")
     load(cluster, table, file, "--resend", "--on-conflict=skip", f"--same-log={file}")
     assert count(cluster, table) == ROWS
+
+
+def test_a_failed_resend_does_not_hide_missing_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id,v\n1,1,1\n1,2,1\n")
+    load(cluster, table := create_with(cluster, v="int64"), file)
+    erase(cluster, table, 1)
+    cluster.insert(table, [{"k": 1, "id": 1, "v": 2}])
+    rescue_without_loss(cluster, table)
+    refusal(cluster, table, file, "--resend")
+    assert cluster.cli("load", table, file, check=False).returncode == 1
+    load(cluster, table, file, "--on-conflict=skip")
+    assert values(cluster, table) == [2, 1]
+
+
+def test_keys_are_found_in_a_table_with_other_columns(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id,v\n1,1,a\n2,2,b\n")
+    load(cluster, table := create_with(cluster, v="string"), file)
+    rescue_without_loss(cluster, table)
+    assert load(cluster, table, write(file, file.read_text() + "3,3,c\n")) == (1, 2)
+    cluster.cli("source", "adopt", table, write(tmp_path / "b.csv", "k,id,v\n2,2,b\n"))
+    assert len(sources(cluster, table)) == 2

@@ -81,7 +81,7 @@ Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& be
   // Set before any row is sent, as the load may be cut short.
   record.facts.set(level_, &LoadFacts::skipped, has_skipped || (choices_.skips && sends_rows));
   if ((choices_.only_adds && sends_rows) || rescues_ != 0) draw_generation(record.ticket);
-  if (!resumes && (record != before || choices_.only_adds)) {
+  if (!resumes && (record != before || choices_.only_adds || !before.ticket.has_seen(rescues_))) {
     ++record.ticket.generation;
     record.position = 0;
   }

@@ -14,13 +14,15 @@ Result<> visit_keys(Client& client, const RemoteTable& table, Fn<void(std::uint6
   std::size_t columns = 0;
   for (const ColumnId column : schema.primary_key) columns = std::max(columns, position_of(schema, column) + 1);
   RowHasher hasher(schema, columns);
+  Schema asked = schema;
+  asked.columns.resize(columns);
   std::vector<Value> row(columns);
   const std::size_t partitions = TH_TRY(view_cluster(client, kPatience)).partitions;
   for (PartitionId partition(0); partition.value < partitions; ++partition.value) {
     for (PageRequest request{.partition = partition, .question = {static_cast<std::uint32_t>(columns)}};;) {
       const auto [pin, page] = TH_TRY(exports::read_page(client, table, request));
       for (const PackedRows& part : page.parts) {
-        const std::vector<rows::ColumnValues> values = TH_TRY(part.unpack(schema));
+        const std::vector<rows::ColumnValues> values = TH_TRY(part.unpack(asked));
         for (std::uint32_t at = 0; at < part.rows; ++at) {
           for (std::size_t column = 0; column < columns; ++column)
             row[column] = value_at(values.at(column), schema.columns[column].type, at);
