@@ -11,6 +11,7 @@ under a new `--source`, the next reading left the table without the row.
 
 **Fix:** A source that begins in a table with rows dates its tombstones by the topic until it has caught up. Each erases the row and keeps
 the highest version of its key's earlier messages, which a restarted follower reads again. If none is known, it adds no kept version.
+That holds [only where a later message may have given the row](tombstone-forgets-the-stored-version.md).
 
 **Test:** `test_a_new_reading_keeps_rows_that_were_made_again`.
 

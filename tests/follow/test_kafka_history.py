@@ -354,3 +354,20 @@ def test_a_mirror_that_lags_keeps_rows_that_were_made_again(cluster: Cluster, br
         add_rows(log, [1, 2], step=2)
         follower.until(lambda: (2, 7, 2) in stored(cluster, table))
     assert (1, 7, 2) in stored(cluster, table)
+
+
+@pytest.mark.parametrize("unread", [(None,), (3, None, 4), (3, None, 4, None, 4)], ids=str)
+def test_a_tombstone_keeps_the_version_of_a_row_from_elsewhere(
+    cluster: Cluster, broker: Broker, unread: tuple[int | None, ...]
+) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    cluster.insert(table, [as_object((1, 7, 5))])
+    for step in unread:
+        log.add(as_object((1, 7, step)) if step else None, {"id": 1, "account": 7})
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: report_of(cluster, table).get("copying") is False)
+        add_rows(log, [1, 2], step=5)
+        follower.until(lambda: (2, 7, 5) in stored(cluster, table))
+    assert stored(cluster, table) == [(2, 7, 5)]

@@ -310,17 +310,22 @@ class Session {
 
   // Whether the stored row may keep its place by its version.
   Result<bool> may_be_stale(const JsonEvents::Change& change) {
-    const Schema& schema = sink_.schema();
     const std::int64_t* const version = version_of(change);
     if (version == nullptr) return false;
     if (sink_.is_resuming()) return true;  // That batch must be stored as one.
     TH_TRY(sink_.flush());
+    const std::optional<std::int64_t> stored = TH_TRY(stored_version(change));
+    return stored && (change.kind == RowChange::Kind::put ? *version <= *stored : *version < *stored);
+  }
+
+  Result<std::optional<std::int64_t>> stored_version(const JsonEvents::Change& change) {
+    const Schema& schema = sink_.schema();
     const std::vector<rows::ColumnValues> stored = TH_TRY(read_stored_row(follower_, change.row));
-    if (stored.empty()) return false;
+    if (stored.empty()) return std::nullopt;
     const std::size_t at = position_of(schema, schema.version_by);
     const Value other = value_at(stored[at], schema.columns[at].type, 0);
     const auto* const number = std::get_if<std::int64_t>(&other);
-    return number != nullptr && (change.kind == RowChange::Kind::put ? *version <= *number : *version < *number);
+    return number != nullptr ? std::optional(*number) : std::nullopt;
   }
 
   const std::int64_t* version_of(const JsonEvents::Change& change) const {
@@ -395,23 +400,38 @@ class Session {
     if (!may_be_behind || topic_.has_caught_up || note_.envelopes) return false;
     if (const std::int64_t* const version = version_of(change)) earlier_.note(message, *version);
     if (change.kind != RowChange::Kind::erase || change.kept.empty()) return false;
+    if (!TH_TRY(may_hold_later_row(message, change))) return false;
     if (!earlier_.has_recalled()) TH_TRY(recall(earlier_, start_));
-    const std::optional<std::int64_t> version = earlier_.version_for(message);
-    if (!version && !topic_.began_over_rows) return false;
-    if (version) change.row.at(change.kept.front()) = *version;
+    const auto earlier = earlier_.find(message);
+    if (!earlier && !topic_.began_over_rows) return false;
+    if (earlier) change.row.at(change.kept.front()) = earlier->version;
     change.kept.clear();
-    return version.has_value();
+    return earlier.has_value();
   }
 
-  Result<> recall(HighestVersions& versions, std::span<const FeedPosition> positions) {
-    JsonEvents events(sink_.schema(), options_, follower_.options().replica_identity, note_.envelopes);
-    const auto version_in = [&](const KafkaConsumer::Message& message) -> std::optional<std::int64_t> {
-      const auto changes = events.read(message.key, message.value);
+  // A row whose version is above those of all later messages came from none of them.
+  Result<bool> may_hold_later_row(const KafkaConsumer::Message& tombstone, const JsonEvents::Change& change) {
+    if (!rebirths_) {
+      const auto consumer = TH_TRY(topic_.open_consumer());
+      rebirths_ = TH_TRY(Rebirths::read(*consumer, start_, version_reader()));
+    }
+    const std::optional<std::int64_t> later = rebirths_->version_after(tombstone);
+    return later && TH_TRY(stored_version(change)) <= later;
+  }
+
+  std::function<std::optional<std::int64_t>(const KafkaConsumer::Message&)> version_reader() const {
+    const auto events =
+        std::make_shared<JsonEvents>(sink_.schema(), options_, follower_.options().replica_identity, note_.envelopes);
+    return [this, events](const KafkaConsumer::Message& message) {
+      const auto changes = events->read(message.key, message.value);
       const std::int64_t* const version = changes && !changes->empty() ? version_of(changes->back()) : nullptr;
       return version != nullptr ? std::optional(*version) : std::nullopt;
     };
+  }
+
+  Result<> recall(HighestVersions& versions, std::span<const FeedPosition> positions) {
     const auto consumer = TH_TRY(topic_.open_consumer());
-    return versions.recall(*consumer, positions, version_in);
+    return versions.recall(*consumer, positions, version_reader());
   }
 
   Result<> check_order(const KafkaConsumer::Message& message, std::span<const JsonEvents::Change> changes) {
@@ -501,7 +521,8 @@ class Session {
   Transactions transactions_{*topic_.prover};
   ChangeSink sink_;
   const std::vector<FeedPosition> start_ = sink_.state().positions;
-  HighestVersions earlier_;                  // Topic::versions may have later messages, from a session that failed.
+  HighestVersions earlier_;  // Topic::versions may have later messages, from a session that failed.
+  std::optional<Rebirths> rebirths_;
   std::optional<std::int64_t> last_gap_us_;  // When it was met, while Note::may_lack_changes holds.
   Clock::time_point next_whole_proof_ = Clock::now() + kWholeProofInterval;
   Clock::time_point next_look_;

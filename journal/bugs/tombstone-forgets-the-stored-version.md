@@ -1,0 +1,22 @@
+# A stale message brought back a row that a tombstone had deleted
+
+**Status:** Fixed.
+
+**Found by:** a tester of the followers' fixes.
+
+**How it showed:** A snapshot or a client had stored version 5. A follower that had not caught up read a tombstone, and a stale version 4
+brought the row back. That needed a new source, or any restart at level 1.
+
+**Cause:** The [fix for a topic that is read anew](topic-read-anew-loses-reborn-rows.md) took every stored row for that of a later message,
+and so dropped its version.
+
+**Fix:** At the first such tombstone, the follower reads ahead to the topic's end. The stored version is dropped only if a later message of
+the key has that version or a higher one.
+
+**Test:** `test_a_tombstone_keeps_the_version_of_a_row_from_elsewhere`.
+
+**Cost:** Such a follower reads its backlog twice, and remembers up to a million deleted keys, in an estimated 90 MB. It looks up the stored
+row for each tombstone that a later message follows.
+
+**Limits:** An unread message with just the stored version brings the row back, since the topic and table are then the same as when that
+message gave the row. Without the right to read, any later message counts. Beyond a million deleted keys, one is assumed.
