@@ -133,6 +133,21 @@ def test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes(
         assert pair.catches_up(follower), follower.said()
 
 
+def test_a_doubtful_change_keeps_its_text_before_a_bad_one(cluster: Cluster, server: Postgres) -> None:
+    schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "other", "type": "string"}]}
+    pair = Pair(
+        cluster, server, schema, "create type $_label as enum ('a');" + LONG.replace("other int", "other $_label")
+    )
+    pair.run("insert into $ select n, 1, 1, repeat('old', 1000), 'a' from generate_series(1, 2) n")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("""alter type $_label add value 'x'; alter type $_label add value 'y';
+        update $ set step = 2, other = 'x'; update $ set step = null where id = 2""")
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert catches_up(cluster, pair.name, follower), follower.said()
+    assert sorted(table_rows(cluster, pair.name)) == [(n, 1, 2, "old" * 1000, "x") for n in (1, 2)]
+
+
 UNSEEN = pytest.mark.xfail(reason="nothing tells of a past retention", raises=AssertionError, strict=True)
 
 

@@ -45,6 +45,10 @@ def bills_at_level_1(start_cluster: StartCluster, tmp_path: Path) -> tuple[Clust
     return cluster, token
 
 
+def has_bill(cluster: Cluster, token: str, key: int) -> bool:
+    return bool(cluster.retrying("GET", f"/v1/tables/bills/rows?key={key}", token=token).ok()["rows"])
+
+
 MIXED = pytest.mark.xfail(reason="stored keys have both spellings", raises=AssertionError, strict=True)
 
 
@@ -88,10 +92,7 @@ def test_a_follower_without_a_proof_applies_changes_of_a_spelling_that_has_gone(
     start_cluster: StartCluster, tmp_path: Path, backlog: str, left: list[int] | None
 ) -> None:
     cluster, token = bills_at_level_1(start_cluster, tmp_path)
-
-    def has(key: int) -> bool:
-        return bool(cluster.retrying("GET", f"/v1/tables/bills/rows?key={key}", token=token).ok()["rows"])
-
+    has = functools.partial(has_bill, cluster, token)
     with contextlib.closing(Postgres()) as server:
         server.run("create table bills (id int, paid text, primary key (id, paid))")
         server.run("insert into bills values (1, 'yes'), (2, 'yes')")
@@ -134,3 +135,26 @@ def test_a_new_copy_without_a_proof_keeps_no_dropped_rows(start_cluster: StartCl
         server.run("delete from bills where n is null; drop table early")
         assert "give --copy-again" in follow()
         assert "Following" in follow("--copy-again") and has_row(2) and not has_row(1)
+
+
+@pytest.mark.xfail(
+    reason="the keys that an odd spelling has hit are kept in memory", raises=AssertionError, strict=True
+)
+def test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, token = bills_at_level_1(start_cluster, tmp_path)
+    has = functools.partial(has_bill, cluster, token)
+    with contextlib.closing(Postgres()) as server:
+        server.run(
+            "create table bills (id int, paid text, primary key (id, paid)); insert into bills values (1, 'yes')"
+        )
+        with following(cluster, "bills", server.url, "--token", token) as follower:
+            follower.await_following()
+        server.run("""insert into bills values (1, 'Y'); delete from bills where paid = 'Y';
+            insert into bills values (2, 'maybe'), (3, 'yes')""")
+        for flags in [[], ["--rejects=/dev/null"]]:
+            with following(cluster, "bills", server.url, "--token", token, *flags) as follower:
+                eventually(lambda: follower.process.poll() or has(3))
+                said = follower.said()
+        assert has(1) or "are one value here" in said

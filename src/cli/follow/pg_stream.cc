@@ -330,13 +330,15 @@ Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>
   if (puts) note_twin(after_);
   const bool lacks_values = puts && !after_.kept.empty() && (erases || !old_key || !can_patch());
   const bool can_move = lacks_values && erases && is_in_step(before_);  // To read the source ends that.
+  const bool can_keep = lacks_values && old_key && !erases && !notebook_.proof.has_had_retention && is_in_step(after_);
   bool is_doubtful = puts && !doubted.empty();
   const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
       is_doubtful || lacks_values ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
   // No renaming explains such a bad value. A later change has brought it, whose reject leaves the row as it was logged.
-  if (is_doubtful && present && present_rows_.is_bad_only_outside(*present, doubted)) is_doubtful = false;
-  const bool needs_source = is_doubtful || lacks_values;
+  const bool trusts_log = is_doubtful && present && present_rows_.is_bad_only_outside(*present, doubted);
+  if (trusts_log) is_doubtful = false;
+  const bool needs_source = is_doubtful || (lacks_values && !(trusts_log && can_keep));
   if (!needs_source) notebook_.proof.read_ahead_to = read_ahead_to;
   // A later change of the row may be rejected, which would leave it under no key.
   const bool may_miss =
