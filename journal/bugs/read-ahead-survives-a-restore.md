@@ -13,6 +13,11 @@ move and that row's last update. The table was called current with the lost valu
 again before the table counts as current. To stop instead would ask for a new copy after a plain restart, and to compare the end of the log
 would miss a busy server.
 
+At first the scan ran at once, and so doubled rows whose move was still in the backlog
+(`test_a_restart_doubles_no_row_whose_move_is_to_come`). It now waits for the backlog, and leaves out rows that were written after the
+follower connected. A move can still show twice until the log has caught up if its transaction was open then, the table is rewritten
+meanwhile, or the role may read only some columns.
+
 **Test:** `test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes` in `tests/follow/test_postgres_long_texts.py`.
 
 **Cost:** One scan after such a restart. The keys are in a Bloom filter, so after some hundreds of them other rows are stored again too, up

@@ -133,6 +133,23 @@ def test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes(
         assert pair.catches_up(follower), follower.said()
 
 
+def test_a_restart_doubles_no_row_whose_move_is_to_come(cluster: Cluster, server: Postgres) -> None:
+    rows = "insert into $ select n, 1, 1, repeat('old', 1000) from generate_series(1, 1500) n"
+    pair = Pair(cluster, server, definition=f"{LONG}; {rows}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("""update $ set account = 2 where id < 1000; update $ set account = 2 where id = 1000;
+        update $ set step = null where id = 1000; update $ set account = 2 where id > 1000""")
+    assert "--rejects" in pair.refusal()  # At the second move, whose present row is bad.
+    server.stop()
+    server.start()
+    pair.run("update $ set step = 1 where id = 1000")
+    assert "--rejects" in pair.refusal()  # Before the third.
+    assert len(stored(cluster, pair.name)) == 1500
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
 def test_a_doubtful_change_keeps_its_text_before_a_bad_one(cluster: Cluster, server: Postgres) -> None:
     schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "other", "type": "string"}]}
     pair = Pair(

@@ -157,8 +157,9 @@ Result<std::int64_t> PgCatalog::count_rows(PgConnection& connection) const {
   return std::stoll(TH_TRY(connection.run("SELECT count(*) FROM ({}) followed", select())).at(0).at(0));
 }
 
-Result<> PgCatalog::scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take) const {
-  std::ignore = TH_TRY(connection.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, select()));
+Result<> PgCatalog::scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take,
+                         std::string_view condition) const {
+  std::ignore = TH_TRY(connection.run("{}; COPY ({} WHERE {}) TO STDOUT", PgEncoding::kRaw, select(), condition));
   while (const std::optional<std::string_view> line = TH_TRY(connection.next_line())) TH_TRY(take(*line));
   std::ignore = TH_TRY(connection.run("{}", PgEncoding::kConverted));
   return {};

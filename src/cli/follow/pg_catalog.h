@@ -149,7 +149,8 @@ class PgCatalog {
   Result<> lock_rows(PgConnection& connection) const;
   Result<std::int64_t> count_rows(PgConnection& connection) const;
   // Gives each row as a line of COPY, with the columns of the table here.
-  Result<> scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take) const;
+  Result<> scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take,
+                std::string_view condition = "true") const;
   // SQL for what fills this column here, and for all rows with all such columns.
   std::string spell_column(std::size_t position) const;
   std::string select() const;

@@ -107,6 +107,7 @@ class PgStream {
   SafePosition& safe_;
   PgNotebook& notebook_;
   PgWatch& watch_;
+  const PgCatalog first_look_ = watch_.catalog();
   const Lsn copied_;   // The first copy has all that was committed before.
   const Lsn resumed_;  // The table's position at the start.
   bool awaits_witness_;

@@ -3,14 +3,28 @@
 #include "cli/follow/pg_stream.h"
 
 namespace th::follow {
+namespace {
+
+// SQL that leaves out rows which have been written since the `first` look. It cannot tell after a rewrite.
+std::string unchanged_since(const PgCatalog& first, const PgCatalog& now) {
+  if (first.fingerprint().files_hash != now.fingerprint().files_hash ||
+      !std::ranges::all_of(now.leaves, &PgCatalog::Leaf::shows_versions))
+    return "true";
+  return fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid)", first.snapshot.end);
+}
+
+}  // namespace
 
 // Replaces the rows that were read ahead. One that the source lacks by now has a delete still to come in the log. The
 // rows take positions just before `reached`, at which no commit starts, and after all that may have been sent.
+//
+// A row whose move is still to come would be stored under both keys. So this waits for the log to reach the first look,
+// and leaves rows that have changed since to those changes, which replace them whole.
 Result<> PgStream::read_again(Lsn reached) {
   FeedPosition position = std::max(sink_.state().positions.at(0), FeedPosition{reached - 1, 0});
   if (const auto sent = sink_.state().sent.find(0); sent != sink_.state().sent.end())
     position = std::max(position, sent->second);
-  if (position.major >= reached || is_within_copy()) return {};
+  if (position.major >= reached || reached < first_look_.flushed || is_within_copy()) return {};
   TH_TRY(watch_.look());
   PgConnection source = TH_TRY(PgConnection::open(follower_.options().place, PgConnection::Use::only_sql));
   std::ignore = TH_TRY(source.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
@@ -27,7 +41,7 @@ Result<> PgStream::read_again(Lsn reached) {
     }
     return report(/*at_once=*/false);
   };
-  TH_TRY(watch_.catalog().scan(source, take));
+  TH_TRY(watch_.catalog().scan(source, take, unchanged_since(first_look_, watch_.catalog())));
   TH_TRY(sink_.flush());
   notebook_.proof.must_read_again = false;
   return {};
