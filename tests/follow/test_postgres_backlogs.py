@@ -215,6 +215,14 @@ def test_a_bad_value_that_a_renaming_brings_is_not_passed_over(cluster: Cluster,
     assert "column step: there is no value" in migrated_unwatched(cluster, server, definition, backlog).refusal()
 
 
+def test_a_later_reject_leaves_no_value_of_another_column(cluster: Cluster, server: Postgres) -> None:
+    definition, swaps = DOUBTFUL["swapped_beside_a_scratch_column"]
+    pair = migrated_unwatched(cluster, server, definition, f"{swaps}; update $ set step = null")
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert catches_up(cluster, pair.name, follower), follower.said()
+    assert [row[3] for row in table_rows(cluster, pair.name)] == [None, None]
+
+
 IN_THE_KEY = pytest.mark.xfail(reason="no row can be looked up by a doubtful key", raises=AssertionError, strict=True)
 
 

@@ -133,6 +133,21 @@ def test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes(
         assert pair.catches_up(follower), follower.said()
 
 
+@pytest.mark.xfail(reason="the source no longer has the row's last good values", raises=AssertionError, strict=True)
+def test_a_rejected_row_keeps_nothing_that_a_restore_undoes(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("update $ set account = 2; insert into $ values (5, 5, null)")
+    server.take_snapshot()
+    pair.run("update $ set step = 9")
+    pair.refusal()
+    server.restore_snapshot()
+    pair.run("update $ set step = null")
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert not catches_up(cluster, pair.name, follower) or (1, 2, 9) not in stored(cluster, pair.name)
+
+
 def test_a_restart_doubles_no_row_whose_move_is_to_come(cluster: Cluster, server: Postgres) -> None:
     rows = "insert into $ select n, 1, 1, repeat('old', 1000) from generate_series(1, 1500) n"
     pair = Pair(cluster, server, definition=f"{LONG}; {rows}")

@@ -336,7 +336,9 @@ Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>
   const std::optional<std::string> present =
       is_doubtful || lacks_values ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
   // No renaming explains such a bad value. A later change has brought it, whose reject leaves the row as it was logged.
-  const bool trusts_log = is_doubtful && present && present_rows_.is_bad_only_outside(*present, doubted);
+  // That does not do where the log may have given a column the value of another.
+  const bool trusts_log =
+      is_doubtful && misread_.swapped_to.empty() && present && present_rows_.is_bad_only_outside(*present, doubted);
   if (trusts_log) is_doubtful = false;
   const bool needs_source = is_doubtful || (lacks_values && !(trusts_log && can_keep));
   if (!needs_source) notebook_.proof.read_ahead_to = read_ahead_to;
