@@ -254,8 +254,10 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
     return change.kind == clear && (change.lane >= note.applied.size() || change.position > note.applied[change.lane]);
   };
   if (*command.spares_other_rows && std::ranges::any_of(command.batch.changes, empties)) {
-    if (const Result<> sole = check_no_other_writers(contents.tables.at(command.table)); !sole)
-      return Outcome(std::unexpected(sole.error()));
+    if (!check_no_other_writers(contents.tables.at(command.table)))
+      return Outcome(fail(Code::bad_request, kOtherWriters,
+                          "another client wrote a row while the table was being emptied. Its partition keeps all its "
+                          "rows, and the others may be empty already. To finish, give --erase-other-rows"));
   }
 
   Applier applier(contents, table, command);

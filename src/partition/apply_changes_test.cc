@@ -109,6 +109,7 @@ TEST(ApplyChanges, EmptiesNoTableThatHasAClientsRow) {
   const Result<ChangesOutcome> refused = table.send(second, sparing);
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().reason, kOtherWriters);
+  EXPECT_TRUE(refused.error().detail.contains("may be empty already"));
   EXPECT_EQ(table.rows(), (Model{{9, {9, 9, 9}}}));
   EXPECT_TRUE(table.send(second, 1));
   EXPECT_EQ(table.rows(), Model());

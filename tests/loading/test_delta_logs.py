@@ -7,8 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import Cluster, eventually
-from servers import following
-from small_tables import create_with, refusal, values
+from servers import catches_up, following
+from small_tables import create, create_with, refusal, values
+from tills import count, schema
 
 TEXT, TEXTS = pa.string(), pa.map_(pa.string(), pa.string())
 VECTOR = pa.struct({"storageType": TEXT, "cardinality": pa.int64()})
@@ -140,3 +141,34 @@ def test_a_follower_stops_when_a_loaded_file_is_rewritten(cluster: Cluster, tmp_
     with following(cluster, table, tmp_path) as follower:
         assert "deleted or replaced" in follower.failure()
     assert values(cluster, table, "id") == [1]
+
+
+def test_a_follower_notices_a_rewrite_whose_old_file_is_gone(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    add(tmp_path, "a.parquet", 1)
+    with following(cluster, table, tmp_path) as follower:
+        catches_up(cluster, table, follower)
+    commit(tmp_path, add={"path": "b.parquet"}, remove={"path": "a.parquet"})
+    put(tmp_path, "b.parquet", 2)
+    (tmp_path / "a.parquet").unlink()
+    with following(cluster, table, tmp_path) as follower:
+        assert not catches_up(cluster, table, follower) or values(cluster, table, "id") == [2]
+
+
+@pytest.mark.parametrize("has_tombstone", [True, False])
+def test_a_load_doubles_no_rewritten_row(cluster: Cluster, tmp_path: Path, has_tombstone: bool) -> None:
+    table, old, new = create(cluster, schema()), tmp_path / "a.parquet", tmp_path / "b.parquet"
+    pq.write_table(pa.table({"k": [1, 2], "item": ["tea", "jam"]}), old)
+    commit(tmp_path, add={"path": old.name})
+    cluster.cli("load", table, tmp_path)
+    old.unlink()
+    pq.write_table(pa.table({"k": [2], "item": ["jam"]}), new)
+    if has_tombstone:
+        commit(tmp_path, add={"path": new.name}, remove={"path": old.name})
+    else:
+        checkpoint(tmp_path, "single", {}, {"add": {"path": new.name}})
+    for flags in ([], ["--live-files"]):
+        assert f"--source={old}" in refusal(cluster, table, tmp_path, *flags)
+    cluster.cli("table", "delete", table, f"--source={old}")
+    cluster.cli("load", table, tmp_path)
+    assert count(cluster, table) == 1

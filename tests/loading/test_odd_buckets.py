@@ -106,3 +106,16 @@ def test_a_delta_table_that_may_not_be_listed_is_refused(
     bucket.objects = {"pay/de/a.parquet": (tmp_path / "a.parquet").read_bytes(), f"pay/_delta_log/{0:020}.json": b"{}"}
     bucket.status_of_folders, bucket.hides_logs = 403, hidden
     assert "Delta" in cluster.cli("load", create_with(cluster), "s3://lake/pay/de", check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A log that may not be listed is not read.")
+def test_live_files_lose_no_value_of_a_log_that_may_not_be_listed(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path
+) -> None:
+    table = create_with(cluster, v="string")
+    duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
+    log = b'{"add": {"path": "Xq/a.parquet", "partitionValues": {"v": "FR"}}}'
+    bucket.objects = {"pay/Xq/a.parquet": (tmp_path / "a.parquet").read_bytes(), f"pay/_delta_log/{0:020}.json": log}
+    bucket.status_of_folders = 403
+    cluster.cli("load", table, "s3://lake/pay/Xq", "--live-files", check=False)
+    assert values(cluster, table) in ([], ["FR"])

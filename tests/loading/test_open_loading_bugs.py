@@ -9,7 +9,7 @@ from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from servers import catches_up, following
 from small_tables import create, create_with, stored, values
-from test_delta_logs import add, commit, put
+from test_delta_logs import add
 from test_each_row_once import load_cut_short
 from test_late_pieces import FIRST, SECOND, late_piece, run_through
 from test_loads_after_a_rescue import ROWS, lose_rows
@@ -114,15 +114,3 @@ def test_a_late_piece_of_a_pipe_does_not_undo_the_next_load(cluster: Cluster) ->
     tallyhost(*words, "--dir", cluster.dir, input=SECOND)
     arrive()
     assert values(cluster, table) == [2]
-
-
-def test_a_follower_notices_a_rewrite_whose_old_file_is_gone(cluster: Cluster, tmp_path: Path) -> None:
-    table = create_with(cluster)
-    add(tmp_path, "a.parquet", 1)
-    with following(cluster, table, tmp_path) as follower:
-        catches_up(cluster, table, follower)
-    commit(tmp_path, add={"path": "b.parquet"}, remove={"path": "a.parquet"})
-    put(tmp_path, "b.parquet", 2)
-    (tmp_path / "a.parquet").unlink()
-    with following(cluster, table, tmp_path) as follower:
-        assert not catches_up(cluster, table, follower) or values(cluster, table, "id") == [2]

@@ -120,4 +120,11 @@ std::optional<DeltaFile> DeltaFile::at(const std::string& path) {
 
 Result<Liveness> DeltaFile::liveness() const { return TH_TRY(log_of(folder))->liveness_of(name); }
 
+Result<bool> DeltaFile::is_rewritten() const {
+  const auto log = TH_TRY(log_of(folder));
+  if (log->files.contains(name)) return log->files.at(name) != Liveness::live;
+  std::error_code ignored;
+  return !log->has_gap && !fs::exists(fs::path(folder) / name, ignored);  // A checkpoint drops old removals.
+}
+
 }  // namespace th::load

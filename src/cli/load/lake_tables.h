@@ -20,6 +20,8 @@ struct DeltaFile {
   static std::optional<DeltaFile> at(const std::string& path);
   // Reads the log only if that has changed.
   Result<Liveness> liveness() const;
+  // Of a file that the table once had: whether its log shows that rows of it were deleted or rewritten.
+  Result<bool> is_rewritten() const;
 
   std::string folder;
   std::string name;  // From the folder.

@@ -1,7 +1,9 @@
 #include "cli/load/open_sources.h"
 
+#include "cli/load/lake_tables.h"
 #include "cli/load/lost_records.h"
 #include "cli/load/progress.h"
+#include "os/store/external_store.h"
 
 namespace th::load {
 namespace {
@@ -76,6 +78,30 @@ Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePla
   return {};
 }
 
+// A new file of a Delta table may have the rows of a loaded one, of which only the record is left.
+Result<> check_none_rewritten(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                              const Choices& choices) {
+  std::set<std::string> folders;
+  for (const NamedFile& named : files) {
+    if (named.earlier || !named.file.parquet() || is_s3(named.file.path())) continue;
+    if (const auto place = DeltaFile::at(named.file.path())) folders.insert(place->folder);
+  }
+  if (folders.empty()) return {};
+  for (const SourceRecord& record : TH_TRY(table.all_sources(client))) {
+    if (record.feed || record.copy_of || !record.name.starts_with('/') || !record.name.ends_with(".parquet")) continue;
+    if (!record.numbers_rows() && !choices.follows_delta_logs) continue;
+    const std::optional<DeltaFile> place = DeltaFile::at(record.name);
+    if (!place || !folders.contains(place->folder) || !TH_TRY(place->is_rewritten())) continue;
+    const std::string name = shell_word(record.name);
+    return fail(Code::bad_request, "lake_table",
+                "a Delta table has deleted or rewritten rows of the loaded file {}. {}. Nothing was stored", name,
+                record.numbers_rows() ? fmt::format("To double none, first run `tallyhost table delete {} --source={}`",
+                                                    table.name(), name)
+                                      : "If its deleted rows may stay here, run `tallyhost source forget` for it");
+  }
+  return {};
+}
+
 // No index finds a record by its bytes. A follower meets new files too often to list all records for each.
 Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                                    const Choices& choices, ReadOtherwise& read_otherwise) {
@@ -112,6 +138,7 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
                                                               std::span<const NamedFile> files, const Choices& choices,
                                                               ReadOtherwise& read_otherwise, const TextEnds& ends) {
   const ProgressBar bar([] { return Progress(); });
+  TH_TRY(check_none_rewritten(client, table, files, choices));
   for (int tries = 1;; ++tries) {
     SourcePlan plan(TH_TRY(find_records(client, table, files, choices, read_otherwise)), choices, table, ends);
     TH_TRY(plan.add_all(files));
