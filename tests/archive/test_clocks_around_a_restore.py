@@ -70,6 +70,28 @@ def test_an_archive_beside_a_fast_clock_is_restored_to_the_true_time(
     assert rows_of(target) == first
 
 
+@pytest.mark.parametrize(("gateways", "wrong", "ahead_s"), [(1, 4, -3), (0, 2, -3), (0, 1, -3), (0, 2, 3)])
+def test_an_archive_beside_a_wrong_clock_and_a_stopped_node_is_restored_to_the_true_time(
+    start_cluster: StartCluster, tmp_path: Path, gateways: int, wrong: int, ahead_s: int
+) -> None:
+    source, target = start_cluster(nodes=3, gateways=gateways, partitions=2), start_cluster(nodes=1, partitions=2)
+    source.create_table("notes", EXPIRING)
+    source.cli("archive", "start", tmp_path / "archive")
+    time.sleep(3)  # The nodes compare their clocks each second.
+    restart_on(on_a_machine(tmp_path, timedelta(seconds=ahead_s)), source, wrong)
+    source.stop(3)
+    time.sleep(4)
+    source.insert("notes", first := [row(1, 0, cents=1)], node=1)
+    time.sleep(1)
+    between = now()
+    time.sleep(1)
+    source.insert("notes", [row(2, 0, cents=1)], node=1)
+    time.sleep(3)  # Even the slow clock passes that time.
+    source.cli("archive", "stop")
+    target.cli("restore", tmp_path / "archive", "--to", between)
+    assert rows_of(target) == first
+
+
 def test_no_live_row_expires_after_a_restore_by_a_slow_clock(start_cluster: StartCluster, tmp_path: Path) -> None:
     old, new = (start_cluster(nodes=1, partitions=1, limits=QUICK_EXPIRY) for _ in range(2))
     old.create_table("notes", EXPIRING)

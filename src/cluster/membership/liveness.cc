@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/contains.h"
 
@@ -28,6 +29,15 @@ std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* f
   for (const Beat& beat : beats) values.push_back(beat.*field);
   std::ranges::sort(values);
   return values[(values.size() - 1) / 2];
+}
+
+// If at most w clocks are wrong, the time lies between the (w+1)th earliest and the (w+1)th latest. Silent nodes may
+// leave a choice there: of three, two answer and disagree. Then the clock counts that has kept to the last agreed time.
+std::int64_t likeliest_time_us(std::span<const Beat* const> by_time, std::size_t nodes) {
+  const std::size_t most_wrong = (nodes - 1) / 2;
+  const std::size_t outliers = std::min(most_wrong, by_time.size() - 1 - most_wrong);  // At each end.
+  const auto error_us = [](const Beat* beat) { return *beat->clock_error_us; };
+  return std::ranges::min(by_time.subspan(outliers, by_time.size() - 2 * outliers), {}, error_us)->wall_us;
 }
 
 }  // namespace
@@ -64,17 +74,19 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
 }
 
 void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
-  std::map<NodeId, std::int64_t> shown_us;
-  for (const Beat& beat : beats) shown_us[beat.member.node] = beat.wall_us;
+  std::map<NodeId, const Beat*> heard;
+  for (const Beat& beat : beats) heard[beat.member.node] = &beat;
   std::vector<NodeId> nodes = catalog.current_nodes();
   std::erase_if(nodes, [&](NodeId id) { return catalog.nodes.at(id).state == NodeState::dead; });
-  std::vector<std::int64_t> clocks_us;
+  std::vector<const Beat*> by_time;
   for (const NodeId id : nodes) {
-    if (shown_us.contains(id)) clocks_us.push_back(shown_us[id]);
+    if (heard.contains(id)) by_time.push_back(heard[id]);
   }
-  std::ranges::sort(clocks_us, std::greater());
-  wall_us_.reset();
-  if (clocks_us.size() > nodes.size() / 2) wall_us_ = clocks_us[nodes.size() / 2];
+  std::ranges::sort(by_time, {}, &Beat::wall_us);
+  wall_us_ = agreed_us_ = std::nullopt;
+  if (by_time.size() <= nodes.size() / 2) return;
+  wall_us_ = by_time[by_time.size() - 1 - nodes.size() / 2]->wall_us;
+  agreed_us_ = likeliest_time_us(by_time, nodes.size());
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
@@ -110,7 +122,7 @@ void Liveness::judge_lag(const std::vector<Beat>& beats) {
 void Liveness::start_over(const std::vector<NodeId>& slow) {
   records_.clear();
   for (const NodeId id : slow) records_[id] = {.lag_score = kSlowScore, .slow = true};
-  wall_us_.reset();
+  wall_us_ = agreed_us_ = std::nullopt;
 }
 
 void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {

@@ -23,6 +23,8 @@ class Liveness {
   // The latest time that the clocks of more than half of the nodes have reached. A silent node's has reached
   // none, and a dead one does not count.
   std::optional<std::int64_t> wall_us() const { return wall_us_; }
+  // What a right clock showed, if most are right. It is known whenever wall_us() is, which is only a lower bound.
+  std::optional<std::int64_t> agreed_us() const { return agreed_us_; }
 
  private:
   struct Record {
@@ -42,6 +44,7 @@ class Liveness {
   const Limits& limits_;
   std::map<NodeId, Record> records_;
   std::optional<std::int64_t> wall_us_;
+  std::optional<std::int64_t> agreed_us_;
 };
 
 }  // namespace th::cluster

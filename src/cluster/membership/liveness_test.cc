@@ -22,5 +22,36 @@ TEST(Liveness, ANodeThatLagsIsSlowUnlessItsWorkExplainsIt) {
   }
 }
 
+TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {
+  struct Clock {
+    std::int64_t wall_us;
+    std::optional<std::int64_t> error_us;
+  };
+  const auto agree = [](std::uint32_t nodes, const std::vector<Clock>& clocks) {
+    Catalog catalog;
+    std::vector<Beat> beats;
+    for (std::uint32_t id = 1; id <= nodes; ++id) {
+      catalog.nodes[NodeId(id)].incarnation = Incarnation(1);
+      if (id > clocks.size()) continue;
+      beats.push_back({.member = {NodeId(id), Incarnation(1)}, .wall_us = clocks[id - 1].wall_us});
+      beats.back().clock_error_us.set(2, clocks[id - 1].error_us.value_or(INT64_MAX));
+    }
+    const Limits limits;
+    Liveness liveness(limits);
+    liveness.observe(catalog, beats, Instant());
+    return liveness.agreed_us();
+  };
+  for (const std::int64_t wrong : {40, 60}) {
+    EXPECT_EQ(agree(3, {{wrong, 10}, {50, 0}}), 50);
+    EXPECT_EQ(agree(3, {{wrong, {}}, {50, 1}}), 50);
+    EXPECT_EQ(agree(4, {{wrong, {}}, {50, {}}, {50, {}}}), 50);
+    EXPECT_EQ(agree(5, {{wrong, 10}, {wrong, {}}, {50, 0}}), 50);
+    // Most clocks were wrong, and have been put right.
+    EXPECT_EQ(agree(3, {{wrong, 0}, {50, 10}, {50, 10}}), 50);
+    EXPECT_EQ(agree(4, {{wrong, 0}, {50, 10}, {50, 10}}), 50);
+    EXPECT_EQ(agree(4, {{wrong, 0}, {50, 0}}), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace th::cluster

@@ -168,6 +168,8 @@ void Governor::sweep() {
                     .missed = liveness_.missed(),
                     .detoured = sweeper_.detoured(),
                     .took_us = last_sweep_.count()};
+  if (bulletin.wall_us && bulletin.tells_apart(*bulletin.wall_us, *liveness_.agreed_us()))
+    bulletin.agreed_us.set(context_.env.level, liveness_.agreed_us());
   bulletin.settled_notes.set(context_.env.level, std::exchange(settled_notes_, {}));
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples,

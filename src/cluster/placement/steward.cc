@@ -87,14 +87,21 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool w
 
 // The entries that this node dates choose what a restore to a time holds, so a wrong clock here yields to the others.
 void Steward::compare_clocks(const Bulletin& bulletin, std::int64_t wall_us) {
-  constexpr Duration kTolerance = 50ms;  // NTP does better.
   const std::int64_t shown_us = std::exchange(shown_us_, wall_us);
   const bool was_counted = bulletin_ && bulletin_->leader.term == bulletin.leader.term &&
                            bulletin_->round + 1 == bulletin.round && !contains(bulletin.missed, context_.env.self);
   if (!was_counted || !bulletin.wall_us) return;
-  const bool is_wrong = std::abs(shown_us - *bulletin.wall_us) > bulletin.took_us + kTolerance.count();
+  const std::int64_t agreed_us = bulletin.agreed_us->value_or(*bulletin.wall_us);
+  agreed_lead_ = Duration(agreed_us) - bulletin_at_.time_since_epoch();
+  const bool is_wrong = bulletin.tells_apart(shown_us, agreed_us);
   EpochClock& clock = context_.bus.epochs();
-  is_wrong ? clock.follow_time(*bulletin.wall_us, bulletin_at_) : clock.follow_own_time();
+  is_wrong ? clock.follow_time(agreed_us, bulletin_at_) : clock.follow_own_time();
+}
+
+std::int64_t Steward::clock_error_us(const Bulletin& bulletin, std::int64_t wall_us) const {
+  if (!agreed_lead_) return INT64_MAX;
+  const std::int64_t agreed_us = (context_.env.loop.now().time_since_epoch() + *agreed_lead_).count();
+  return bulletin.tells_apart(wall_us, agreed_us) ? std::abs(wall_us - agreed_us) : 0;
 }
 
 Beat Steward::hear(const News& news) {
@@ -114,12 +121,14 @@ Beat Steward::hear(const News& news) {
             .token_lease_us = context_.env.limits.token_lease.count()};
   if (!news.lost.empty()) beat.forgotten = forgotten_disks(context_);
   beat.doubts_catalog.set(context_.env.level, keeper && (!keeper->awaited.empty() || keeper->awaits_seeds));
-  if (!news.bulletin || !context_.catalog->includes(news.stamp)) {
+  const bool is_current = news.bulletin && context_.catalog->includes(news.stamp);
+  if (is_current) compare_clocks(*news.bulletin, beat.wall_us);
+  if (news.bulletin) beat.clock_error_us.set(context_.env.level, clock_error_us(*news.bulletin, beat.wall_us));
+  if (!is_current) {
     beat.stock.checked = false;
     return beat;
   }
 
-  compare_clocks(*news.bulletin, beat.wall_us);
   bulletin_ = news.bulletin;
   bulletin_at_ = loop.now();
   mover_.report(beat);

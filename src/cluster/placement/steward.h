@@ -51,6 +51,7 @@ class Steward {
   void update_cold();
   void update_lost();
   void compare_clocks(const Bulletin& bulletin, std::int64_t wall_us);
+  std::int64_t clock_error_us(const Bulletin& bulletin, std::int64_t wall_us) const;
   void check_strays();
   std::size_t leaderships_to_hand_over() const;
   void await_handover(std::size_t fewest, Instant deadline, Task done);
@@ -65,6 +66,7 @@ class Steward {
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;
   std::int64_t shown_us_ = 0;                // The time of day in the beat that answered it.
+  std::optional<Duration> agreed_lead_;      // Of the last agreed time of day over the monotonic clock.
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
   // What each open request declares lost, and when it last said so.
   std::map<std::vector<Member>, Instant> declarations_;

@@ -98,6 +98,13 @@ struct Bulletin {
   std::vector<NodeId> detoured;  // Those whose beats it brought only through a third node.
   std::int64_t took_us = 0;      // The last round. Right clocks may have differed by as much in it.
   Since<2, std::vector<std::uint64_t>> settled_notes;  // The RescueNotes for which the last round found nothing to do.
+  Since<2, std::optional<std::int64_t>> agreed_us;     // The likeliest time of day then, unless that is `wall_us`.
+
+  // Whether two times from the last round differ by more than those of right clocks can.
+  bool tells_apart(std::int64_t one_us, std::int64_t other_us) const {
+    constexpr Duration kTolerance = 50ms;  // NTP does better.
+    return std::abs(one_us - other_us) > took_us + kTolerance.count();
+  }
 };
 
 // The nodes as a declaration of loss found them. A rescued catalog soon names other disks.
@@ -170,6 +177,9 @@ struct Beat {
   std::vector<Member> forgotten;    // For News::lost: the members of its groups that its catalog has no record of.
   Since<2, bool> doubts_catalog;  // For News::lost: until then, its replica of the catalog might have been an old copy.
   Since<2, RescueNote> rescue;
+  // How far `wall_us` is from the last agreed time that it heard, carried on by its monotonic clock. It is zero, and
+  // so takes no room, for a clock that has kept to that, and the greatest value if it has heard none.
+  Since<2, std::int64_t> clock_error_us;
 };
 
 struct Swept {
