@@ -14,7 +14,8 @@ constexpr Duration kRetryPause = 1s;
 // archive.
 constexpr unsigned kMostOusted = 2;
 constexpr Duration kAskTimeout = 5s;
-constexpr Duration kCheckInterval = 10s;   // Each check costs each of the catalog's other nodes a read of the label.
+constexpr Duration kCheckInterval = 10s;  // Each check costs each of the catalog's other nodes a read of the label.
+constexpr Duration kLongestVisit = 6s;
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
 constexpr Duration kLongestBase = 24h;
@@ -37,6 +38,18 @@ struct StartOver {
   static constexpr MessageKind kKind{902, Lane::calls};
   using Reply = void;
 };
+
+// Answers in the store's stead if that hangs, or the asker could not tell a hung folder from a node that is down.
+Done<> unless_hung(Loop& loop, Done<> done) {
+  const auto waiting = std::make_shared<Done<>>(std::move(done));
+  const Loop::TimerId timer = loop.start_timer(
+      kLongestVisit, [waiting] { std::exchange(*waiting, nullptr)(fail(Code::io, "io", "{}", Place::kHangs)); });
+  return [&loop, timer, waiting](Result<> outcome) {
+    if (!*waiting) return;
+    loop.cancel_timer(timer);
+    (*waiting)(std::move(outcome));
+  };
+}
 
 std::unexpected<Error> out_of_reach(std::string_view why) {
   return fail(Code::unavailable, "archive_unreached", "the archive cannot be purged: {}", why);
@@ -74,7 +87,8 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
       return {};
     };
     const Result<Place> place = open(visit.place);
-    place ? place->run(context_.env, work, std::move(done)) : done(std::unexpected(place.error()));
+    if (!place) return done(std::unexpected(place.error()));
+    place->run(context_.env, work, unless_hung(context_.env.loop, std::move(done)));
   });
   detour::serve<StartOver>(context.bus, [this](NodeId /*hop*/, StartOver /*request*/, Done<> done) {
     if (writer_) return writer_->start_over(std::move(done));
@@ -151,14 +165,15 @@ void Archiver::tick() {
     term_ = term;
     report_ = {};
     ousted_ = 0;
+    head_may_be_late_ = true;
     retry_at_ = check_at_ = covered_at_ = now;
   }
   if (writer_) watch_writer();
   if (!writer_ && !place_.empty() && now >= retry_at_) {
     const Result<Place> opened = open(place_);
     report_.encrypted = opened && opened->is_encrypted();
-    const bool is_sequel = report_.epoch && ousted_ == 0;
-    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, is_sequel)) : give_up(opened.error());
+    const Writer::Forerunners before{.were_alone = report_.epoch && ousted_ == 0, .may_put_head = head_may_be_late_};
+    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, before)) : give_up(opened.error());
   }
   if (!place_.empty() && now >= check_at_ && context_.env.level >= 2) check_successors();
   export_lag();
@@ -185,10 +200,10 @@ void Archiver::watch_writer() {
   if (report_.following) ousted_ = 0;
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
-  if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", "its folder does not answer"});
+  if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", Place::kHangs});
   const bool may_recur = ousted_ > 0 || writer_->is_dropping();
   if (head && (!may_recur || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
-  if (connection.silence() > kNotableLag / 2) report_.trouble = "its folder does not answer";
+  if (connection.silence() > kNotableLag / 2) report_.trouble = Place::kHangs;
 }
 
 // Only the keeper uses the place, so a wrong key or a missing mount would otherwise show at a failover.
@@ -196,7 +211,7 @@ void Archiver::check_successors() {
   check_at_ = context_.env.loop.now() + kCheckInterval;
   std::vector<NodeId> nodes = context_.cluster.catalog()->holders(kCatalogGroup);
   std::erase(nodes, context_.env.self);
-  cluster::ask_all(context_.bus, nodes, VisitArchive{place_}, kAskTimeout,
+  cluster::ask_all(context_.bus, nodes, VisitArchive{place_}, kCheckInterval,
                    [this, place = place_](const cluster::Replies<VisitArchive>& replies) {
                      std::map<NodeId, std::string> unfit;
                      for (const auto& [node, reply] : replies) {
@@ -207,6 +222,8 @@ void Archiver::check_successors() {
 }
 
 void Archiver::give_up(const Error& cause) {
+  // Only a full disk has refused a put for certain. One that hangs or has timed out may still arrive.
+  if (writer_) head_may_be_late_ = writer_->may_meet_late_head() || cause.code != Code::disk_full;
   if (report_.trouble != cause.detail) log::warn("the archive in {} is held up: {}", place_, cause.detail);
   report_.trouble = cause.detail;
   report_.following = false;

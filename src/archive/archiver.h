@@ -43,7 +43,8 @@ class Archiver {
   std::unique_ptr<Writer> writer_;
   Instant retry_at_;
   Instant check_at_;
-  unsigned ousted_ = 0;  // Writers in a row that have ended for another.
+  unsigned ousted_ = 0;           // Writers in a row that have ended for another.
+  bool head_may_be_late_ = true;  // That of a writer which has ended.
   ArchiveReport report_;
   Instant covered_at_;  // At the latest. All that was acknowledged before can be restored.
 };

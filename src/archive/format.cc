@@ -105,16 +105,12 @@ bool is_before(const std::string& name, std::uint64_t first_kept) {
   return absl::SimpleAtoi(name, &number) && number < first_kept;
 }
 
-Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {
-  for (const std::string& name : TH_TRY(store.list(folder))) {
-    if (is_before(name, first_kept)) TH_TRY(store.remove(fmt::format("{}/{}", folder, name)));
-  }
+Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept, Fn<Result<>()> check) {
+  std::vector<std::string> names = TH_TRY(store.list(folder));
+  std::erase_if(names, [&](const std::string& name) { return !is_before(name, first_kept); });
+  if (check && !names.empty()) TH_TRY(check());
+  for (const std::string& name : names) TH_TRY(store.remove(fmt::format("{}/{}", folder, name)));
   return {};
-}
-
-Result<> purge_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept) {
-  TH_TRY(store.remove_unfinished(folder, [&](const std::string& name) { return is_before(name, first_kept); }));
-  return remove_before(store, folder, first_kept);
 }
 
 }  // namespace th::archive

@@ -137,9 +137,8 @@ Result<Label> read_label(ObjectStore& store);
 Result<Label> read_own_label(ObjectStore& store, ClusterId cluster);
 // Whether the name is a number below this one.
 bool is_before(const std::string& name, std::uint64_t first_kept);
-// Removes all in the folder whose name is a number below this one.
-Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
-// The same, and first what failed puts have left there.
-Result<> purge_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept);
+// Removes all in the folder whose name is a number below this one. If it has found any, `check` must pass first.
+Result<> remove_before(ObjectStore& store, const std::string& folder, std::uint64_t first_kept,
+                       Fn<Result<>()> check = nullptr);
 
 }  // namespace th::archive

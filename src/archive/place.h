@@ -12,6 +12,7 @@ namespace th::archive {
 class Place {
  public:
   using Calls = std::atomic<unsigned>;
+  static constexpr const char* kHangs = "its folder does not answer";
 
   // All objects for one place share `running`.
   Place(std::shared_ptr<ObjectStore> store, std::shared_ptr<Calls> running)
@@ -24,7 +25,7 @@ class Place {
   void run(Env& env, Work work, Then done) const {
     using Outcome = std::invoke_result_t<Work, ObjectStore&>;
     auto counted = [store = store_, running = running_, work = std::move(work)]() mutable {
-      Outcome outcome = fail(Code::io, "io", "its folder does not answer");
+      Outcome outcome = fail(Code::io, "io", "{}", kHangs);
       if (++*running <= kMostCalls) outcome = work(*store);
       --*running;
       return outcome;

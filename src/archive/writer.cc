@@ -38,27 +38,48 @@ Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
 }
 
-// Removes all that was begun before the head's first span. `clear` is remove_before() or purge_before().
-Result<> remove_unnamed_past(ObjectStore& store, const Head& head, decltype(remove_before)& clear) {
+bool has_later_writer(const Result<Head>& head, Epoch writer) {
+  return head && !head->writers.empty() && head->writers.rbegin()->second > writer;
+}
+
+// Comes between finding an object and removing it. A writer may have stood still for any time, and both a new archive
+// and a successor that has lost the heads use era 0 again.
+Result<> check_still_own(ObjectStore& store, const Label& label, Epoch writer) {
+  if (has_later_writer(TH_TRY(read_head(store)), writer)) return other_writer();
+  return check_label(store, label, writer);
+}
+
+// Removes all that was begun before the head's first span. A purge also removes what failed puts have left.
+Result<> remove_unnamed_past(ObjectStore& store, const Head& head, const Label& label, bool purges) {
+  const auto remove = [&](const std::string& folder, std::uint64_t first_kept) {
+    return remove_before(store, folder, first_kept,
+                         [&] { return check_still_own(store, label, head.writers.rbegin()->second); });
+  };
+  const auto clear = [&](const std::string& folder, Epoch first_kept) -> Result<> {
+    if (purges)
+      TH_TRY(
+          store.remove_unfinished(folder, [&](const std::string& name) { return is_before(name, first_kept.value); }));
+    return remove(folder, first_kept.value);
+  };
   const Span& kept = head.spans.front();
   const Epoch writer = head.writers.begin()->second;
-  TH_TRY(clear(store, kBlocks, kept.era.value));
-  TH_TRY(clear(store, kLogs, writer.value));
-  TH_TRY(remove_before(store, name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
-  TH_TRY(remove_before(store, folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
+  TH_TRY(clear(kBlocks, kept.era));
+  TH_TRY(clear(kLogs, writer));
+  TH_TRY(remove(name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
+  TH_TRY(remove(folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
   // Last, as an old base tells the next writer that this is unfinished.
-  return clear(store, kBases, kept.base.value);
+  return clear(kBases, kept.base);
 }
 
 }  // namespace
 
-Writer::Writer(Context context, deploy::Blobs& blobs, Place place, bool is_sequel)
+Writer::Writer(Context context, deploy::Blobs& blobs, Place place, Forerunners forerunners)
     : context_(context),
       blobs_(blobs),
       connection_(std::make_shared<Connection>(context.env, std::move(place))),
       audit_(std::make_shared<Audit>(context.env.loop.random())),
       term_(context.replicas.hint(kCatalogGroup).term),
-      is_sequel_(is_sequel) {
+      forerunners_(forerunners) {
   using Found = std::tuple<Label, Head, std::vector<std::string>, std::vector<std::string>>;
   connection_->run(
       [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<Found> {
@@ -104,7 +125,7 @@ void Writer::resume(Label label, Head head, const std::vector<std::string>& base
   stray_eras_ = find_stray_eras(head_, bases, eras);
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
   make_up_for_purge(bases);
-  if (!may_have_rival_ || is_sequel_) return begin_round();
+  if (!may_have_rival_ || forerunners_.were_alone) return begin_round();
   const Duration age(std::max<std::int64_t>(context_.bus.epochs().time_us() - head_.written_us, 0));
   await_silence(std::max(kSilenceOfARival - age, Duration(0)), [this] { begin_round(); });
 }
@@ -170,7 +191,7 @@ void Writer::audit(Epoch epoch, Task then) {
        writer = id_](ObjectStore& store) -> Result<Lack> {
         Lack lack;
         const Result<Head> found = read_head(store);
-        if (found && !found->writers.empty() && found->writers.rbegin()->second > writer) return other_writer();
+        if (has_later_writer(found, writer)) return other_writer();
         if (is_lost(found) || TH_TRY(found).written < head.written) {
           lack = {"its latest state"};
         } else if (head.growing) {
@@ -199,10 +220,11 @@ void Writer::audit(Epoch epoch, Task then) {
 // They may have filled the disk, so they go before the first write, unless a deposed writer could yet name them.
 void Writer::drop_stray_eras(Task then) {
   std::vector<Epoch> eras = std::exchange(stray_eras_.unfinished, {});
-  if (has_stored_head_ || is_sequel_) std::ranges::copy(std::exchange(stray_eras_.whole, {}), std::back_inserter(eras));
+  if (!may_meet_late_head()) std::ranges::copy(std::exchange(stray_eras_.whole, {}), std::back_inserter(eras));
   if (eras.empty()) return then();
   connection_->run(
-      [eras = std::move(eras)](ObjectStore& store) -> Result<> {
+      [eras = std::move(eras), label = label_, writer = id_](ObjectStore& store) -> Result<> {
+        TH_TRY(check_still_own(store, label, writer));
         // Only room depends on it, so a refusal must not hold up the archive.
         for (const Epoch era : eras) {
           if (const Result<> removed = store.remove(name_in(kBlocks, era)); !removed)
@@ -216,7 +238,8 @@ void Writer::drop_stray_eras(Task then) {
 void Writer::drop_older(Task then) {
   if (!has_stored_head_) return then();
   if (!is_dropping()) return sweep(std::move(then));
-  connection_->run([head = head_](ObjectStore& store) { return remove_unnamed_past(store, head, purge_before); },
+  connection_->run([head = head_, label = label_](
+                       ObjectStore& store) { return remove_unnamed_past(store, head, label, /*purges=*/true); },
                    [this, then = std::move(then)]() mutable {
                      for (Done<>& done : std::exchange(purges_before_removal_, {})) done({});
                      then();
@@ -229,8 +252,8 @@ void Writer::sweep(Task then) {
   if (!was_purged || context_.env.loop.now() < sweep_at_) return then();
   sweep_at_ = context_.env.loop.now() + kSweepInterval;
   connection_->run(
-      [head = head_](ObjectStore& store) -> Result<> {
-        if (const Result<> removed = remove_unnamed_past(store, head, remove_before); !removed)
+      [head = head_, label = label_](ObjectStore& store) -> Result<> {
+        if (const Result<> removed = remove_unnamed_past(store, head, label, /*purges=*/false); !removed)
           log::warn("the archive may keep objects from before its last purge: {}", removed.error().detail);
         return {};
       },

@@ -28,8 +28,13 @@ inline constexpr const char* kOtherWriter = "other_writer";
 // one, and a writer that finds a recent head leaves the archive alone until that head has stood still.
 class Writer {
  public:
-  // A sequel follows a writer of the same term that had the archive to itself.
-  Writer(Context context, deploy::Blobs& blobs, Place place, bool is_sequel);
+  // What is known of the writers before this one.
+  struct Forerunners {
+    bool were_alone = false;   // The last was of the same term, and had the archive to itself.
+    bool may_put_head = true;  // A head of theirs may yet reach the store, and count.
+  };
+
+  Writer(Context context, deploy::Blobs& blobs, Place place, Forerunners forerunners);
   Writer(const Writer&) = delete;
   ~Writer();
 
@@ -47,6 +52,7 @@ class Writer {
   std::string trouble() const;
   // The archive may hold what a purge has erased.
   bool has_missed_purge() const { return has_missed_purge_; }
+  bool may_meet_late_head() const { return forerunners_.may_put_head && !has_stored_head_; }
   // A purge has its base, and only the older objects have yet to go.
   bool is_dropping() const { return !purges_before_removal_.empty(); }
 
@@ -80,7 +86,7 @@ class Writer {
   const std::shared_ptr<Connection> connection_;
   const std::shared_ptr<Audit> audit_;
   const Term term_;
-  const bool is_sequel_;
+  const Forerunners forerunners_;
 
   Epoch id_;
   Label label_;

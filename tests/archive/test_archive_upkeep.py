@@ -2,13 +2,14 @@
 
 import errno
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from archives import now, rows_of
 from conftest import StartCluster
-from failing_calls import FailingCalls
+from failing_calls import HANG, FailingCalls
 from harness import eventually, tallyhost
 from test_archive import archived, files_in, note, restored
 
@@ -136,3 +137,34 @@ def test_what_arrives_only_after_a_purge_is_removed_too(
     eventually(lambda: not any(path.exists() for path in late), "the late objects to go")
     source.cli("archive", "stop")
     assert rows_of(restored(start_cluster, folder, "--to", moment)) == [note(0), note(1)]
+
+
+@pytest.mark.parametrize("refusal", [errno.ETIMEDOUT, errno.ENOSPC])
+def test_a_whole_era_stays_while_a_head_that_names_it_may_arrive(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, refusal: int
+) -> None:
+    calls = FailingCalls(tmp_path, monkeypatch)
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    name = str(source.status()["archive"]["epoch"] + 1)
+    (folder / "bases" / name).touch()  # As a purge leaves them just before its head.
+    (era := folder / "blocks" / name).mkdir()
+    with calls.failing("open", refusal, folder / "heads/*.draft"):
+        eventually(lambda: source.log(1).count("failed on purpose") >= 3, "three writers to fail")
+        assert era.exists() == (refusal == errno.ETIMEDOUT)
+    eventually(lambda: not era.exists(), "the era to go once a later head is stored")
+
+
+def test_a_keeper_that_stood_still_removes_nothing_of_a_new_archive(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        calls = FailingCalls(tmp_path, patch)
+        old = archived(start_cluster, folder := tmp_path / "archive")
+    old.cli("table", "purge", "notes")
+    with calls.failing("read", HANG, folder / "label"):
+        eventually(lambda: "failed on purpose" in old.log(1), "a round to hang")
+        folder.rename(tmp_path / "aside")
+        archived(start_cluster, folder).cli("archive", "stop")
+        time.sleep(10)  # Then a sweep is due.
+    eventually(lambda: "another cluster" in old.status()["archive"]["trouble"])
+    assert rows_of(restored(start_cluster, folder)) == [note(0)]
