@@ -96,6 +96,7 @@ struct FileOrigin {
 // How a file's rows were read and stored, where the rest of its record does not show that.
 struct LoadFacts {
   static constexpr std::size_t kOpeningRows = 16;
+  static constexpr std::size_t kMostReplaced = 256;  // An eighth of kLongRecordBytes.
 
   bool skipped = false;  // Rows before the position may have given way to stored ones with other values.
   // What values that are not stored add to the record's hash. They are in columns that came after their rows.
@@ -105,6 +106,8 @@ struct LoadFacts {
   std::uint32_t unpacked_crc = 0;
   // The low bits of the hashes of its first row, its first two, and so on up to kOpeningRows, if they have no key.
   std::vector<std::uint32_t> opening;
+  // The earlier versions of an edited file, the latest last. A rescue may undo their deletion in some partitions.
+  std::vector<SourceTicket> replaced;
 
   bool operator==(const LoadFacts&) const = default;
 };

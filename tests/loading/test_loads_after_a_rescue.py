@@ -11,12 +11,14 @@ ROWS = 200
 KEYED = {"columns": schema()["columns"][:2], "partition_by": "k", "primary_key": ["k"]}
 
 
-def lose_rows(cluster: Cluster, file: Path, has_key: bool = False) -> list[str]:
+def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, edited: bool = False) -> list[str]:
     """Gives the tables, each of which was loaded while the survivor of a partition was away."""
     # A table's random id decides which partition has its records, and some must lie in the fifth that goes back.
     tables = [f"sales{number}" for number in range(64)]
     for table in tables:
         cluster.create_table(table, KEYED if has_key else schema())
+        if edited:
+            load(cluster, table, write(file, "k,item\n" + "".join(f"{key},jam\n" for key in range(ROWS))))
     status = cluster.await_healthy()
     keepers = status["catalog"]["replicas"]
     group = next(one["replicas"] for one in status["partitions"] if set(one["replicas"]) != set(keepers))
@@ -24,7 +26,7 @@ def lose_rows(cluster: Cluster, file: Path, has_key: bool = False) -> list[str]:
     cluster.stop(survivor)
     write(file, "k,item\n" + "".join(f"{key},tea\n" for key in range(ROWS)))
     for table in tables:
-        load(cluster, table, file)
+        load(cluster, table, file, *(["--if-changed=edited"] if edited else []))
     cluster.kill(*lost)
     cluster.start(survivor)
     eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
@@ -125,3 +127,14 @@ def test_keys_are_found_in_a_table_with_other_columns(start_cluster: StartCluste
     assert load(cluster, table, write(file, file.read_text() + "3,3,c\n")) == (1, 2)
     cluster.cli("source", "adopt", table, write(tmp_path / "b.csv", "k,id,v\n2,2,b\n"))
     assert len(sources(cluster, table)) == 2
+
+
+def test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    tables = lose_rows(cluster, file, edited=True)
+    resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in refusal(cluster, table, file))
+    load(cluster, resent, file, "--resend")
+    cluster.cli("table", "delete", deleted, f"--source={file}")
+    load(cluster, edited, file, "--resend")
+    load(cluster, edited, write(file, "k,item\n1,bun\n"), "--if-changed=edited")
+    assert [count(cluster, table) for table in (resent, deleted, edited)] == [ROWS, 0, 1]

@@ -145,6 +145,7 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
     if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
     TH_TRY(check_lost_records(client, table, files, choices, plan));
     TH_TRY(delete_replaced(client, table, plan));
+    for (const SourceRecord& source : plan.from_before_a_rescue()) TH_TRY(table.delete_revived_rows(client, source));
     const Result<> changed = table.change_sources(client, plan.changes());
     if (changed) return plan.sources();
     if (changed.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(changed.error());

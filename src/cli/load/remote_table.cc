@@ -144,7 +144,18 @@ Result<> RemoteTable::advance(Client& client, const SourceRecord& source, std::u
   return {};
 }
 
+Result<> RemoteTable::delete_revived_rows(Client& client, const SourceRecord& source) const {
+  std::vector<SourceTicket> replaced = source.facts->replaced;
+  if (replaced.empty() || source.ticket.has_seen(rescues_)) return {};
+  // --resend may have given such rows to another file.
+  for (const SourceRecord& other : TH_TRY(all_sources(client)))
+    std::erase_if(replaced, [&](SourceTicket ticket) { return !other.copy_of && other.ticket.id == ticket.id; });
+  for (const SourceTicket ticket : replaced) std::ignore = TH_TRY(delete_rows_of(client, {.ticket = ticket}));
+  return {};
+}
+
 Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const {
+  TH_TRY(delete_revived_rows(client, source));
   if (source.deleting) return {};
   const SourceRecord before = source;
   source.deleting = true;

@@ -51,6 +51,8 @@ class RemoteTable {
   Result<> advance(Client& client, const SourceRecord& source, std::uint64_t position) const;
   // Fences the source's loads, and marks its record so that no other begins.
   Result<> begin_deletion(Client& client, SourceRecord& source) const;
+  // If the record is from before a rescue, deletes again the rows of the versions that its file has replaced.
+  Result<> delete_revived_rows(Client& client, const SourceRecord& source) const;
 
   // These three scan the table. The first two give a number of rows.
   Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;

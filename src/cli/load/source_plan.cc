@@ -207,7 +207,10 @@ Result<> SourcePlan::add_changed(const NamedFile& named, const SourceRecord& kno
           named, "another file goes on from the rows that it would replace; correct that one, and load it by itself");
     replaced_.insert(source->name);
     want(as_copy(*source, source->name));
-    add_new(named);
+    std::vector<SourceTicket> replaced = source->facts->replaced;
+    if (replaced.size() >= LoadFacts::kMostReplaced) replaced.erase(replaced.begin());
+    replaced.push_back({source->ticket.id, source->ticket.generation + 1});  // As in its deletion.
+    add_new(named, std::move(replaced));
     return {};
   }
   if (source && source->deleting) {
@@ -381,11 +384,12 @@ std::set<std::string> SourcePlan::names_alike(const CheckedFile& file) {
   return names;
 }
 
-void SourcePlan::add_new(const NamedFile& named) {
+void SourcePlan::add_new(const NamedFile& named, std::vector<SourceTicket> replaced) {
   if (named.file.rows() == 0) return forget(named.name);
   SourceRecord record{named.name, new_ticket()};
   record.ticket.see(rescues_);
   record.origin.set(level_, named.file.snapshot().origin());
+  record.facts.set(level_, &LoadFacts::replaced, std::move(replaced));
   new_ids_.insert(record.ticket.id);
   named.file.describe(record, level_);
   want(record);

@@ -129,7 +129,7 @@ class SourcePlan {
   Result<bool> add_short_copy(const NamedFile& named, const std::set<std::string>& rivals);
   // Of the records with the file's first row.
   std::set<std::string> names_alike(const CheckedFile& file);
-  void add_new(const NamedFile& named);
+  void add_new(const NamedFile& named, std::vector<SourceTicket> replaced = {});
   Result<> go_on_with(const NamedFile& named, SourceRecord source);
   // Itself, or what it is a copy of, unless that has gone.
   std::optional<SourceRecord> source_of(const SourceRecord& record) const;
