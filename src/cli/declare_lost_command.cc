@@ -23,12 +23,19 @@ struct Arguments {
   std::string secret_file;
 };
 
-std::string_view advice_on_tokens(Client& client) {
-  if (const auto view = view_cluster(client, kViewPatience); view && view->level < kLevelThatEndsTokens) {
+std::string_view advice_on_tokens(const Result<ClusterView>& view) {
+  if (view && view->level < kLevelThatEndsTokens) {
     return "No token has ended, as the upgrade is not finished. Revoked ones may work again: see `tallyhost principal "
            "list`, and repeat the revocations that it lacks.";
   }
   return "All tokens but yours may have ended; see `tallyhost principal list`.";
+}
+
+// No disk that is left need know that an archive was started, so only the operator can tell that one is missing.
+std::string advice_on_the_archive(const Result<ClusterView>& view) {
+  if (!view) return "The start of an archive may be forgotten; see `tallyhost status`.";
+  if (view->archive) return fmt::format("The cluster keeps its archive in {}.", view->archive->destination);
+  return "The cluster keeps no archive. If it kept one, run `tallyhost archive start` again.";
 }
 
 // Empty without a secret.
@@ -61,8 +68,10 @@ Result<> declare_lost(const Arguments& arguments) {
     TH_TRY(client.change(std::move(request), kPatience));
     fmt::print("nothing waits for the lost disk of node {} any more\n", node);
   }
-  if ((arguments.nodes.size() > 1 || !secret.empty()) && !arguments.keep_tokens)
-    fmt::print("{}\n", advice_on_tokens(client));
+  if (arguments.nodes.size() == 1 && secret.empty()) return {};
+  const Result<ClusterView> view = view_cluster(client, kViewPatience);
+  fmt::print("{}\n", advice_on_the_archive(view));
+  if (!arguments.keep_tokens) fmt::print("{}\n", advice_on_tokens(view));
   return {};
 }
 

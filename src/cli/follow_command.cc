@@ -32,9 +32,8 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
                   "librdkafka's settings, as for TLS and SASL: NAME=VALUE on each line")
       ->type_name("FILE")
       ->group("Kafka");
-  command
-      .add_flag("--skip-lost", options->skip_lost, "Go on though the topic has dropped messages that were not read yet")
-      ->group("Kafka");
+  command.add_flag("--skip-lost", options->skip_lost,
+                   "Go on though changes may be lost, as when a topic has dropped unread messages");
   command
       .add_option_function<std::string>(
           "--replica-identity",

@@ -88,6 +88,35 @@ def test_a_hung_folder_blocks_no_other(start_cluster: StartCluster, tmp_path: Pa
     assert rows_of(restored(start_cluster, tmp_path / "sound")) == [note(0)]
 
 
+def test_status_names_a_successor_on_which_the_folder_hangs(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, hung := tmp_path / "hung", nodes=3)
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "pipe").rename(hung / "label")
+    eventually(lambda: "could not take the archive over: its folder does not answer" in str(source.status()))
+    source.kill(*source.ids)
+
+
+def test_a_rescue_says_that_it_has_left_no_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, tmp_path / "earlier", nodes=3)
+    source.cli("archive", "stop")
+    source.cli("table", "purge", "notes")  # It waits for every replica.
+    source.stop(1)
+    source.cli("archive", "start", folder := tmp_path / "archive")
+    source.kill(2, 3)
+    for node in (2, 3):
+        source.wipe(node)
+    for node in source.ids:
+        source.start(node)
+    said = eventually(lambda: source.cli("declare-lost", 2, 3, "--yes", check=False).stdout)
+    assert source.status()["archive"] is None and "The cluster keeps no archive" in said
+    source.insert("notes", [note(1)], node=1)
+    source.cli("archive", "start", folder)
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
+    eventually(lambda: [one["what"][:20] for one in source.status()["problems"]] == ["The archive has lost"])
+    source.kill(3)
+    assert f"keeps its archive in {folder}" in source.cli("declare-lost", 3, "--yes").stdout
+
+
 def test_a_damaged_head_brings_a_new_base(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.stop(1)

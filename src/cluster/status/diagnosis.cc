@@ -130,9 +130,12 @@ class Examiner {
                 });
   }
 
+  // After an interrupted rescue, the catalog's leader may grant no lease, and then no node can check a token either.
   std::string declaration(const std::set<NodeId>& nodes) const {
+    const bool checks_tokens =
+        report_.groups.at(kCatalogGroup.value).hint.leader && std::ranges::any_of(report_.nodes, &NodeReport::in_touch);
     return fmt::format("tallyhost declare-lost {}{}", fmt::join(nodes, " "),
-                       report_.groups.at(kCatalogGroup.value).hint.leader ? "" : " --secret-file FILE");
+                       checks_tokens ? "" : " --secret-file FILE");
   }
 
   void undeclared() {

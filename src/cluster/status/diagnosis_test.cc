@@ -41,6 +41,20 @@ TEST(Diagnosis, AMovingGroupThatLacksAReplicaIsNamedAndKeepsItsNodeUnready) {
   EXPECT_EQ(told(bed, 1), "");
 }
 
+TEST(Diagnosis, AdvisesTheSecretWhileNoNodeHasALease) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, 2));
+  auto report = bed.world.await<ClusterReport>([&](auto done) { bed.cluster(1).report(done); });
+  report.groups.back().hint = {};
+  report.groups.back().undeclared = {NodeId(2), NodeId(3)};
+  for (const bool in_touch : {true, false}) {
+    for (NodeReport& node : report.nodes) node.in_touch = in_touch;
+    const auto advice = testing::EndsWith(in_touch ? "declare-lost 2 3" : "declare-lost 2 3 --secret-file FILE");
+    EXPECT_THAT(diagnose(bed.catalog(), report, bed.world.limits()),
+                testing::Contains(testing::Field(&Problem::advice, advice)));
+  }
+}
+
 TEST(Diagnosis, ADrainThatADeathHasLeftTooFewNodesIsNamedAndEndsWithANewNode) {
   TestBed bed;
   ASSERT_TRUE(bed.start(4, 8));
