@@ -15,18 +15,21 @@ models, and none had written the code that it tested. A tester is named by the p
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A topic that lags behind the table erases rows that were made again](lagging-mirror-loses-reborn-rows.md)
 - [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
+- [`--live-files` loses a partition value where S3 forbids listing the log](live-files-skip-an-unlisted-log.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
 - [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
+- [A topic that is read anew erases a row that was made again and then updated by a client](new-reading-erases-an-updated-row.md)
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
+- [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
+- [A follower without a proof rejects good changes of stored keys](takeover-rejects-a-good-delete.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
-- [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed in part
@@ -48,7 +51,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
 - [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
+- [A stale message brought back a row that a tombstone had deleted](tombstone-forgets-the-stored-version.md)
 - [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
+- [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 
 ## Fixed
 
@@ -72,6 +77,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
 - [A later `--timezone` made every text of a time in a key a bad record](added-zone-rejects-every-key.md)
+- [After an interrupted rescue, `status` advised a command that was refused](advice-lacks-the-secret-after-an-interrupted-rescue.md)
 - [The `declare-lost` that `status` advised was refused](advised-declaration-lacks-the-secret.md)
 - [The option that a grown file's new row needed stored its old rows again](advised-option-doubles-a-grown-file.md)
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
@@ -231,6 +237,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
 - [One failed listing made `load` store the deleted rows of a Delta table](failed-listing-loads-delta-rows.md)
 - [A purge that failed at the archive left a gap in it](failed-purge-leaves-a-gap.md)
+- [After a rescue, a `--resend` that failed made the lost rows of keyed files "already there"](failed-resend-hides-lost-rows.md)
 - [Compactions that kept failing blocked all storage threads of a node](failing-compactions-block-storage.md)
 - [A failover or an absent node turned a call that fits its caps into a final `422`](failover-gives-final-budget.md)
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
@@ -313,6 +320,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
 - [A node whose reads of the disk hung kept leading](hung-reads-keep-the-lead.md)
 - [A node kept leading while reads of its results, or opens of its blocks, hung](hung-results-keep-the-lead.md)
+- [`status` hid that the archive hung on the nodes next in line](hung-share-of-a-successor-is-not-shown.md)
 - [An idle connection stopped being counted before its client was told](idle-connection-is-uncounted-while-open.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
 - [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
@@ -334,6 +342,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A join by another key than the partition's was published](joins-through-standard-containers.md)
 - [With `keep` in `partition`, a top listed the highest sums whatever `rank` had declared](keep-in-partition-ignores-the-order.md)
 - [`space_rows=keep` stored a file of an earlier release again](kept-row-of-spaces-doubles-a-file.md)
+- [The search for a file's keys failed in every table with a column after its key](key-check-fails-on-a-value-column.md)
 - [One read of a key took a node past `memory`, and made a key file 28 times its table](key-file-of-repeated-texts.md)
 - [A key file whose removal failed once kept deleted rows through every purge](key-file-outlives-a-purge.md)
 - [After one failed removal, a key file kept deleted rows until a purge](key-file-outlives-its-rows.md)
@@ -357,6 +366,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A deposed writer's late put kept purged rows in the archive](late-put-outlasts-a-purge.md)
+- [A keeper that had stood still removed the blocks of a new archive](late-sweep-empties-a-new-archive.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [Work that missed its deadline was not counted as load](late-work-is-no-load.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
@@ -541,7 +551,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
 - [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [A table keeps values that a crash of PostgreSQL has undone](read-ahead-survives-a-crash.md)
-- [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
@@ -590,11 +599,13 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
+- [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [After a rescue, a feed could be neither ended nor copied again](rescue-puts-a-feed-behind-its-partitions.md)
 - [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
+- [After a rescue, a table kept rows of both versions of an edited file](rescue-revives-the-rows-that-an-edit-replaced.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
@@ -699,6 +710,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [Slices gave a final `budget` to a `LocalTop` that a scan answers](slices-refuse-a-local-top.md)
+- [With one slow clock and one stopped node, `restore --to` gave a later state](slow-clock-and-a-stopped-node-misdate-the-archive.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)
 - [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
@@ -747,7 +759,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
-- [A follower without a proof rejects good changes of stored keys](takeover-rejects-a-good-delete.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [A `TallyVia` that fitted was refused after a restart, a changed label or added nodes](tally-via-counts-once-for-each-host.md)
 - [The test runner could move a step before it had its cores](test-step-is-moved-before-it-has-its-cores.md)
@@ -830,6 +841,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write applied twice when its node had a longer deadline than the leader's memory](write-outlives-its-id.md)
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
+- [A writer removed the blocks that a late head then named](writer-removes-the-era-of-a-late-head.md)
 - [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 - [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)

@@ -1,6 +1,6 @@
 # A stale message brought back a row that a tombstone had deleted
 
-**Status:** Fixed.
+**Status:** Fixed in part.
 
 **Found by:** a tester of the followers' fixes.
 
@@ -16,7 +16,9 @@ the key has that version or a higher one.
 **Test:** `test_a_tombstone_keeps_the_version_of_a_row_from_elsewhere`.
 
 **Cost:** Such a follower reads its backlog twice, and remembers up to a million deleted keys, in an estimated 90 MB. It looks up the stored
-row for each tombstone that a later message follows.
+row for each tombstone that a later message follows. A tester's new reading of 13,000 messages took 13 s, against 0.5 s for the first.
 
 **Limits:** An unread message with just the stored version brings the row back, since the topic and table are then the same as when that
 message gave the row. Without the right to read, any later message counts. Beyond a million deleted keys, one is assumed.
+
+`test_an_unread_repeat_of_the_stored_version_revives_no_row` is expected to fail.

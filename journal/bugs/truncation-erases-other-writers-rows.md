@@ -17,7 +17,7 @@
 Rows from before level 2 have no mark.
 
 A client's write between the question and the erasure was still erased. So each partition now checks its mark again as it is emptied (`ApplyChanges.EmptiesNoTableThatHasAClientsRow`).
-The others are emptied all the same, as the error says. `--rejects` then leaves the table so.
+The others are emptied all the same, as the error says. `--rejects` then leaves the table so: `test_a_truncation_that_is_set_aside_has_erased_nothing` is expected to fail.
 
 **What is left:** A file or feed whose record is made in that moment is not seen, and its rows are erased. No fix has been tried.
 `test_a_truncation_spares_a_file_that_is_loaded_just_before_it` is expected to fail.

@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from feeds import stored
+from feeds import as_object, stored
 from harness import Cluster
 from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from relay import relay
@@ -89,3 +89,22 @@ def test_a_truncation_spares_a_file_that_is_loaded_just_before_it(
     if "a.csv" not in sources(cluster, pair.name):
         pytest.fail("the file was not loaded")
     assert (9, 9, 1) in stored(cluster, pair.name)
+
+
+@pytest.mark.xfail(reason="each partition decides by itself", raises=AssertionError, strict=True)
+def test_a_truncation_that_is_set_aside_has_erased_nothing(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    pair = migrated_unwatched(
+        cluster, server, f"{PLAIN}; insert into $ select n, n, 1 from generate_series(10, 99) n", "truncate $"
+    )
+    bodies = [b"", b""]
+
+    def admit(_method: str, path: str, body: bytes) -> bool:
+        if bodies[-2] == LIST_SOURCES and path.endswith("/changes"):
+            cluster.insert(pair.name, [as_object((9, 9, 1))])
+        bodies.append(body)
+        return True
+
+    with relay(cluster, admit, tells_level=True) as url:
+        pair.refusal("--url", url, "--token", cluster.token)
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        assert not catches_up(cluster, pair.name, follower) or len(stored(cluster, pair.name)) == 93

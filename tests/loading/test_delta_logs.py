@@ -172,3 +172,15 @@ def test_a_load_doubles_no_rewritten_row(cluster: Cluster, tmp_path: Path, has_t
     cluster.cli("table", "delete", table, f"--source={old}")
     cluster.cli("load", table, tmp_path)
     assert count(cluster, table) == 1
+
+
+@pytest.mark.xfail(reason="only records with the file's path are checked", raises=AssertionError, strict=True)
+def test_a_rewrite_of_a_source_with_another_name_is_noticed(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    add(tmp_path, "a.parquet", 1)
+    cluster.cli("load", table, tmp_path / "a.parquet", "--source=first")
+    commit(tmp_path, add={"path": "b.parquet"}, remove={"path": "a.parquet"})
+    put(tmp_path, "b.parquet", 2)
+    (tmp_path / "a.parquet").unlink()
+    with following(cluster, table, tmp_path) as follower:
+        assert not catches_up(cluster, table, follower) or values(cluster, table, "id") == [2]
