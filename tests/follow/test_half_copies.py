@@ -1,6 +1,7 @@
 """No one reads a table from the time that `--copy-again` empties it until it is whole."""
 
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,7 @@ from conftest import StartCluster
 from feeds import stored
 from harness import TALLYHOST, Cluster, eventually, tallyhost
 from pairs import NOTED, Pair, server
+from relay import relay
 from servers import Postgres, report_of
 
 __all__ = ["server"]
@@ -59,6 +61,20 @@ def test_the_table_answers_once_its_follower_says_that_it_follows(cluster: Clust
             assert any(line.startswith("Following") for line in follower.stderr)
             follower.kill()
         assert count(pair) == 20
+
+
+def test_slow_answers_do_not_make_a_copy_send_its_rows_one_by_one(cluster: Cluster, server: Postgres) -> None:
+    pair, batches = Pair(cluster, server), []
+    pair.run("insert into $ select n, n, 1 from generate_series(1, 1000) n")
+
+    def delay(_method: str, path: str, body: bytes) -> bool:
+        if path.endswith("/changes"):
+            batches.append(body)
+            time.sleep(1.1)  # A follower reports each second.
+        return len(batches) < 25
+
+    with relay(cluster, delay) as url, pair.follow("--copy-again", "--url", url, "--token", cluster.token) as follower:
+        follower.until(lambda: count(pair) == 1000)
 
 
 @pytest.mark.parametrize("ends", [True, False])

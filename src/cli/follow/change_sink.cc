@@ -109,14 +109,17 @@ bool ChangeSink::is_full() const {
 
 Result<> ChangeSink::send_if_due(bool idle) {
   if (is_full()) return start_sending();
-  const auto waited = Clock::now() - last_sent_;
+  // While the source has more, a slow answer must not make the very next change due.
+  const auto waited = Clock::now() - (idle ? last_sent_ : std::max(last_sent_, flushed_));
   const bool is_due = waited >= (idle && !changes_.empty() ? kBatchGap : kReportInterval);
   return is_due && !is_resuming() && !transaction_ ? flush() : Result<>();
 }
 
 Result<> ChangeSink::flush() {
   TH_TRY(start_sending());
-  return await_sending();
+  TH_TRY(await_sending());
+  flushed_ = Clock::now();
+  return {};
 }
 
 Result<> ChangeSink::finish(const Result<>& outcome) {

@@ -90,6 +90,7 @@ class ChangeSink {
   std::vector<RowChange> unmatched_;
   std::optional<Before> transaction_;
   Clock::time_point last_sent_;
+  Clock::time_point flushed_;
   FeedPosition saved_;
   FeedPosition saving_;  // With the batch that is being sent.
   Result<> failure_;     // After a batch has failed, no later one may be sent.
