@@ -184,3 +184,16 @@ def test_a_rewrite_of_a_source_with_another_name_is_noticed(cluster: Cluster, tm
     (tmp_path / "a.parquet").unlink()
     with following(cluster, table, tmp_path) as follower:
         assert not catches_up(cluster, table, follower) or values(cluster, table, "id") == [2]
+
+
+def test_the_advice_keeps_rows_that_no_new_file_holds(cluster: Cluster, tmp_path: Path) -> None:
+    table, old, new = create(cluster, schema()), tmp_path / "a.parquet", tmp_path / "b.parquet"
+    pq.write_table(pa.table({"k": [1, 2], "item": ["tea", "jam"]}), old)
+    commit(tmp_path, add={"path": old.name})
+    cluster.cli("load", table, old, "--live-files")
+    pq.write_table(pa.table({"k": [3], "item": ["egg"]}), new)
+    commit(tmp_path, add={"path": new.name}, remove={"path": old.name})
+    assert "source forget" in refusal(cluster, table, new, "--live-files")
+    cluster.cli("source", "forget", table, old)
+    cluster.cli("load", table, new, "--live-files")
+    assert count(cluster, table) == 3

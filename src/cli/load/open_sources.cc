@@ -95,9 +95,11 @@ Result<> check_none_rewritten(Client& client, const RemoteTable& table, std::spa
     const std::string name = shell_word(record.name);
     return fail(Code::bad_request, "lake_table",
                 "a Delta table has deleted or rewritten rows of the loaded file {}. {}. Nothing was stored", name,
-                record.numbers_rows() ? fmt::format("To double none, first run `tallyhost table delete {} --source={}`",
-                                                    table.name(), name)
-                                      : "If its deleted rows may stay here, run `tallyhost source forget` for it");
+                record.numbers_rows()
+                    ? fmt::format("If the new files hold its remaining rows, first run `tallyhost table delete {} "
+                                  "--source={}`. If they hold none, run `tallyhost source forget` for it",
+                                  table.name(), name)
+                    : "If its deleted rows may stay here, run `tallyhost source forget` for it");
   }
   return {};
 }
