@@ -189,3 +189,26 @@ def test_two_wrong_clocks_of_six_overwrite_no_live_row(
     for node in (1, 2, 3):
         answer = cluster.request("POST", "/v1/tables/notes/rows?on_conflict=skip", [row(1, 0, cents=1)], node=node)
         assert answer.retryable or answer.ok().get("skipped") == 1, (node, answer.body)
+
+
+def test_a_restart_beside_a_fast_clock_and_a_stopped_node_keeps_the_true_time(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    source, target = start_cluster(nodes=3, partitions=2), start_cluster(nodes=1, partitions=2)
+    source.create_table("notes", EXPIRING)
+    source.cli("archive", "start", tmp_path / "archive")
+    time.sleep(3)
+    restart_on(on_a_machine(tmp_path, timedelta(hours=1)), source, 2)
+    time.sleep(4)
+    source.stop(3)
+    source.stop(1)
+    source.start(1)
+    time.sleep(6)
+    source.insert("notes", first := [row(1, 0, cents=1)], node=1)
+    time.sleep(1)
+    between = now()
+    time.sleep(1)
+    source.insert("notes", [row(2, 0, cents=1)], node=1)
+    source.cli("archive", "stop")
+    target.cli("restore", tmp_path / "archive", "--to", between)
+    assert rows_of(target) == first

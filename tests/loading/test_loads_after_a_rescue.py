@@ -132,7 +132,11 @@ def test_keys_are_found_in_a_table_with_other_columns(start_cluster: StartCluste
 def test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
     tables = lose_rows(cluster, file, edited=True)
-    resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in refusal(cluster, table, file))
+    loads = {table: cluster.cli("load", table, file, check=False) for table in tables}
+    # The rescue may also undo the very end of the last load, which then goes on by itself.
+    assert all(one.returncode == 1 or count(cluster, table) == ROWS for table, one in loads.items())
+    assert all(loads[table].returncode == 1 for table in tables[: len(tables) // 2])
+    resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in loads[table].stderr)
     load(cluster, resent, file, "--resend")
     cluster.cli("table", "delete", deleted, f"--source={file}")
     load(cluster, edited, file, "--resend")

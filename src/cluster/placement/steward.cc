@@ -99,7 +99,7 @@ void Steward::compare_clocks(const Bulletin& bulletin, std::int64_t wall_us) {
 }
 
 std::int64_t Steward::clock_error_us(const Bulletin& bulletin, std::int64_t wall_us) const {
-  if (!agreed_lead_) return INT64_MAX;
+  if (!agreed_lead_) return 1;
   const std::int64_t agreed_us = (context_.env.loop.now().time_since_epoch() + *agreed_lead_).count();
   return bulletin.tells_apart(wall_us, agreed_us) ? std::abs(wall_us - agreed_us) : 0;
 }

@@ -178,7 +178,7 @@ struct Beat {
   Since<2, bool> doubts_catalog;  // For News::lost: until then, its replica of the catalog might have been an old copy.
   Since<2, RescueNote> rescue;
   // How far `wall_us` is from the last agreed time that it heard, carried on by its monotonic clock. It is zero, and
-  // so takes no room, for a clock that has kept to that, and the greatest value if it has heard none.
+  // so takes no room, for a clock that has kept to that. It is 1 if it has heard none, which beats one known to be off.
   Since<2, std::int64_t> clock_error_us;
 };
 
