@@ -5,6 +5,7 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
+- [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
 - [A Delta table's partition time in UTC is read in the zone of `--timezone`](delta-folder-in-utc-takes-the-timezone.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
@@ -710,6 +711,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Nodes that never got a group count as its disks](sleeping-newcomers-vouch-for-a-copy.md)
 - [Families and change logs of slices were outside `memory`](slices-outgrow-memory.md)
 - [Slices gave a final `budget` to a `LocalTop` that a scan answers](slices-refuse-a-local-top.md)
+- [While the cluster took a second for each batch, a follower sent one row at a time](slow-answers-make-a-follower-send-single-rows.md)
 - [With one slow clock and one stopped node, `restore --to` gave a later state](slow-clock-and-a-stopped-node-misdate-the-archive.md)
 - [One slow clock stopped expiry in the partitions that its node led](slow-clock-stops-expiry.md)
 - [A slow copy is thrown away and starts again for ever](slow-copies-start-again.md)

@@ -4,12 +4,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from servers import catches_up, following
 from small_tables import create, create_with, stored, values
-from test_delta_logs import add
+from test_delta_logs import add, commit
 from test_each_row_once import load_cut_short
 from test_late_pieces import FIRST, SECOND, late_piece, run_through
 from test_loads_after_a_rescue import ROWS, lose_rows
@@ -114,3 +116,15 @@ def test_a_late_piece_of_a_pipe_does_not_undo_the_next_load(cluster: Cluster) ->
     tallyhost(*words, "--dir", cluster.dir, input=SECOND)
     arrive()
     assert values(cluster, table) == [2]
+
+
+def test_a_new_delta_file_loads_after_an_old_one_has_expired(cluster: Cluster, tmp_path: Path) -> None:
+    def append(name: str, key: int) -> Path:
+        pq.write_table(pa.table({"k": [key], "item": ["tea"]}), tmp_path / name)
+        commit(tmp_path, add={"path": name})
+        return tmp_path / name
+
+    load(cluster, table := create(cluster, schema()), append("monday.parquet", 1), "--live-files")
+    commit(tmp_path, remove={"path": "monday.parquet"})
+    cluster.cli("load", table, append("tuesday.parquet", 2), "--live-files", check=False)
+    assert count(cluster, table) == 2
