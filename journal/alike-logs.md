@@ -7,6 +7,7 @@ lost or doubled rows elsewhere: `sed -i.bak` leaves what a rotation leaves, and 
 Two things raise one: the source's file has left its name, or the rows in common are known to open another log too. For the second, a record has hashes of its first 16 beginnings.
 
 Files are planned oldest first, and a log after all that its predecessor may have become. So one command with all files decides like several commands with one each, which is how a follower sees them.
+One command knows more in one case: if a later file shows that the rows by which an earlier one passed for a copy are an opening, it plans again.
 
 | Not chosen | Why |
 |---|---|

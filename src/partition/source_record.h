@@ -108,6 +108,7 @@ struct LoadFacts {
   std::vector<std::uint32_t> opening;
   // The earlier versions of an edited file, the latest last. A rescue may undo their deletion in some partitions.
   std::vector<SourceTicket> replaced;
+  std::uint64_t doubted_rows = 0;  // It had so many when a load asked whether another log opens with them all.
 
   bool operator==(const LoadFacts&) const = default;
 };

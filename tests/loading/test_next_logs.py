@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from small_tables import create, refusal
-from tills import COPY, ROTATED, items, load, schema, write
+from tills import COPY, OTHER, ROTATED, items, load, schema, write
 
 OPENING = "k,item\n1,open\n"
 
@@ -51,7 +51,10 @@ def test_a_job_may_run_just_after_a_rotation(cluster: Cluster, tmp_path: Path, o
         for age in range(day, 0, -1):
             (shutil.copy if copies and age == 1 else shutil.move)(logs[age - 1], logs[age])
         write(logs[0], OPENING)
-        load(cluster, table, *logs[: day + 1][::order], ROTATED, COPY, *answers)
+        job, before = (*logs[: day + 1][::order], ROTATED, COPY), items(cluster, table)
+        if (done := cluster.cli("load", table, *job, check=False)).returncode != 0:
+            assert copies and "--new-log=" in done.stderr and items(cluster, table) == before
+            load(cluster, table, *job, *answers)
         assert items(cluster, table) == ["open"] * (day + 1) + [f"sale{n}" for n in range(day)]
         write(logs[0], f"{OPENING}1,sale{day}\n")
 
@@ -183,6 +186,62 @@ def test_a_log_may_grow_to_the_rows_of_an_earlier_copy(cluster: Cluster, tmp_pat
     second = write(tmp_path / "a.csv.2", OPENING + "1,tea\n")
     load_new_logs(cluster, table, first, second, write(log, "k,item\n"), ROTATED, COPY)
     assert items(cluster, table) == ["open", "open", "tea", "tea"]
+
+
+@pytest.mark.parametrize("other_opening", ["start", "open"])
+def test_an_answer_for_one_log_makes_no_other_new(cluster: Cluster, tmp_path: Path, other_opening: str) -> None:
+    table, quiet, grown = create(cluster, schema()), tmp_path / "a.csv", tmp_path / "b.csv"
+    flags, opening = (ROTATED, COPY, f"--new-log={quiet}", f"--new-log={grown}"), f"k,item\n1,{other_opening}\n"
+    load(cluster, table, write(grown, opening + "1,tea\n"), *flags)
+    load(cluster, table, grown.rename(f"{grown}.1"), write(grown, opening), *flags)
+    load(cluster, table, write(quiet, OPENING), ROTATED, OTHER)
+    quiet.rename(f"{quiet}.1")
+    write(quiet, OPENING)
+    write(grown, opening + "1,bun\n")
+    load(cluster, table, *sorted(tmp_path.glob("?.csv*")), *flags)
+    assert items(cluster, table) == sorted(["bun", "tea", *["open", other_opening] * 2])
+
+
+@pytest.mark.parametrize("then", ["rotated", "removed"])
+def test_a_question_outlasts_the_file_that_raised_it(cluster: Cluster, tmp_path: Path, then: str) -> None:
+    table, log, packed = create(cluster, schema()), write(tmp_path / "a.csv", OPENING), tmp_path / "a.csv.1.gz"
+    os.utime(log, (0, 86_400))
+    load(cluster, table, log, ROTATED, COPY)
+    sales = ["tea", "bun"] if then == "rotated" else ["tea"]
+    for sale in sales:
+        packed.write_bytes(gzip.compress(log.read_bytes()))
+        shutil.copystat(log, packed)
+        write(tmp_path / "next", f"{OPENING}1,{sale}\n").rename(log)
+        assert "--new-log=" in refusal(cluster, table, log, packed, ROTATED, COPY)
+    if then == "removed":
+        packed.unlink()
+    load_new_logs(cluster, table, *tmp_path.glob("a.csv*"), ROTATED, COPY)
+    assert load(cluster, table, *tmp_path.glob("a.csv*"), ROTATED, COPY)[0] == 0
+    assert items(cluster, table) == sorted(["open"] * (len(sales) + 1) + sales)
+
+
+LIKE_A_COPY = pytest.mark.xfail(reason="nothing shows that the rows are an opening", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("opening_rows", "steps"),
+    [(17, "wlrrwl"), (1, "lrrl"), (1, "rwrwrwl"), (40, "rwrwl"), pytest.param(1, "rwl", marks=LIKE_A_COPY)],
+)
+def test_renamed_logs_keep_their_openings(cluster: Cluster, tmp_path: Path, opening_rows: int, steps: str) -> None:
+    """The steps write a sale, rotate the log, or load all files."""
+    table, log = create(cluster, schema()), tmp_path / "a.csv"
+    written: list[str] = []
+    for at, step in enumerate("r" + steps):
+        if step == "l":
+            load_new_logs(cluster, table, *tmp_path.glob("a.csv*"), ROTATED, COPY)
+            continue
+        if step == "r" and log.exists():
+            log.rename(f"{log}.{at}")
+        rows = [f"sale{at}"] if step == "w" else [f"open{n}" for n in range(opening_rows)]
+        write(log, (log.read_text() if step == "w" else "k,item\n") + "".join(f"1,{row}\n" for row in rows))
+        os.utime(log, (0, 1_700_000_000 + at))
+        written += rows
+    assert items(cluster, table) == sorted(written)
 
 
 @pytest.mark.xfail(reason="a file that is copied and then grows leaves the same", raises=AssertionError, strict=True)

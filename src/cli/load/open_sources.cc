@@ -143,7 +143,12 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
   TH_TRY(check_none_rewritten(client, table, files, choices));
   for (int tries = 1;; ++tries) {
     SourcePlan plan(TH_TRY(find_records(client, table, files, choices, read_otherwise)), choices, table, ends);
-    TH_TRY(plan.add_all(files));
+    if (const Result<> planned = plan.add_all(files); !planned) {
+      const std::optional<SourceChange>& question = plan.open_question();
+      const Result<> kept = question ? table.change_sources(client, std::vector{*question}) : Result<>();
+      if (!kept && kept.error().reason == kSourceChanged && tries < kMostTries) continue;
+      return std::unexpected(planned.error());
+    }
     if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
     TH_TRY(check_lost_records(client, table, files, choices, plan));
     TH_TRY(delete_replaced(client, table, plan));

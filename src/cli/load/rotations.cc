@@ -7,6 +7,7 @@
 #include <dirent.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "cli/load/source_plan.h"
 
@@ -36,6 +37,10 @@ bool is_unchanged(const NamedFile& named) {
 bool can_be_traced(const NamedFile& named, const SourceRecord& record) {
   return record.origin->inode != 0 && named.file.snapshot().origin().inode != 0;
 }
+
+bool is_in_question(const SourceRecord& source) { return source.facts->doubted_rows == source.rows; }
+
+constexpr const char* kAskedBefore = "about which an earlier load has asked";
 
 }  // namespace
 
@@ -153,12 +158,13 @@ Result<Answer> SourcePlan::judge_log(const NamedFile& named, const SourceRecord&
   const Snapshot& now = file.snapshot();
   if (has_time_and_rows_of(file, known) || has_time_and_rows_of(file, source)) return Answer::none;
   const bool is_later = now.modified_ns() >= source.origin->modified_ns;
-  const bool follows_it = is_later && !now.is(*known.origin) && !now.is(*source.origin) &&
-                          (source.origin->renamed || lies_beside(named, *source.origin));
+  const bool is_another_file = !now.is(*known.origin) && !now.is(*source.origin);
+  const bool follows_it = is_later && is_another_file && (source.origin->renamed || lies_beside(named, *source.origin));
   if (TH_TRY(file.begins_with(source))) {
-    const bool may_be_new =
-        now.replaces(*known.origin, known.bytes.size_bytes) || has_asked_ || has_moved_away(named, known, source);
-    if (!follows_it && !(may_be_new && is_an_opening(source))) return Answer::none;
+    const bool may_be_new = now.replaces(*known.origin, known.bytes.size_bytes) ||
+                            copied_by_answer_.contains(source.hash) || has_moved_away(named, known, source);
+    if (!follows_it && !(may_be_new && is_an_opening(source)))
+      return is_another_file && is_in_question(source) ? ask(named, source, kAskedBefore) : Answer::none;
     // A copy of it may have been found to be a new log.
     for (const std::string& name : names_alike(file)) {
       const SourceRecord& other = wanted_.at(name);
@@ -201,6 +207,10 @@ Result<const SourceRecord*> SourcePlan::choose_log(const NamedFile& named, const
   } else if (new_logs_.contains(named.name) && named.earlier &&
              longest.origin->modified_ns < named.earlier->origin->modified_ns && is_here(longest)) {
     why = "which is older than the last log of this name";
+  } else if (is_in_question(longest)) {
+    why = kAskedBefore;
+  } else if (is_here(longest)) {
+    trusted_starts_.push_back(longest);
   }
   if (why == nullptr || TH_TRY(ask(named, longest, why)) == Answer::same_log) return &longest;
   return missing != &longest && !is_next_log ? missing : nullptr;
@@ -214,8 +224,10 @@ bool SourcePlan::is_earlier_log(const NamedFile& named, const SourceRecord& pred
 }
 
 Result<Answer> SourcePlan::ask(const NamedFile& named, const SourceRecord& source, std::string_view why) {
-  has_asked_ = true;
-  if (const Answer answer = choices_.answer_for(named.name); answer != Answer::none) return answer;
+  const Answer answer = choices_.answer_for(named.name);
+  if (answer == Answer::same_log && !has_first_name_of(named, source)) copied_by_answer_.insert(source.hash);
+  if (answer != Answer::none) return answer;
+  if (named.file.rows() >= source.rows) keep_question(source);
   return refuse(named,
                 "it {0} {1} rows of the source {2}, {3}. If those are the same rows, as in a copy or a file that has "
                 "grown, run this command again with "
@@ -225,7 +237,33 @@ Result<Answer> SourcePlan::ask(const NamedFile& named, const SourceRecord& sourc
                 shell_word(source.name), why, shell_word(named.name));
 }
 
+void SourcePlan::keep_question(const SourceRecord& source) {
+  for (const auto& [name, stored] : stored_) {
+    if (stored.copy_of || stored.ticket.id != source.ticket.id || stored.rows != source.rows) continue;
+    SourceRecord marked = stored;
+    marked.facts.set(level_, &LoadFacts::doubted_rows, stored.rows);
+    if (marked != stored) open_question_ = {stored, marked};
+  }
+}
+
+bool SourcePlan::find_more_openings() {
+  const std::size_t known = openings_.size();
+  for (const SourceRecord& start : trusted_starts_) {
+    // A record has only short beginnings, and a file all.
+    const auto opens_another_log = [&](std::size_t at) {
+      const CheckedFile& file = files_[at].file;
+      const std::optional<std::string>& name = of_files_[at];
+      return name && wanted_.at(*name).ticket.id != start.ticket.id &&
+             file.first_row(start.columns) == start.first_row && file.begins_with(start).value_or(false);
+    };
+    if (is_an_opening(start) || std::ranges::any_of(std::views::iota(0UZ, files_.size()), opens_another_log))
+      openings_.insert(start.hash);
+  }
+  return openings_.size() > known;
+}
+
 bool SourcePlan::is_an_opening(const SourceRecord& source) {
+  if (openings_.contains(source.hash)) return true;
   return std::ranges::any_of(by_first_row_[source.first_row], [&](const std::string& name) {
     const SourceRecord& other = wanted_.at(name);
     const std::vector<std::uint32_t>& opening = other.facts->opening;

@@ -110,11 +110,14 @@ void SourcePlan::want(const SourceRecord& record) {
 Result<> SourcePlan::add_all(std::span<const NamedFile> files) {
   files_ = files;
   of_files_.resize(files.size());
-  for (const std::size_t at : order_of_files()) {
-    at_ = at;
-    TH_TRY(add(files[at]));
+  for (SourcePlan blank = *this;; *this = blank) {
+    for (const std::size_t at : order_of_files()) {
+      at_ = at;
+      TH_TRY(add(files[at]));
+    }
+    if (!find_more_openings()) return {};
+    blank.openings_ = openings_;
   }
-  return {};
 }
 
 Result<> SourcePlan::add(const NamedFile& named) {
@@ -366,9 +369,10 @@ Result<bool> SourcePlan::add_short_copy(const NamedFile& named, const std::set<s
       continue;
     SourceRecord proof = *source;
     file.describe(proof, level_);
-    if (choices_.if_changed == IfChanged::rotated && proof.origin->inode != 0 && is_an_opening(proof) &&
-        TH_TRY(ask(named, *source, kOpensOthers)) == Answer::new_log)
-      return false;
+    if (choices_.if_changed == IfChanged::rotated && proof.origin->inode != 0) {
+      if (is_an_opening(proof) && TH_TRY(ask(named, *source, kOpensOthers)) == Answer::new_log) return false;
+      trusted_starts_.push_back(proof);
+    }
     proof = as_copy(proof, retired_name(retired_name(source->name, source->ticket.id), file.rows()));
     proof.first_row = file.first_row(proof.columns);
     want(proof);
@@ -400,6 +404,7 @@ Result<> SourcePlan::go_on_with(const NamedFile& named, SourceRecord source) {
   const bool is_copy = named.name != source.name;
   const SourceRecord left_behind = as_copy(source, source.name);
   note_origin(source, named);
+  if (choices_.answer_for(named.name) == Answer::same_log) source.facts.set(level_, &LoadFacts::doubted_rows, 0U);
   const bool takes_over = named.file.rows() > source.rows || source.origin->inode != left_behind.origin->inode;
   if (is_copy && takes_over && source.name != retired_name(source.name, source.ticket.id)) {
     retire(source);

@@ -71,6 +71,8 @@ class SourcePlan {
   const std::set<std::uint64_t>& new_ids() const { return new_ids_; }
   void want(const SourceRecord& record);
   std::vector<SourceChange> changes() const;
+  // If add_all() has failed with a question: what keeps that open once the files that raised it have gone.
+  const std::optional<SourceChange>& open_question() const { return open_question_; }
 
  private:
   static std::unexpected<Error> overtaken(const NamedFile& named);
@@ -109,6 +111,9 @@ class SourcePlan {
   Result<Answer> ask(const NamedFile& named, const SourceRecord& source, std::string_view why);
   // Whether another source begins with all of its rows, which then do not show whose a file is.
   bool is_an_opening(const SourceRecord& source);
+  // Whether the finished plan adds to `openings_`, and so has to be made again.
+  bool find_more_openings();
+  void keep_question(const SourceRecord& source);
   // Whether that file is in this one's folder, even if the command was not given it.
   bool lies_beside(const NamedFile& named, const FileOrigin& origin);
   // Whether all rows that this name had as a source's first name have turned up under another.
@@ -153,8 +158,12 @@ class SourcePlan {
   std::set<std::string> replaced_;
   std::map<std::string, std::int64_t> passed_ns_;
   std::vector<std::optional<std::string>> of_files_;
-  bool has_asked_ = false;  // An answer does not say which of several equal sources a file is.
-  std::size_t at_ = 0;      // The file that is being added.
+  // Hashes of rows that a copy was said to have. That answer does not say which of several equal sources it is of.
+  std::set<std::uint64_t> copied_by_answer_;
+  SourceRecords trusted_starts_;      // Rows by which alone a file was taken for a copy.
+  std::set<std::uint64_t> openings_;  // Hashes of those with which a later file showed another log to open.
+  std::optional<SourceChange> open_question_;
+  std::size_t at_ = 0;  // The file that is being added.
 };
 
 template <class... Arguments>

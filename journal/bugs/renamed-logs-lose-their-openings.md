@@ -1,0 +1,17 @@
+# Logs that are only renamed lose opening rows
+
+**Status:** Open, fixed in part
+
+**Found by:** the tester of the fixes of `load`
+
+**How it showed:** Rows were lost with status 0 after an opening of 17 rows, after three quiet logs, and in the first load of a folder whose oldest log is quiet.
+
+**Cause:** Only files that were planned earlier could show that rows are an opening, and only by the 16 beginnings in their records.
+
+**Fix:** A plan notes the rows by which alone it took a file for a copy. If at its end a record, or any file of another source, begins with them, it is made again and asks.
+
+**Test:** `test_renamed_logs_keep_their_openings`, whose case `rwl` is expected to fail.
+
+**Cost:** More questions about quiet logs, and a second plan then.
+
+**What is left:** A first load of a quiet log and one successor has the same rows as a backup beside a grown file, and under rsync the same inodes and times. To ask would stop those. An opening of more than 16 rows is known only if the same command reads another log with it from its start, and a later command cannot undo what an earlier one took for a copy.
