@@ -26,6 +26,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
 - [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [Logs that are only renamed lose opening rows](renamed-logs-lose-their-openings.md)
 - [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
@@ -87,6 +88,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
 - [A good update of Debezium was rejected if the row's old key was bad](an-update-that-mends-a-key-is-rejected.md)
 - [After an upgrade, a topic that is made again still loses its first messages](an-upgraded-source-has-no-witness.md)
+- [A question about one log makes another new, and doubles its rows](answer-for-one-log-doubles-another.md)
 - [A failover during an outage reset the archive's lag](archive-lag-starts-again-at-a-failover.md)
 - [An archive keeps rows that were purged while another ran](archive-misses-a-purge-under-another.md)
 - [`archive stop` exited with 0 while the archive lacked confirmed writes](archive-stop-succeeds-without-confirmed-writes.md)
@@ -631,6 +633,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
+- [A restart beside a stopped node made a fast clock the agreed one](restart-tips-the-archive-to-a-fast-clock.md)
 - [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [A restore of PostgreSQL between two tries of a copy leaves rows that it has lost](restore-between-two-tries-keeps-lost-rows.md)
 - [After a restore, `.keys()` selected by another column again](restore-forgets-former-keys.md)
@@ -809,6 +812,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
 - [After a restore, two wrong clocks of six overwrote live rows](two-wrong-clocks-of-six.md)
 - [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
+- [A question that nobody answers lapses at the next rotation](unanswered-question-lapses.md)
 - [One byte without a form in UTF-8 stopped a follower for good](unconvertible-byte-stops-a-follower.md)
 - [A refused load took back rows that its twin was acknowledged for](undo-deletes-acknowledged-rows.md)
 - [A new unique index doubles a followed row](unique-index-doubles-a-row.md)

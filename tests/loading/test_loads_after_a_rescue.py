@@ -134,11 +134,14 @@ def test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair(start_cluster:
     tables = lose_rows(cluster, file, edited=True)
     loads = {table: cluster.cli("load", table, file, check=False) for table in tables}
     # The rescue may also undo the very end of the last load, which then goes on by itself.
-    assert all(one.returncode == 1 or count(cluster, table) == ROWS for table, one in loads.items())
-    assert all(loads[table].returncode == 1 for table in tables[: len(tables) // 2])
+    resumed = [table for table in tables if loads[table].returncode != 1]
+    assert set(resumed) <= set(tables[-4:])
     resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in loads[table].stderr)
     load(cluster, resent, file, "--resend")
     cluster.cli("table", "delete", deleted, f"--source={file}")
     load(cluster, edited, file, "--resend")
     load(cluster, edited, write(file, "k,item\n1,bun\n"), "--if-changed=edited")
     assert [count(cluster, table) for table in (resent, deleted, edited)] == [ROWS, 0, 1]
+    for table in (resent, *resumed):
+        items = cluster.retrying("POST", "/v1/query", {"sql": f"select item, count(*) as n from {table} group by item"})
+        assert items.ok()["rows"] == [{"item": "tea", "n": ROWS}]
