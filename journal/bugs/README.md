@@ -558,6 +558,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
 - [A node that started before its peers was ready before it had compiled](ready-before-compiling.md)
+- [A node called itself ready while it refused every token](ready-node-refuses-every-token.md)
 - [Updates of a partition that was briefly detached are missed](reattached-partition-is-missed.md)
 - [`status` asked for a rebuild that the deploy refused](rebuild-is-refused-for-memory.md)
 - [A node on an empty disk is taken to be out of reach, so leaders change every 4 s and its rebuild may never end](rebuild-is-taken-for-a-cut-link.md)

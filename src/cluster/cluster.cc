@@ -106,7 +106,10 @@ Router& Cluster::router() { return parts_->router; }
 Proposer& Cluster::proposer() { return parts_->proposer; }
 LoadMeter& Cluster::meter() { return parts_->meter; }
 
-bool Cluster::ready() const { return parts_->reporter.ready(); }
+bool Cluster::ready() const {
+  if (parts_->lease.awaits_declaration()) return false;  // It refuses every token meanwhile.
+  return parts_->reporter.ready();
+}
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::set_loading(bool loading) { parts_->steward.set_loading(loading); }
