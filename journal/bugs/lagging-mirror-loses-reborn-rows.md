@@ -11,5 +11,9 @@ version 2. The row is lost. At level 1, so is one whose tombstone has no earlier
 
 **Test:** `test_a_mirror_that_lags_keeps_rows_that_were_made_again`, which is expected to fail.
 
-**What failed:** To date them for ever was weighed, and not built. The follower's memory of keys has a bound, beyond which a repeated
-message would bring a deleted row back.
+**What failed:** To date tombstones by the topic for ever was built. This test then passes, but a deleted row comes back when a client repeats its write, which
+`test_a_delete_outlasts_the_repeat_of_a_client_that_is_ahead_of_the_topic` shows.
+
+No rule can serve both. `test_a_tombstone_keeps_the_version_of_a_row_from_elsewhere` has a stored 5, then 3, a tombstone, 4, and later 5, and the row must stay deleted.
+A mirror that lags sends just the same, and the row must come back. Nor can the follower stop at such a tombstone, as it would at every delete of a row that a snapshot or a client wrote last.
+Only a delete that carries its version decides it.

@@ -1,6 +1,6 @@
 # A follower whose record a rescue had lost kept deleted rows
 
-**Status:** Fixed in part: for PostgreSQL.
+**Status:** Fixed.
 
 **Found by:** the connectors' tester.
 
@@ -9,10 +9,10 @@
 **Cause:** A source without a record counted as new.
 
 **Fix:** In a cluster that has been rescued, such a source stops if the table may have rows, until `--copy-again` or `--skip-lost` is given.
+A topic stops only if it has dropped its first messages, since the rows that the rescue lost would then stay missing in silence.
 
-**Test:** `test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new`.
+**Test:** `test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new`, `test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new`. Both imitate the loss of the record.
 
 **Cost:** A source that is really new needs that flag once, unless its token may read the table and finds it empty. The user drops the lost source's slot.
 
-**What is left:** A topic without its record is read as new. If its early messages have expired, the rows that the rescue lost stay missing, and nothing says so. No fix has been tried.
-`test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new` is expected to fail. Both tests imitate the loss of the record.
+**Limits:** A table that has lost all its rows with the record is followed as a new one, from the oldest message. To stop there would refuse every new table of a cluster that was once rescued.

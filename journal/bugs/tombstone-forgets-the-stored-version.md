@@ -22,3 +22,7 @@ row for each tombstone that a later message follows. A tester's new reading of 1
 message gave the row. Without the right to read, any later message counts. Beyond a million deleted keys, one is assumed.
 
 `test_an_unread_repeat_of_the_stored_version_revives_no_row` is expected to fail.
+
+**Why that stays:** Say a row was deleted and made again at version 5, its older messages have expired, and a snapshot has stored it. A new source then finds a stored 5, a tombstone and a 5, and
+no earlier reading, exactly as in that test. A rule that passes the test loses this row, whose topic is in perfect order. The test needs a message that its own tombstone has overtaken, or whose original has expired.
+A stop would refuse that plain use, and its user could not tell the two apart either.

@@ -2,14 +2,14 @@
 
 import pytest
 from broker import Broker
-from conftest import StartCluster
-from feeds import MOVING, as_object, stored
+from feeds import stored
 from harness import Cluster, eventually
 from servers import catches_up, following, report_of
 from small_tables import create
 from test_debezium_events import KEY, noted, with_columns
 from test_follow_kafka import UNCHANGED
 from test_kafka_history import VERSIONED, broker, change
+from test_kafka_readings import Topic
 
 __all__ = ["broker"]
 
@@ -47,42 +47,9 @@ def test_a_repeat_after_a_compaction_of_unread_messages_is_stale(cluster: Cluste
     assert stored(cluster, table) == [(1, 7, 3)]
 
 
-@pytest.mark.xfail(reason="a topic without a record counts as new", raises=AssertionError, strict=True)
-def test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new(
-    start_cluster: StartCluster, broker: Broker
-) -> None:
-    cluster = start_cluster(nodes=3, partitions=1)
-    table, url = create(cluster, MOVING), broker.create("rescued", first=2)
-    cluster.insert(table, [as_object((1, 1, 1))])  # What is left of the two expired messages once the record has gone.
-    cluster.kill(2, 3)
-    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
-    broker.topics["rescued"][0].add(as_object((3, 3, 1)))
-    with following(cluster, table, url) as follower:
-        assert not catches_up(cluster, table, follower)
-
-
-def read_steps(cluster: Cluster, broker: Broker, table: str, url: str, *steps: int | None) -> None:
-    """Adds plain versions of one row, with None for a tombstone, and follows to the end."""
-    for step in steps:
-        broker.topics[table][0].add(as_object((1, 7, step)) if step else None, {"id": 1, "account": 7})
-    with following(cluster, table, url) as follower:
-        if not catches_up(cluster, table, follower):
-            pytest.fail(follower.said())
-
-
-@pytest.mark.xfail(reason="the old tombstone keeps the client's version", raises=AssertionError, strict=True)
-def test_a_new_reading_keeps_a_reborn_row_that_a_client_updated(cluster: Cluster, broker: Broker) -> None:
-    url = broker.create(table := create(cluster, {**MOVING, "version_by": "step"}))
-    read_steps(cluster, broker, table, url, 1, None, 2)
-    cluster.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=replace", [as_object((1, 7, 3))]).ok()
-    cluster.cli("follow", table, url, "--end")
-    read_steps(cluster, broker, table, url)
-    assert stored(cluster, table)
-
-
 @pytest.mark.xfail(reason="that message seems to have given the stored row", raises=AssertionError, strict=True)
 def test_an_unread_repeat_of_the_stored_version_revives_no_row(cluster: Cluster, broker: Broker) -> None:
-    url = broker.create(table := create(cluster, {**MOVING, "version_by": "step"}))
-    cluster.insert(table, [as_object((1, 7, 5))])
-    read_steps(cluster, broker, table, url, None, 5)
-    assert not stored(cluster, table)
+    topic = Topic(cluster, broker)
+    topic.write_as_client(5)
+    topic.send(None, 5)
+    assert not topic.read()

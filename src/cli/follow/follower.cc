@@ -147,7 +147,8 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
   return options_to_read_with(given, reading_);
 }
 
-Result<> Follower::record_reading() {
+Result<> Follower::record_reading(const load::Query& more) {
+  for (const auto& [entry, value] : more) reading_[entry] = value;
   const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
   if (found.empty() || found.front().ticket != ticket_) return feed_fenced();
   SourceRecord wanted = found.front();
@@ -157,7 +158,7 @@ Result<> Follower::record_reading() {
   return table_.change_sources(client_, changes);
 }
 
-Result<> Follower::forget(bool leaves_mark) {
+Result<> Follower::forget(bool leaves_mark, load::Query more) {
   const SourceTicket own = ticket_;
   if (std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
@@ -169,6 +170,7 @@ Result<> Follower::forget(bool leaves_mark) {
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
     mark.options = options_of_mark(table_.schema(), record->options, has_rows(state_));
+    mark.options.merge(more);
     const bool lacks_mark = TH_TRY(find_ended_mark()).empty();
     if (lacks_mark && (leaves_mark || !mark.options.empty())) changes.push_back({.wanted = mark});
     TH_TRY(table_.change_sources(client_, changes));

@@ -50,11 +50,12 @@ class Follower {
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();
   // With `leaves_mark`, or if it has kept options, a record of the name ended_mark() stays for its rows.
-  Result<> forget(bool leaves_mark = false);
+  // That also gets the entries of `more`.
+  Result<> forget(bool leaves_mark = false, load::Query more = {});
   // How to read the feed's values. `anew` is for a feed whose stored rows are about to go. It changes nothing.
   Result<ReadOptions> choose_reading(bool anew);
-  // Makes that choice last. It follows take_over(), and comes before any row.
-  Result<> record_reading();
+  // Makes that choice last. It follows take_over(), and comes before any row. The entries of `more` are kept with it.
+  Result<> record_reading(const load::Query& more = {});
   // For what erases all rows of the table. The rows of the sources in `given_up` may go.
   Result<> check_sole_source(std::span<const std::string> given_up = {});
   Result<std::uint32_t> partitions();

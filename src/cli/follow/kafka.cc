@@ -15,6 +15,7 @@
 #include "cli/follow/kafka_history.h"
 #include "cli/follow/kafka_missing_rows.h"
 #include "cli/follow/kafka_order.h"
+#include "cli/follow/kafka_readings.h"
 #include "cli/follow/kafka_rejects.h"
 #include "cli/follow/kafka_transactions.h"
 #include "cli/follow/kafka_versions.h"
@@ -53,6 +54,8 @@ struct Note {
 constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 bytes with the positions.
 
 Note note_of(const FeedState& state) { return decode<Note>(state.note).value_or(Note()); }
+
+std::int64_t newest_ms_of(const FeedState& state) { return note_of(state).history->newest_ms; }
 
 Bytes encode_note(Note note, Level level, History::State history) {
   note.history.set(level, std::move(history));
@@ -110,9 +113,27 @@ struct Topic {
   bool has_caught_up = false;
   // The table had rows when this reading began. Until that has caught up, they may be those of later messages.
   bool began_over_rows = false;
+  Readings earlier_readings;
   HighestVersions versions;
   std::function<Result<std::unique_ptr<KafkaConsumer>>()> open_consumer;  // Of committed messages.
 };
+
+Result<bool> may_have_rows(Follower& follower) {
+  const Schema& schema = follower.table().schema();
+  return may_hold_values(follower, static_cast<std::uint32_t>(position_of(schema, schema.partition_by)));
+}
+
+// A rescue may have lost a source's record with some of its changes. Only a topic that has all messages makes that
+// good.
+Result<> check_new_source(Follower& follower, std::span<const std::uint64_t> firsts) {
+  const auto cut = std::ranges::find_if(firsts, [](std::uint64_t first) { return first > 0; });
+  if (follower.table().rescues() == 0 || cut == firsts.end() || !TH_TRY(may_have_rows(follower))) return {};
+  return fail(Code::conflict, "source_gap",
+              "nodes have been declared lost, so the table may lack changes that it had from this topic, and partition "
+              "{} has dropped the offsets before {}. If the source is new, or to go on without them, give --skip-lost "
+              "once",
+              cut - firsts.begin(), *cut);
+}
 
 // Gives every partition a position that the topic still has, or fails.
 Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
@@ -125,6 +146,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
                 kMostLanes);
   FeedState state = follower.state();
   const bool is_new = state.note.empty();
+  if (is_new && !skips_lost) TH_TRY(check_new_source(follower, firsts));
   if (is_new) state.note = encode(Note{cluster});
   if (note_of(state).cluster != cluster) {
     return fail(Code::conflict, "source_gap",
@@ -155,10 +177,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
   Note note = note_of(state);
   note.compaction.set(follower.table().level(), topic.gaps.compaction(state));
   if (skips_lost) note.missing = {};
-  const Schema& schema = follower.table().schema();
-  if (is_new && schema.version_by)
-    topic.began_over_rows =
-        TH_TRY(may_hold_values(follower, static_cast<std::uint32_t>(position_of(schema, schema.partition_by))));
+  if (is_new && follower.table().schema().version_by) topic.began_over_rows = TH_TRY(may_have_rows(follower));
   if (*note.began_over_rows && state.copying) topic.began_over_rows = true;
   note.began_over_rows.set(follower.table().level(), topic.began_over_rows);
   const Result<> proof = history.prove(History::Lanes::all);
@@ -196,6 +215,13 @@ class Session {
   Result<> run() { return sink_.finish(read()); }
 
  private:
+  // What to do with a message's change.
+  enum class Step : std::uint8_t {
+    store,
+    erase_first,  // Without a version, so whatever is stored.
+    pass_over,
+  };
+
   Result<> read() {
     for (const FeedPosition position : sink_.state().positions) TH_TRY(consumer_.start_next(position.major));
     const bool resumes = sink_.is_resuming();
@@ -250,8 +276,10 @@ class Session {
     if (changes && !changes->empty() && TH_TRY(rests_on_a_reject(message, changes->back())))
       return reject(message, bad_value("it leaves out a long value that a rejected message may have changed").error());
     if (changes && !changes->empty()) watch_for_missing_row(message, changes->back());
-    const bool is_dated = changes && !changes->empty() && TH_TRY(date_tombstone(message, changes->back()));
-    if (changes && !changes->empty() && (TH_TRY(needs_erasure_first(message, changes->back())) || is_dated)) {
+    const Step step = changes && !changes->empty() ? TH_TRY(date_tombstone(message, changes->back())) : Step::store;
+    if (step == Step::pass_over) return {};
+    if (changes && !changes->empty() &&
+        (TH_TRY(needs_erasure_first(message, changes->back())) || step == Step::erase_first)) {
       std::vector<Value> key = changes->back().row;
       key.at(position_of(sink_.schema(), sink_.schema().version_by)) = Value();
       TH_TRY(sink_.add({RowChange::Kind::erase, lane, position}, key));
@@ -392,31 +420,40 @@ class Session {
   }
 
   // Among plain rows, a tombstone keeps the stored row's version. If that may be of a later message, which has to bring
-  // the row back, it keeps the highest of its key's earlier messages instead. True if it has been given that one, so
-  // that an erasure without a version must go first.
-  Result<bool> date_tombstone(const KafkaConsumer::Message& message, JsonEvents::Change& change) {
+  // the row back, it keeps the highest of its key's earlier messages instead.
+  //
+  // A row whose version is above those of all later messages came from elsewhere. It is younger than the tombstone if
+  // an earlier reading has had that, and the topic has made the row again. It then stays.
+  Result<Step> date_tombstone(const KafkaConsumer::Message& message, JsonEvents::Change& change) {
     // At the first level, no note says how an earlier follower began.
     const bool may_be_behind = topic_.began_over_rows || follower_.table().level() == kFirstLevel;
-    if (!may_be_behind || topic_.has_caught_up || note_.envelopes) return false;
+    if (!may_be_behind || topic_.has_caught_up || note_.envelopes) return Step::store;
     if (const std::int64_t* const version = version_of(change)) earlier_.note(message, *version);
-    if (change.kind != RowChange::Kind::erase || change.kept.empty()) return false;
-    if (!TH_TRY(may_hold_later_row(message, change))) return false;
+    if (change.kind != RowChange::Kind::erase || change.kept.empty()) return Step::store;
+    const std::optional<std::int64_t> later = TH_TRY(version_after(message));
+    if (!later) return Step::store;
+    const std::optional<std::int64_t> stored = TH_TRY(stored_version(change));
+    const bool was_read = topic_.earlier_readings.include(message.time_ms);
+    if (stored > later && !was_read) return Step::store;
     if (!earlier_.has_recalled()) TH_TRY(recall(earlier_, start_));
     const auto earlier = earlier_.find(message);
-    if (!earlier && !topic_.began_over_rows) return false;
-    if (earlier) change.row.at(change.kept.front()) = earlier->version;
+    const bool is_reborn = was_read && later != Rebirths::kAnyVersion && (!earlier || earlier->version < later);
+    if (stored > later && !is_reborn) return Step::store;
+    if (!earlier) {
+      if (topic_.began_over_rows || is_reborn) change.kept.clear();
+      return stored > later ? Step::pass_over : Step::store;
+    }
+    change.row.at(change.kept.front()) = earlier->version;
     change.kept.clear();
-    return earlier.has_value();
+    return is_reborn && (!stored || stored > later) ? Step::store : Step::erase_first;
   }
 
-  // A row whose version is above those of all later messages came from none of them.
-  Result<bool> may_hold_later_row(const KafkaConsumer::Message& tombstone, const JsonEvents::Change& change) {
+  Result<std::optional<std::int64_t>> version_after(const KafkaConsumer::Message& tombstone) {
     if (!rebirths_) {
       const auto consumer = TH_TRY(topic_.open_consumer());
       rebirths_ = TH_TRY(Rebirths::read(*consumer, start_, version_reader()));
     }
-    const std::optional<std::int64_t> later = rebirths_->version_after(tombstone);
-    return later && TH_TRY(stored_version(change)) <= later;
+    return rebirths_->version_after(tombstone);
   }
 
   std::function<std::optional<std::int64_t>(const KafkaConsumer::Message&)> version_reader() const {
@@ -539,8 +576,12 @@ Result<> follow_kafka(const Options& options) {
   if (parts.size() > 4 || parts.at(2).empty() || options.place.find_first_of("@?") != std::string::npos)
     return fail(Code::bad_request, "usage", "give kafka://BROKER:PORT,.../TOPIC, and any settings in --kafka-config");
   const std::string topic = parts.size() == 4 && !parts[3].empty() ? parts[3] : options.table;
-  Follower follower = TH_TRY(Follower::open(options, options.source_or("kafka:" + topic)));
-  if (options.end) return follower.forget(/*leaves_mark=*/true);
+  Follower follower = TH_TRY(Follower::open(options, options.source_or(default_source_of(topic))));
+  Readings readings = TH_TRY(Readings::before(follower, topic, newest_ms_of));
+  if (options.end) {
+    readings.add(follower.state(), newest_ms_of);
+    return follower.forget(/*leaves_mark=*/true, readings.entries(follower.name()));
+  }
   const ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
@@ -553,7 +594,8 @@ Result<> follow_kafka(const Options& options) {
   // A wrong address or password is an error only now, and later an outage.
   std::ignore = TH_TRY(sight(*opened.watcher));
   TH_TRY(follower.take_over());
-  TH_TRY(follower.record_reading());
+  TH_TRY(follower.record_reading(readings.entries(follower.name())));
+  opened.earlier_readings = std::move(readings);
   // A follower of the first level would never end the copy.
   if (follower.table().level() > kFirstLevel) follower.begin_with_a_copy();
   if (options.skip_lost) opened.gaps.forgive_until_now();

@@ -68,7 +68,7 @@ Result<Rebirths> Rebirths::read(KafkaConsumer& consumer, std::span<const FeedPos
 }
 
 std::optional<std::int64_t> Rebirths::version_after(const Message& tombstone) const {
-  if (is_full() && !deleted_.contains(HighestVersions::hash_of(tombstone))) return INT64_MAX;
+  if (is_full() && !deleted_.contains(HighestVersions::hash_of(tombstone))) return kAnyVersion;
   const auto highest = later_.find(tombstone);
   return highest && highest->offset > tombstone.offset ? std::optional(highest->version) : std::nullopt;
 }

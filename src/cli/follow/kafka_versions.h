@@ -58,8 +58,9 @@ class Rebirths {
   static Result<Rebirths> read(KafkaConsumer& consumer, std::span<const FeedPosition> positions,
                                HighestVersions::VersionOf version_of);
 
-  // The highest version with which a later message may bring the row back, if there is such a message. It is INT64_MAX
-  // for a key that found no room here.
+  // The highest version with which a later message may bring the row back, if there is such a message. It is
+  // kAnyVersion for a key that found no room here.
+  static constexpr std::int64_t kAnyVersion = INT64_MAX;
   std::optional<std::int64_t> version_after(const KafkaConsumer::Message& tombstone) const;
 
  private:
