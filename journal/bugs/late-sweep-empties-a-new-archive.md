@@ -9,7 +9,7 @@
 **Cause:** The sweep removed all below its own era by a fresh listing, on the strength of a check of the label from before the freeze.
 
 **Fix:** A sweep or purge lists first, then checks that the label and the latest head are still its own, and removes only what it has listed. Stray eras get the same check.
-No store offers a conditional removal of a folder. So a keeper can still do harm if it has found an era 0 to remove, and freezes after the check for the whole exchange of archives.
+No store offers a conditional removal of a folder. A freeze after the check is [made harmless in another way](frozen-removal-takes-a-new-archives-base.md).
 
 **Test:** `test_a_keeper_that_stood_still_removes_nothing_of_a_new_archive`.
 

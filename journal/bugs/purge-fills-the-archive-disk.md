@@ -14,4 +14,4 @@ One with a base waits until a head of the present term is stored, since a depose
 **Test:** `test_a_purge_that_does_not_fit_gives_its_room_back`, `StrayEras.*`.
 
 **Cost:** One more listing for each writer. A purge still needs room for a second base, and fails without it. If the disk fills just between a base and its head, and the
-keeper changes just then, that era stays until one head fits.
+keeper changes just then, that era [stays until one head fits](base-without-a-head-keeps-the-disk-full.md).

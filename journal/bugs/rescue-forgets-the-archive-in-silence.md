@@ -1,6 +1,6 @@
 # A rescue forgot the archive in silence
 
-**Status:** Fixed, as to the silence. The forgetting is part of what a rescue loses.
+**Status:** Fixed in part: the silence. The forgetting is open, as part of what a rescue loses.
 
 **Found by:** reading the code.
 
@@ -10,6 +10,8 @@
 
 **Fix:** `declare-lost` says where the cluster now keeps its archive, or that it keeps none. `archive start` goes on in the old folder.
 
-**Test:** `test_a_rescue_says_that_it_has_left_no_archive`.
+**Test:** `test_a_rescue_says_that_it_has_left_no_archive`. `test_an_archive_outlasts_a_rescue_from_before_its_start` is expected to fail.
 
 **Cost:** One more line of output.
+
+**What failed:** Only a start that waits for every replica of the catalog could prevent it. That was weighed and not built, as it refuses an archive just when a node is down.

@@ -16,7 +16,7 @@ The agreed time is always some clock's reading, so errors do not add up from swe
 The middle of the clocks that answered would not do: it has no answer for two of three, and follows two wrong clocks of five.
 
 **What no rule can decide:** two nodes of three start afresh, disagree, and the third stays away. A slow clock beside a right one then looks exactly like
-a right one beside a fast one. The slower counts until the third answers.
+a right one beside a fast one. The slower [counts until the third answers](two-restarted-clocks-misdate-the-archive.md).
 
 **Test:** `test_an_archive_beside_a_wrong_clock_and_a_stopped_node_is_restored_to_the_true_time`, `Liveness.SilentNodesDoNotTipTheAgreedTime`.
 

@@ -22,6 +22,10 @@ struct Point {
 struct Label {
   ClusterId cluster;
   std::uint64_t id = 0;  // Random.
+
+  // Before every epoch. It differs between archives, since a keeper may stand still while it removes a first era, and
+  // go on once another archive has begun in that place. Those that release 0.7.0 began have era 0 instead.
+  Epoch first_era() const { return Epoch(1 + id % 1'000'000); }
   bool operator==(const Label&) const = default;
 };
 

@@ -12,8 +12,8 @@ struct StrayEras {
   bool empty() const { return unfinished.empty() && whole.empty(); }
 };
 
-// `bases` and `eras` are what a new writer finds in kBases and kBlocks.
-StrayEras find_stray_eras(const Head& head, const std::vector<std::string>& bases,
-                          const std::vector<std::string>& eras);
+// `bases` and `eras` are what a new writer finds in kBases and kBlocks. No purge has begun `first`.
+StrayEras find_stray_eras(const Head& head, const std::vector<std::string>& bases, const std::vector<std::string>& eras,
+                          Epoch first = {});
 
 }  // namespace th::archive

@@ -42,8 +42,8 @@ bool has_later_writer(const Result<Head>& head, Epoch writer) {
   return head && !head->writers.empty() && head->writers.rbegin()->second > writer;
 }
 
-// Comes between finding an object and removing it. A writer may have stood still for any time, and both a new archive
-// and a successor that has lost the heads use era 0 again.
+// Comes between finding an object and removing it. A writer may have stood still for any time, while a new archive
+// began there, or a successor that has lost the heads used the first era again.
 Result<> check_still_own(ObjectStore& store, const Label& label, Epoch writer) {
   if (has_later_writer(TH_TRY(read_head(store)), writer)) return other_writer();
   return check_label(store, label, writer);
@@ -122,7 +122,8 @@ void Writer::resume(Label label, Head head, const std::vector<std::string>& base
   may_have_rival_ = head_.written && !found_old_head_;
   if (!bases.empty() && !head_.written) note_loss("its heads, and with them all earlier times");
   head_.release = context_.env.release.name;
-  stray_eras_ = find_stray_eras(head_, bases, eras);
+  first_era_ = contains(eras, "0") ? Epoch() : label.first_era();
+  stray_eras_ = find_stray_eras(head_, bases, eras, label.first_era());
   if (!head_.growing) break_off("its base was not whole", /*is_planned=*/true);
   make_up_for_purge(bases);
   if (!may_have_rival_ || forerunners_.were_alone) return begin_round();
@@ -248,7 +249,7 @@ void Writer::drop_older(Task then) {
 
 // A put that a deposed writer began before a purge may end at any time after it, and no store lets us prevent that.
 void Writer::sweep(Task then) {
-  const bool was_purged = head_.growing && head_.spans.front().era;
+  const bool was_purged = head_.growing && head_.spans.front().era > label_.first_era();
   if (!was_purged || context_.env.loop.now() < sweep_at_) return then();
   sweep_at_ = context_.env.loop.now() + kSweepInterval;
   connection_->run(
@@ -400,7 +401,7 @@ void Writer::begin_base_if_due() {
     if (last.log_bytes < std::max(last.base_bytes, context_.env.limits.archive_log_bytes)) return;
   }
   const Epoch name = context_.bus.epochs().now();
-  const Epoch era = purging ? name : head_.spans.empty() ? Epoch() : head_.spans.back().era;
+  const Epoch era = purging ? name : head_.spans.empty() ? first_era_ : head_.spans.back().era;
   std::vector<LogIndex> least;
   for (const std::optional<LogIndex> logged : head_.logged) least.push_back(logged.value());
   auto store_base = [this, name](Base base) {

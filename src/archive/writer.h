@@ -90,6 +90,7 @@ class Writer {
 
   Epoch id_;
   Label label_;
+  Epoch first_era_;  // For a base that follows no other.
   Head head_;
   std::optional<Head> stored_;
   // By GroupId. A cluster that is put back in time has a new writer, so its first page of each log shows it.

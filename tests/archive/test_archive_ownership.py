@@ -96,18 +96,44 @@ def test_status_names_a_successor_on_which_the_folder_hangs(start_cluster: Start
     source.kill(*source.ids)
 
 
-def test_a_rescue_says_that_it_has_left_no_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
-    source = archived(start_cluster, tmp_path / "earlier", nodes=3)
+def test_a_stop_gives_up_on_a_hung_folder_before_its_last_resort(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, hung := tmp_path / "hung")
+    shutil.copy(hung / "label", tmp_path / "label")
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "pipe").rename(hung / "label")
+    eventually(lambda: "does not answer" in str(source.status()["archive"]))
+    source.insert("notes", [note(1)])
+    source.stop(1)
+    assert "stopped without waiting any longer for the archive" in source.log(1)
+    (tmp_path / "label").rename(hung / "label")
+    source.start(1)
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, hung)) == [note(0), note(1)]
+
+
+def rescued_from_before_the_start(start_cluster: StartCluster, folder: Path) -> tuple[Cluster, str]:
+    """Also gives what `declare-lost` said."""
+    source = archived(start_cluster, folder.with_name("earlier"), nodes=3)
     source.cli("archive", "stop")
     source.cli("table", "purge", "notes")  # It waits for every replica.
     source.stop(1)
-    source.cli("archive", "start", folder := tmp_path / "archive")
+    source.cli("archive", "start", folder)
     source.kill(2, 3)
     for node in (2, 3):
         source.wipe(node)
     for node in source.ids:
         source.start(node)
-    said = eventually(lambda: source.cli("declare-lost", 2, 3, "--yes", check=False).stdout)
+    return source, eventually(lambda: source.cli("declare-lost", 2, 3, "--yes", check=False).stdout)
+
+
+@pytest.mark.xfail(reason="only the lost disks knew of the archive", raises=AssertionError, strict=True)
+def test_an_archive_outlasts_a_rescue_from_before_its_start(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source, _ = rescued_from_before_the_start(start_cluster, tmp_path / "archive")
+    assert source.status()["archive"] is not None
+
+
+def test_a_rescue_says_that_it_has_left_no_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source, said = rescued_from_before_the_start(start_cluster, folder := tmp_path / "archive")
     assert source.status()["archive"] is None and "The cluster keeps no archive" in said
     source.insert("notes", [note(1)], node=1)
     source.cli("archive", "start", folder)

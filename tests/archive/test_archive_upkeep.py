@@ -2,6 +2,7 @@
 
 import errno
 import random
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -79,6 +80,7 @@ def test_a_purge_that_does_not_fit_gives_its_room_back(
     source.insert("notes", [note(0, key) for key in range(2, 50)])
     source.cli("archive", "start", folder)
     moment = now()
+    (first_era,) = (folder / "blocks").iterdir()
     with calls.failing("open", errno.ENOSPC, folder / f"{too_much}.draft"):
         assert b"No space" in source.request("POST", "/v1/tables/notes/purge").body
         if restarts:
@@ -86,7 +88,7 @@ def test_a_purge_that_does_not_fit_gives_its_room_back(
     with calls.failing("open", errno.ENOSPC, folder / "*.draft"):
         if restarts:
             source.start(1)
-        eventually(lambda: [era.name for era in (folder / "blocks").iterdir()] == ["0"], "the half copy to go")
+        eventually(lambda: list((folder / "blocks").iterdir()) == [first_era], "the half copy to go")
     source.insert("notes", [note(1)])
     source.cli("archive", "stop")
     assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
@@ -102,7 +104,8 @@ def test_a_missed_purge_that_cannot_remove_copies_only_once(
     source.retrying("DELETE", "/v1/tables/notes/rows?key=2").ok()
     source.cli("archive", "stop")
     source.cli("table", "purge", "notes")
-    with calls.failing("remove-within", errno.EACCES, folder / "blocks/0*"):
+    (first_era,) = (folder / "blocks").iterdir()
+    with calls.failing("remove-within", errno.EACCES, f"{first_era}*"):
         source.retrying("PUT", "/v1/archive", {"destination": str(folder)}).ok()
         eventually(lambda: source.log(1).count("failed on purpose") >= 4, "some attempts")
         assert len(files_in(folder / "bases")) == 2
@@ -168,3 +171,34 @@ def test_a_keeper_that_stood_still_removes_nothing_of_a_new_archive(
         time.sleep(10)  # Then a sweep is due.
     eventually(lambda: "another cluster" in old.status()["archive"]["trouble"])
     assert rows_of(restored(start_cluster, folder)) == [note(0)]
+
+
+def test_a_removal_that_stood_still_takes_nothing_of_a_new_archive(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        calls = FailingCalls(tmp_path, patch)
+        old = archived(start_cluster, folder := tmp_path / "archive")
+    with ThreadPoolExecutor(1) as pool, calls.failing("remove-within", HANG, folder / "blocks/*"):
+        pool.submit(old.request, "POST", "/v1/tables/notes/purge")
+        eventually(lambda: "failed on purpose" in old.log(1), "the removal to hang")
+        shutil.rmtree(folder)
+        archived(start_cluster, folder).cli("archive", "stop")
+    eventually(lambda: "another cluster" in old.status()["archive"]["trouble"])
+    assert rows_of(restored(start_cluster, folder)) == [note(0)]
+
+
+@pytest.mark.xfail(reason="a deposed writer's head may yet name that base", raises=AssertionError, strict=True)
+def test_a_new_keeper_frees_the_room_of_a_base_whose_head_did_not_fit(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    calls = FailingCalls(tmp_path, monkeypatch)
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    name = str(source.status()["archive"]["epoch"] + 1)
+    source.kill(1)
+    (folder / "bases" / name).touch()  # As a purge leaves them just before its head.
+    (era := folder / "blocks" / name).mkdir()
+    with calls.failing("open", errno.ENOSPC, folder / "*.draft"):
+        source.start(1)
+        eventually(lambda: source.log(1).count("failed on purpose") >= 3, "three writers to fail")
+        assert not era.exists()

@@ -20,7 +20,7 @@ from archives import (
     send,
 )
 from conftest import StartCluster
-from harness import Cluster, tallyhost
+from harness import Cluster, eventually, tallyhost
 from test_first_moment_of_a_backup import printed_start
 
 GATEWAYS = (4, 5, 6)
@@ -209,6 +209,29 @@ def test_a_restart_beside_a_fast_clock_and_a_stopped_node_keeps_the_true_time(
     between = now()
     time.sleep(1)
     source.insert("notes", [row(2, 0, cents=1)], node=1)
+    source.cli("archive", "stop")
+    target.cli("restore", tmp_path / "archive", "--to", between)
+    assert rows_of(target) == first
+
+
+@pytest.mark.xfail(reason="nothing tells a slow clock from a fast one", raises=AssertionError, strict=False)
+def test_two_restarts_beside_a_stopped_node_keep_the_true_time(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source, target = start_cluster(nodes=3, partitions=2), start_cluster(nodes=1, partitions=2)
+    source.create_table("notes", EXPIRING)
+    source.cli("archive", "start", tmp_path / "archive")
+    source.kill(*source.ids)
+    source.start(1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", fast_clock(tmp_path, -10))
+        source.start(2)
+    time.sleep(12)
+    source.insert("notes", first := [row(1, 0, cents=1)], node=1)
+    time.sleep(1)
+    between = now()
+    time.sleep(1)
+    source.insert("notes", [row(2, 0, cents=1)], node=1)
+    written = now()
+    eventually(lambda: (source.status()["archive"]["until"] or "") > written, "the archive to pass that time")
     source.cli("archive", "stop")
     target.cli("restore", tmp_path / "archive", "--to", between)
     assert rows_of(target) == first

@@ -201,6 +201,12 @@ unsigned ThreadPools::width(Pool pool) const {
   return 1;
 }
 
+void ThreadPools::stop_all_but(Pool spared) {
+  for (const auto& pool : pools_) {
+    if (pool != pools_[std::to_underlying(spared)]) pool->stop();
+  }
+}
+
 // Twice, since a running task may post to a pool that has already stopped.
 void ThreadPools::stop() {
   for (int round = 0; round < 2; ++round) {

@@ -86,6 +86,8 @@ class ThreadPools final : public Executor {
 
   void post(Pool pool, Task task) override { pools_[std::to_underlying(pool)]->post(std::move(task)); }
   unsigned width(Pool pool) const override;
+  void stop(Pool pool) { pools_[std::to_underlying(pool)]->stop(); }
+  void stop_all_but(Pool spared);
   void stop();
 
  private:

@@ -33,6 +33,7 @@ namespace {
 // If the hand-over has not finished by then, stopping is no worse than a crash.
 constexpr Duration kLongestStop = 20s;
 constexpr Duration kLongestSending = kLongestStop - 3s;  // The rest is for closing the stores.
+constexpr Duration kLongestArchiveCall = 3s;             // At a stop. The next keeper repeats what is cut off.
 constexpr Duration kWordPoll = 500ms;                    // An operator waits for it.
 
 // All that can be refused, gathered before any thread starts.
@@ -139,6 +140,8 @@ class Runtime {
     io_.stop();
     compiler_.stop();
     key_values_.interrupt();
+    pools_.stop_all_but(Pool::archive);
+    watchdog_.hurry("the archive", kLongestArchiveCall, [this] { pools_.stop(Pool::archive); });
     pools_.stop();
     loop_.drop_tasks();
     node_.reset();

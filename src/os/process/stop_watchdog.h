@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -17,13 +19,23 @@ class StopWatchdog {
 
   // The process ends after this time, unless the watchdog has been destroyed.
   void start(Duration patience);
+  // Runs a step of the stop. If the watchdog has been started, the process also ends once that takes so long.
+  void hurry(const char* what, Duration patience, absl::FunctionRef<void()> step);
 
  private:
+  struct Deadline {
+    std::chrono::steady_clock::time_point at;
+    const char* what = nullptr;
+
+    bool operator==(const Deadline&) const = default;
+  };
+
+  void set(Deadline deadline);
   void watch(const std::stop_token& destroyed);
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::optional<Duration> patience_;
+  std::optional<Deadline> deadline_;  // Only the owner's thread changes it.
   std::jthread thread_;
 };
 
