@@ -1,6 +1,6 @@
 # A followed truncation erased the rows of other clients
 
-**Status:** Fixed in part.
+**Status:** Fixed from level 2 on.
 
 **Found by:** the known-issues tester, at 3032c238.
 
@@ -17,7 +17,13 @@
 Rows from before level 2 have no mark.
 
 A client's write between the question and the erasure was still erased. So each partition now checks its mark again as it is emptied (`ApplyChanges.EmptiesNoTableThatHasAClientsRow`).
-The others are emptied all the same, as the error says. `--rejects` then leaves the table so: `test_a_truncation_that_is_set_aside_has_erased_nothing` is expected to fail.
+The others are emptied all the same, as the error says. Three more cases remained, whose tests are in `tests/follow/test_other_writers.py`:
 
-**What is left:** A file or feed whose record is made in that moment is not seen, and its rows are erased. No fix has been tried.
-`test_a_truncation_spares_a_file_that_is_loaded_just_before_it` is expected to fail.
+- `--rejects` then set the truncation aside, and left the table half emptied. `FeedState::sent` shows that the clear has been sent, so the
+  follower now sends it again, and stops unless every partition has applied it (`test_a_truncation_that_is_set_aside_has_erased_nothing`).
+  Likewise one that was set aside stays so once later changes may be stored, as their partitions would skip it.
+- A file or feed whose record was made after the listing lost its rows. Each partition now starts to watch before the listing, and any write
+  of another source ends its watch (`test_a_source_that_starts_after_the_question_keeps_its_rows`). That costs one more round, and a field
+  in the entry and the manifest. To hold other writes back instead would have needed a lease for a follower that dies.
+- A follower that had started at level 1 never asked. It now reads the level before each clear
+  (`test_a_follower_that_runs_through_the_finish_asks_for_other_writers`). For one of 0.7.0 the node asks, but watches for no new source.

@@ -105,7 +105,9 @@ class Applier {
   Result<ChangesOutcome> finish() && {
     TH_TRY(settle());
     if (*command_.copy_step == CopyStep::end && user_.emptied->copying_feed == command_.ticket.id)
-      user_.emptied.set(2, {.truncation = user_.emptied->truncation});
+      user_.emptied.set(2, &Emptied::copying_feed, 0);
+    if (*command_.watch_step == WatchStep::begin) user_.emptied.set(2, &Emptied::watching_feed, command_.ticket.id);
+    if (!command_.batch.changes.empty() && user_.emptied->watching_feed != command_.ticket.id) user_.end_watch();
     return std::move(outcome_);
   }
 
@@ -126,6 +128,7 @@ class Applier {
     TH_TRY(settle());
     outcome_.counts.deleted += erase_all(table_);
     user_.has_plain_rows = {};
+    user_.end_watch();
     Emptied emptied = *user_.emptied;
     if (*command_.copy_step == CopyStep::begin) emptied.copying_feed = command_.ticket.id;
     if (by_version_ && command_.is_past_first_level())
@@ -231,6 +234,11 @@ Result<> check_no_other_writers(const Contents::UserTable& table) {
               "to empty the table would also erase rows that other clients wrote. If it may, give --erase-other-rows");
 }
 
+bool has_lost_watch(const Contents::UserTable& table, const ApplyChanges& command) {
+  return *command.watch_step == WatchStep::check && table.emptied->watching_feed != command.ticket.id &&
+         table.rows.version().live_rows() > 0;
+}
+
 Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state) {
   const Note note = note_in(TH_TRY(writes.recall(id_of(table, feed))));
   if (note.era != state.era) return note.era > state.era;
@@ -253,8 +261,14 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
   const auto empties = [&](const RowChange& change) {
     return change.kind == clear && (change.lane >= note.applied.size() || change.position > note.applied[change.lane]);
   };
-  if (*command.spares_other_rows && std::ranges::any_of(command.batch.changes, empties)) {
-    if (!check_no_other_writers(contents.tables.at(command.table)))
+  if (std::ranges::any_of(command.batch.changes, empties)) {
+    const Contents::UserTable& user = contents.tables.at(command.table);
+    if (has_lost_watch(user, command))
+      return Outcome(fail(Code::bad_request, kOtherWriters,
+                          "another source wrote a row while the table was being emptied. Its partition keeps all its "
+                          "rows, and the others may be empty already. To finish, run `tallyhost source forget` for "
+                          "that source"));
+    if (*command.spares_other_rows && !check_no_other_writers(user))
       return Outcome(fail(Code::bad_request, kOtherWriters,
                           "another client wrote a row while the table was being emptied. Its partition keeps all its "
                           "rows, and the others may be empty already. To finish, give --erase-other-rows"));

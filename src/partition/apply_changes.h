@@ -17,6 +17,8 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
 
 // Fails with kOtherWriters if the table may have rows of no source here.
 Result<> check_no_other_writers(const Contents::UserTable& table);
+// Whether the command has WatchStep::check, and another source may have stored a row here since that watch began.
+bool has_lost_watch(const Contents::UserTable& table, const ApplyChanges& command);
 
 // Whether the partition has applied changes beyond the positions in the feed's record.
 Result<bool> is_ahead_of_feed(WriteMemory& writes, TableId table, std::uint64_t feed, const FeedState& state);

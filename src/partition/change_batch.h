@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "partition/source_record.h"
 #include "rows/column/row_batch.h"
 #include "rows/table/write_outcome.h"
@@ -27,6 +29,8 @@ struct ChangeBatch {
   Bytes rows;  // From a RowBatchBuilder: one for each change.
   // In a table with a version_by, whether that decides which change is the later. Otherwise their order does.
   bool by_version = false;
+
+  std::ptrdiff_t clears() const { return std::ranges::count(changes, RowChange::Kind::clear, &RowChange::kind); }
 };
 
 // A follower that copies its source anew empties the table first. No one reads it until the copy ends.
@@ -36,10 +40,20 @@ enum class CopyStep : std::uint8_t {
   end,    // The table is whole again, or the copy has been given up. It goes to every partition.
 };
 
-// What a partition keeps of the times that a follower has emptied a table. All partitions come to the same.
+// A source has a record before it stores a row. So a follower that is about to empty a table has every partition watch
+// for the rows of other sources, and only then looks for their records. Each such row is found in one way or the other.
+enum class WatchStep : std::uint8_t {
+  none,
+  begin,  // It goes to every partition, and has no batch.
+  check,  // With a question or a clear, which then fails unless the feed's watch has lasted.
+};
+
+// What a partition keeps of the times that a follower has emptied a table. All partitions come to the same, but for the
+// watch.
 struct Emptied {
-  std::uint64_t copying_feed = 0;  // The id of the feed whose copy has begun and not ended, or zero.
-  std::uint64_t truncation = 0;    // A hash of the last one's place in its feed, or zero. See DeletedVersions.
+  std::uint64_t copying_feed = 0;   // The id of the feed whose copy has begun and not ended, or zero.
+  std::uint64_t truncation = 0;     // A hash of the last one's place in its feed, or zero. See DeletedVersions.
+  std::uint64_t watching_feed = 0;  // No other source has written here since this one's WatchStep::begin.
 
   auto operator<=>(const Emptied&) const = default;
 };
@@ -51,7 +65,7 @@ inline constexpr std::size_t kMostChanges = 100'000;
 // Code::bad_request unless each change has the values that it needs. The arguments outlive the result.
 Result<EncodedRows> open_changes(const Schema& schema, const ChangeBatch& batch);
 
-// A reason of Code::bad_request. The table may have rows that came from no file or feed.
+// A reason of Code::bad_request. The table may have rows of a client, or of a source that has just begun.
 inline constexpr const char* kOtherWriters = "other_writers";
 
 struct ChangesOutcome {

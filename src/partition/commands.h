@@ -90,6 +90,7 @@ struct ApplyChanges {
   Since<2, bool> asks_for_writers;               // See FeedRequest. Then it changes nothing.
   Since<2, CopyStep> copy_step;
   Since<2, bool> spares_other_rows;  // See FeedRequest.
+  Since<2, WatchStep> watch_step;
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }

@@ -88,6 +88,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
   WriteOutcome outcome = TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated));
   if (*write.has_no_source && outcome.inserted > 0) user.has_plain_rows = write.has_no_source;
+  if (!*write.has_no_source) user.end_watch();
   return Outcome(std::move(outcome));
 }
 
@@ -108,6 +109,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
   Outcome outcome = TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated));
   if (*update.has_no_source && outcome && outcome->inserted > 0) user.has_plain_rows = update.has_no_source;
+  if (!*update.has_no_source) user.end_watch();
   return outcome;
 }
 
@@ -249,7 +251,10 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
   if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
   if (*changes.asks_for_writers) {
-    const Result<> sole = check_no_other_writers(table->second);
+    Result<> sole = check_no_other_writers(table->second);
+    if (sole && has_lost_watch(table->second, changes))
+      sole = fail(Code::bad_request, kOtherWriters,
+                  "to empty the table would also erase rows that another source has just written");
     return encode(sole ? Result<ChangesOutcome>() : std::unexpected(sole.error()));
   }
   return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));

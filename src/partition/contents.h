@@ -39,6 +39,8 @@ struct Contents {
     // Since a follower last emptied it, a write that no source's record tells of has added a row.
     Since<2, bool> has_plain_rows;
     Since<2, Emptied> emptied;
+
+    void end_watch() { emptied.set(2, &Emptied::watching_feed, 0); }
   };
 
   // Returns the encoded outcome. An error is a local fault.

@@ -1,18 +1,13 @@
 """Open bugs of following PostgreSQL. See the README's known issues."""
 
 import subprocess
-from pathlib import Path
 
 import pytest
-from feeds import as_object, stored
 from harness import Cluster
 from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
-from relay import relay
-from servers import Postgres, catches_up, needs_postgres_18
-from tills import sources
+from servers import Postgres, needs_postgres_18
 
 __all__ = ["server"]
-LIST_SOURCES = b"\x01\x01\x00"
 
 
 @pytest.mark.xfail(reason="a partition inherits no identity", raises=subprocess.CalledProcessError, strict=True)
@@ -65,46 +60,3 @@ def test_labels_may_be_renumbered_while_they_are_used(cluster: Cluster, server: 
         follower.await_following()
         pair.run("".join(map(step.format, range(30))))
         assert pair.catches_up(follower), follower.said()
-
-
-@pytest.mark.xfail(reason="partitions mark only the rows of clients", raises=AssertionError, strict=True)
-def test_a_truncation_spares_a_file_that_is_loaded_just_before_it(
-    cluster: Cluster, server: Postgres, tmp_path: Path
-) -> None:
-    pair = migrated_unwatched(cluster, server, PLAIN, "truncate $")
-    (file := tmp_path / "a.csv").write_text("id,account,step,note\n9,9,1,\n")
-    bodies = [b""]
-
-    def admit(_method: str, path: str, body: bytes) -> bool:
-        if bodies[-1] == LIST_SOURCES and path.endswith("/changes"):
-            cluster.cli("load", pair.name, file)
-        bodies.append(body)
-        return True
-
-    with (
-        relay(cluster, admit, tells_level=True) as url,
-        pair.follow("--url", url, "--token", cluster.token) as follower,
-    ):
-        catches_up(cluster, pair.name, follower)
-    if "a.csv" not in sources(cluster, pair.name):
-        pytest.fail("the file was not loaded")
-    assert (9, 9, 1) in stored(cluster, pair.name)
-
-
-@pytest.mark.xfail(reason="each partition decides by itself", raises=AssertionError, strict=True)
-def test_a_truncation_that_is_set_aside_has_erased_nothing(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
-    pair = migrated_unwatched(
-        cluster, server, f"{PLAIN}; insert into $ select n, n, 1 from generate_series(10, 99) n", "truncate $"
-    )
-    bodies = [b"", b""]
-
-    def admit(_method: str, path: str, body: bytes) -> bool:
-        if bodies[-2] == LIST_SOURCES and path.endswith("/changes"):
-            cluster.insert(pair.name, [as_object((9, 9, 1))])
-        bodies.append(body)
-        return True
-
-    with relay(cluster, admit, tells_level=True) as url:
-        pair.refusal("--url", url, "--token", cluster.token)
-    with pair.follow("--rejects", tmp_path / "rejects") as follower:
-        assert not catches_up(cluster, pair.name, follower) or len(stored(cluster, pair.name)) == 93

@@ -158,3 +158,19 @@ def test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart(
                 eventually(lambda: follower.process.poll() or has(3))
                 said = follower.said()
         assert has(1) or "are one value here" in said
+
+
+@pytest.mark.parametrize("flag", ["--rejects=/dev/null", "--erase-other-rows"])
+def test_a_follower_that_runs_through_the_finish_asks_for_other_writers(
+    start_cluster: StartCluster, tmp_path: Path, flag: str
+) -> None:
+    cluster, token = bills_at_level_1(start_cluster, tmp_path)
+    with contextlib.closing(Postgres()) as server:
+        server.run("create table bills (id int, paid bool, primary key (id, paid))")
+        with following(cluster, "bills", server.url, "--token", token, flag) as follower:
+            follower.await_following()
+            cluster.cli("upgrade", "finish", "--token", token)
+            cluster.retrying("POST", "/v1/tables/bills/rows", [{"id": 9, "paid": True}], token=token).ok()
+            server.run("truncate bills; insert into bills values (1, true)")
+            follower.until(lambda: has_bill(cluster, token, 1))
+    assert has_bill(cluster, token, 9) == (flag != "--erase-other-rows")

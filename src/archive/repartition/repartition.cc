@@ -71,6 +71,7 @@ class Repartition::Run {
         if (!last_emptied.is_left_out()) emptied[id] = std::max(emptied[id], *last_emptied);
       }
     }
+    for (auto& [id, last] : emptied) last.watching_feed = 0;  // It may have ended in some donor.
     TH_TRY(for_each_partition([&](PartitionId /*partition*/, StepSink& sink) {
       return cut_opening(tables, {any.dropped.begin(), any.dropped.end()},
                          {with_plain_rows.begin(), with_plain_rows.end()}, emptied, old_.clock_us(), sink);

@@ -67,10 +67,30 @@ Result<> ChangeSink::truncate(std::uint32_t lane, FeedPosition position) {
                   {Code::bad_request, "bad_row", "a truncation has no order with the messages of the other partitions"},
                   "TRUNCATE");
   }
+  if (has_passed(lane, position)) return {};
   TH_TRY(flush());
-  const Result<> allowed = follower_.check_sole_source();
-  if (allowed) return add({RowChange::Kind::clear, lane, position});
-  return allowed.error().code == Code::bad_request ? reject(lane, position, allowed.error(), "TRUNCATE") : allowed;
+  // A clear ends its batch, and the next one saves its position. So FeedState::sent tells what an earlier try made of
+  // it.
+  const FeedPosition sent = state_.sent.contains(lane) ? state_.sent.at(lane) : FeedPosition();
+  if (sent > position) {
+    return reject(lane, position,
+                  {Code::bad_request, "bad_row", "a truncation has been set aside, and later changes may be stored"},
+                  "TRUNCATE");
+  }
+  const RowChange clear{RowChange::Kind::clear, lane, position};
+  const bool has_begun = sent == position;
+  if (has_begun) {
+    RowBatchBuilder row(schema_);
+    row.append(std::vector<Value>(schema_.columns.size()));
+    if (TH_TRY(follower_.finish_clear({{clear}, std::move(row).finish(), by_version_}))) return add(clear);
+  }
+  const Result<> allowed = follower_.prepare_clear();
+  if (allowed) return add(clear);
+  if (allowed.error().code != Code::bad_request) return allowed;
+  if (!has_begun) return reject(lane, position, allowed.error(), "TRUNCATE");
+  return fail(Code::bad_request, allowed.error().reason,
+              "{}: a truncation may have emptied some partitions already, so it cannot be set aside. But {}",
+              spell_(lane, position), allowed.error().detail);
 }
 
 Result<> ChangeSink::reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text) {

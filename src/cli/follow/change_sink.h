@@ -34,7 +34,8 @@ class ChangeSink {
 
   // The positions of a lane ascend. A clear needs no row.
   Result<> add(RowChange change, std::span<const Value> row = {});
-  // For a source that has been emptied. It is a bad record if that could erase other rows.
+  // For a source that has been emptied. It is a bad record if that could erase other rows, or an error if it has
+  // also begun.
   Result<> truncate(std::uint32_t lane, FeedPosition position);
   // It is an error unless there is a file of rejects.
   Result<> reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text);

@@ -179,7 +179,7 @@ Result<> Follower::forget(bool leaves_mark, load::Query more) {
   return {};
 }
 
-Result<> Follower::check_sole_source(std::span<const std::string> given_up) {
+Result<> Follower::check_sole_source(std::span<const std::string> given_up, WatchStep watch) {
   for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
     if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
     if (contains(given_up, other.name) || other.name.starts_with(forgotten_mark("postgres:"))) continue;
@@ -188,13 +188,38 @@ Result<> Follower::check_sole_source(std::span<const std::string> given_up) {
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",
         printable(other.name));
   }
-  // A state without saves changes nothing in the record.
-  FeedRequest question{{hash_of_source_name(name_), ticket_},
-                       static_cast<std::uint32_t>(table_.schema().columns.size())};
-  question.asks_for_writers.set(table_.level(), !options_->erase_other_rows);
+  FeedRequest question = bare_request();
+  question.asks_for_writers.set(level(), !options_->erase_other_rows);
+  question.watch_step.set(level(), watch);
   if (!*question.asks_for_writers) return {};
   std::ignore = TH_TRY(table_.apply(client_, question));
   return {};
+}
+
+FeedRequest Follower::bare_request() const {
+  return {{hash_of_source_name(name_), ticket_, {.era = state_.era}},
+          static_cast<std::uint32_t>(table_.schema().columns.size())};
+}
+
+Result<> Follower::learn_level() {
+  if (level() == kFirstLevel) learned_level_ = TH_TRY(load::RemoteTable::open(client_, table_.name())).level();
+  return {};
+}
+
+Result<> Follower::prepare_clear() {
+  TH_TRY(learn_level());
+  FeedRequest watch = bare_request();
+  watch.watch_step.set(level(), WatchStep::begin);
+  if (!watch.watch_step.is_left_out()) std::ignore = TH_TRY(table_.apply(client_, watch));
+  return check_sole_source({}, WatchStep::check);
+}
+
+Result<bool> Follower::finish_clear(ChangeBatch clear) {
+  TH_TRY(learn_level());
+  if (level() == kFirstLevel) return false;  // No partition would spare the rows of others.
+  const Result<ChangesOutcome> outcome = send(std::move(clear), state_);
+  if (!outcome && outcome.error().reason != kOtherWriters) return std::unexpected(outcome.error());
+  return outcome.has_value();
 }
 
 Result<std::uint32_t> Follower::partitions() {
@@ -209,12 +234,13 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
   const bool begins_copy = state_.copying && !batch.by_version && !batch.changes.empty() &&
                            batch.changes.front().kind == RowChange::Kind::clear &&
                            batch.changes.front().position.major == 0;
-  const bool empties = std::ranges::count(batch.changes, RowChange::Kind::clear, &RowChange::kind) > 0;
+  const bool empties = batch.clears() > 0;
   FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
                       static_cast<std::uint32_t>(table_.schema().columns.size()),
                       std::move(batch)};
   if (begins_copy) request.copy_step.set(table_.level(), CopyStep::begin);
-  request.spares_other_rows.set(table_.level(), empties && !options_->erase_other_rows);
+  request.spares_other_rows.set(level(), empties && !options_->erase_other_rows);
+  if (empties) request.watch_step.set(level(), WatchStep::check);
   while (true) {
     Result<ChangesOutcome> outcome = table_.apply(client_, request);
     if (outcome) {

@@ -57,7 +57,11 @@ class Follower {
   // Makes that choice last. It follows take_over(), and comes before any row. The entries of `more` are kept with it.
   Result<> record_reading(const load::Query& more = {});
   // For what erases all rows of the table. The rows of the sources in `given_up` may go.
-  Result<> check_sole_source(std::span<const std::string> given_up = {});
+  Result<> check_sole_source(std::span<const std::string> given_up = {}, WatchStep watch = WatchStep::none);
+  // The same, just before a clear. From level 2 on, no partition that others write to afterwards is emptied.
+  Result<> prepare_clear();
+  // Sends a clear again that some partitions may have applied. It is true if all have by now.
+  Result<bool> finish_clear(ChangeBatch clear);
   Result<std::uint32_t> partitions();
 
   // Saves state() in the record, and stores the batch, after which the state is `next`. It waits for as long as the
@@ -76,6 +80,10 @@ class Follower {
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
   Result<std::optional<SourceRecord>> read_record();
   Result<SourceRecords> find_ended_mark();
+  Result<> learn_level();
+  Level level() const { return std::max(table_.level(), learned_level_); }
+  // It has no batch, and changes nothing in the record.
+  FeedRequest bare_request() const;
 
   const Options* options_;
   Client client_;
@@ -87,6 +95,7 @@ class Follower {
   std::uint64_t saves_ = 0;      // That the record has taken.
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   std::uint32_t partitions_ = 0;
+  Level learned_level_ = kFirstLevel;  // An upgrade may have finished since `table_` was read.
   Descriptor rejects_;
 };
 

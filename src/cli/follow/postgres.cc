@@ -225,7 +225,7 @@ class Postgres {
     });
     sink.note_ahead([this] { return notebook_.encoded(); });
     if (note_.clears && !has_emptied_) {
-      TH_TRY(follower_.check_sole_source());  // Any time may have passed since start_over().
+      TH_TRY(follower_.prepare_clear());  // Any time may have passed since start_over().
       TH_TRY(sink.add({RowChange::Kind::clear, 0, {0, 1}}));
       // A later try is like that of a first copy, and leaves what others have written meanwhile.
       note_.clears = follower_.table().level() == kFirstLevel;

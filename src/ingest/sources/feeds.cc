@@ -20,6 +20,14 @@ Result<ChangesOutcome> decode_changes(const Result<Bytes>& outcome) {
   return TH_TRY(decode<Result<ChangesOutcome>>(*outcome));
 }
 
+std::vector<Proposal> ask_for_writers(Level level, std::uint32_t partitions, ApplyChanges command) {
+  command.asks_for_writers.set(level, true);
+  std::vector<Proposal> questions;
+  for (PartitionId each(0); each.value < partitions; ++each.value)
+    questions.push_back({group_of(each), encode(PartitionCommand(command))});
+  return questions;
+}
+
 // One round's commands, by partition.
 class Shares {
  public:
@@ -72,29 +80,29 @@ struct Feeds::Rounds {
 Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, std::uint32_t partitions,
                                           ApplyChanges command, std::string_view body) {
   const Result<FeedRequest> request = decode<FeedRequest>(body);
-  if (!request || std::ranges::count(request->batch.changes, RowChange::Kind::clear, &RowChange::kind) > 1)
+  if (!request || request->batch.clears() > 1)
     return fail(Code::bad_request, "bad_batch", "this body is not one that `tallyhost follow` sends");
   const Schema& schema = table.schema;
   if (request->columns > schema.columns.size())
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
   if (request->columns < schema.columns.size())
     return fail(Code::conflict, kTableAltered, "the table has gained a column");
-  if (level == kFirstLevel &&
-      (*request->asks_for_writers || *request->spares_other_rows || *request->copy_step != CopyStep::none))
+  if (level == kFirstLevel && (*request->asks_for_writers || *request->spares_other_rows ||
+                               *request->copy_step != CopyStep::none || *request->watch_step != WatchStep::none))
     return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
-  if (*request->asks_for_writers) {
-    command.asks_for_writers = request->asks_for_writers;
-    std::vector<Proposal> questions;
-    for (PartitionId each(0); each.value < partitions; ++each.value)
-      questions.push_back({group_of(each), encode(PartitionCommand(command))});
-    return Rounds{use_sources(level, table.id, partitions, request->advance), {std::move(questions)}};
-  }
-  const EncodedRows rows = TH_TRY(open_changes(schema, request->batch));
   command.ticket = request->advance.ticket;
+  command.watch_step = request->watch_step;
+  Rounds rounds{use_sources(level, table.id, partitions, request->advance)};
+  const bool clears_unasked =
+      level > kFirstLevel && *request->watch_step == WatchStep::none && request->batch.clears() > 0;
+  if (*request->asks_for_writers || clears_unasked)
+    rounds.changes.push_back(ask_for_writers(level, partitions, command));
+  if (*request->asks_for_writers) return rounds;
+  const EncodedRows rows = TH_TRY(open_changes(schema, request->batch));
   command.era = request->advance.state.era;
   command.batch.by_version = request->batch.by_version;
   command.copy_step = request->copy_step;
-  command.spares_other_rows = request->spares_other_rows;
+  command.spares_other_rows.set(level, *request->spares_other_rows || clears_unasked);
   Shares all(schema, command);
   if (request->only_fences() || *request->copy_step == CopyStep::end) {
     for (PartitionId each(0); each.value < partitions; ++each.value) all.include(each);
@@ -117,8 +125,9 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
     all.add(partition, change, row);
     if (leaves_early) leaves.add(partition, change, row);
   }
-  return Rounds{use_sources(level, table.id, partitions, request->advance),
-                {std::move(leaves).finish(), std::move(all).finish()}};
+  rounds.changes.push_back(std::move(leaves).finish());
+  rounds.changes.push_back(std::move(all).finish());
+  return rounds;
 }
 
 void Feeds::apply(TableId table, std::optional<std::uint64_t> version, Bytes body, Instant deadline,
