@@ -18,6 +18,15 @@ Only a row that ends the batch in another partition leaves early.
 **Cost:** None was measured. A transaction of over 2 MiB or 25,000 changes may still come in parts, as a log entry has a bound. So does one
 that truncates the table or makes the follower read stored rows, which needs all earlier changes stored.
 
-**What is left:** A tester of the fix found two cases, and no fix has been tried. A row that moves to another partition leaves its old one before
-the transaction's other changes arrive there. And each unchanged long text counts as 4 KiB, so about 1,500 updates of such rows fill a batch.
-`test_a_row_leaves_with_the_rest_of_its_transaction` and `test_unchanged_long_texts_split_no_transaction` are expected to fail.
+A row that moved to another partition still left its old one before the transaction's other changes arrived there. From level 2 on, the node
+orders the partitions instead: the old one gets its whole part of the transaction a round before the new one (`plan_rounds`, and
+`test_a_row_leaves_with_the_rest_of_its_transaction`). Each such transaction can cost a round, so a batch ends after 31 of them.
+
+**What is left:** If one transaction moves a row from A to B and another from B to A, whichever partition applies its whole part first
+has a row that the other still has. Without a commit across partitions, one promise must give way, and those rows still leave early.
+`test_rows_that_trade_partitions_leave_with_their_transaction` is expected to fail.
+
+Each unchanged long text counts as 4 KiB, so about 1,500 updates of such rows fill a batch. The log does not give their lengths, and each
+partition writes them anew, so the count is what bounds a node's memory. Texts of 2 KB, below which PostgreSQL seldom leaves one out, would
+already make those rows 3 MB. To count the true lengths would thus at most double the bound.
+`test_unchanged_long_texts_split_no_transaction` is expected to fail.

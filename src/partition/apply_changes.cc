@@ -30,16 +30,16 @@ Note note_in(const std::optional<Bytes>& stored) { return decode<Note>(stored.va
 
 // Adds the batch's patches that found no row when they first came, and gives what the note is to keep. A batch begins
 // at the positions of its record, so the changes before it do not come again.
-std::vector<ChangePlace> recall_unmatched(const Note& note, const ChangeBatch& batch,
+std::vector<ChangePlace> recall_unmatched(const Note& note, const ApplyChanges& command,
                                           std::vector<RowChange>& unmatched) {
   std::vector<ChangePlace> kept;
   for (const RowChange& change : unmatched) kept.emplace_back(change.lane, change.position);
   std::set<ChangePlace> earlier(note.unmatched->begin(), note.unmatched->end());
   std::set<std::uint32_t> lanes;
-  for (const RowChange& change : batch.changes) {
+  for (const RowChange& change : command.batch.changes) {
     if (earlier.empty()) break;
     const ChangePlace place{change.lane, change.position};
-    if (lanes.insert(change.lane).second)
+    if (!*command.continues_share && lanes.insert(change.lane).second)
       earlier.erase(earlier.lower_bound({change.lane, {}}), earlier.lower_bound(place));
     if (change.kind == patch && earlier.contains(place)) unmatched.push_back(change);
   }
@@ -285,7 +285,7 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
   }
   Outcome outcome = TH_TRY(std::move(applier).finish());
   if (command.is_past_first_level() && !command.leaves_only)
-    note.unmatched.set(2, recall_unmatched(note, command.batch, outcome->unmatched));
+    note.unmatched.set(2, recall_unmatched(note, command, outcome->unmatched));
   TH_TRY(
       contents.writes.put(id, encode(note), contents.writes.end_of_resends({.resend_us = command.resend_us}), place));
   return outcome;

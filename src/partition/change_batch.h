@@ -61,6 +61,8 @@ struct Emptied {
 // With its patches made whole, a batch may have up to this much.
 inline constexpr std::size_t kMostChangeBytes = 16_MiB;
 inline constexpr std::size_t kMostChanges = 100'000;
+// For the moves of one batch, which must all end within one request's deadline. See plan_rounds().
+inline constexpr std::uint32_t kMostRounds = 64;
 
 // Code::bad_request unless each change has the values that it needs. The arguments outlive the result.
 Result<EncodedRows> open_changes(const Schema& schema, const ChangeBatch& batch);

@@ -91,6 +91,7 @@ struct ApplyChanges {
   Since<2, CopyStep> copy_step;
   Since<2, bool> spares_other_rows;  // See FeedRequest.
   Since<2, WatchStep> watch_step;
+  Since<2, bool> continues_share;  // An earlier round has brought this partition's first changes of the batch.
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }

@@ -37,12 +37,18 @@ def test_no_read_sees_half_a_transaction(cluster: Cluster, server: Postgres, cha
     assert seen_during(pair, change, 150) == {(2, 2)}
 
 
-@pytest.mark.xfail(reason="a row leaves its partition in an earlier round", raises=AssertionError, strict=False)
 def test_a_row_leaves_with_the_rest_of_its_transaction(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)
     pair.run("insert into $ select n, 1, 1 from generate_series(0, 80) n")
     change = "update $ set step = step + 1 where id = 0; update $ set account = 2 where id = i"
     assert {total for _, total in seen_during(pair, change, 80)} == {81}
+
+
+@pytest.mark.xfail(reason="neither partition can be the first", raises=AssertionError, strict=False)
+def test_rows_that_trade_partitions_leave_with_their_transaction(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ values (1, 1, 1), (2, 2, 1)")
+    assert seen_during(pair, "update $ set account = 3 - account", 80) == {(1, 1)}
 
 
 @pytest.mark.xfail(reason="each unchanged long text counts as 4 KiB of a batch", raises=AssertionError, strict=False)

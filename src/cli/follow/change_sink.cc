@@ -16,6 +16,8 @@ constexpr std::size_t kBatchChanges = kMostChanges / 2;
 // FeedState::sent shares its room with the positions. A batch of a source with more than half of kMostLanes therefore
 // ends when so many lanes have had a move.
 constexpr std::size_t kMostMovingLanes = 32;
+// Most such transactions add up to one round to their batch, and those with early leaves two.
+constexpr std::size_t kMostMovingTransactions = kMostRounds / 2 - 1;
 constexpr std::size_t kDecodedCells = 256'000;  // 6 MiB.
 
 // A move is one change.
@@ -51,6 +53,7 @@ Result<> ChangeSink::add(RowChange change, std::span<const Value> row) {
   other_bytes_ += change.kept.size() * abi::kMaxStringBytes;
   state_.changes += count_of(change);
   if (change.kind == RowChange::Kind::leave || state_.positions.size() == 1) sent_[change.lane] = change.position;
+  if (change.kind == RowChange::Kind::leave && !by_version_) moving_commits_.insert(change.position.major);
   if (change.kind == RowChange::Kind::patch && by_version_ && schema_.retention_s > 0) {
     if (const auto* const time_us = std::get_if<std::int64_t>(&row[position_of(schema_, schema_.order_by)]))
       patch_times_[{change.lane, change.position}] = *time_us;
@@ -124,6 +127,7 @@ bool ChangeSink::is_full() const {
   if (is_resuming()) return size_bytes >= 2 * kBatchBytes || changes_.size() + 2 > kMostChanges;
   if (transaction_) return size_bytes >= kBatchBytes * 3 / 2 || changes_.size() >= kBatchChanges * 3 / 2;
   return size_bytes >= kBatchBytes || changes_.size() >= kBatchChanges ||
+         moving_commits_.size() >= kMostMovingTransactions ||
          (state_.positions.size() > kMostLanes / 2 && sent_.size() >= kMostMovingLanes);
 }
 
@@ -164,6 +168,7 @@ Result<> ChangeSink::start_sending() {
   TH_TRY(failure_ = follower_.reject(std::exchange(rejects_, {})));
   last_sent_ = Clock::now();
   other_bytes_ = 0;
+  moving_commits_.clear();
   if (transaction_) transaction_ = Before{.positions = state_.positions};
   unmatched_.clear();
   sent_patch_times_ = std::exchange(patch_times_, {});

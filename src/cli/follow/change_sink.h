@@ -85,6 +85,7 @@ class ChangeSink {
   RowBatchBuilder rows_;
   std::map<std::uint32_t, FeedPosition> sent_;  // What `changes_` add to FeedState::sent.
   std::size_t other_bytes_ = 0;                 // Of rejects, and of the values that patches keep.
+  std::set<std::uint64_t> moving_commits_;      // The transactions in `changes_` that have a leave.
   std::vector<BadRecord> rejects_;
   RowTimes patch_times_;  // By which their rows expire, if the table has a retention.
   RowTimes sent_patch_times_;

@@ -28,27 +28,39 @@ std::vector<Proposal> ask_for_writers(Level level, std::uint32_t partitions, App
   return questions;
 }
 
-// One round's commands, by partition.
+// The commands of a batch.
 class Shares {
  public:
+  struct Place {
+    std::uint32_t round = 0;
+    PartitionId partition;
+    bool leaves_only = false;
+
+    auto operator<=>(const Place&) const = default;
+  };
+
   Shares(const Schema& schema, ApplyChanges empty) : schema_(schema), empty_(std::move(empty)) {}
 
   // It gets a command even if it has no change.
-  void include(PartitionId partition) { shares_.try_emplace(partition, schema_); }
+  void include(Place place) { shares_.try_emplace(place, schema_); }
 
-  void add(PartitionId partition, const RowChange& change, std::span<const Value> row) {
-    Share& share = shares_.try_emplace(partition, schema_).first->second;
+  void add(Place place, const RowChange& change, std::span<const Value> row) {
+    Share& share = shares_.try_emplace(place, schema_).first->second;
     share.changes.push_back(change);
     share.rows.append(row);
   }
 
-  std::vector<Proposal> finish() && {
-    std::vector<Proposal> proposals;
-    for (auto& [partition, share] : shares_) {
+  // By round.
+  std::map<std::uint32_t, std::vector<Proposal>> finish(Level level) && {
+    std::map<std::uint32_t, std::vector<Proposal>> proposals;
+    std::set<PartitionId> begun;
+    for (auto& [place, share] : shares_) {
       ApplyChanges command = empty_;
+      command.leaves_only = place.leaves_only;
+      command.continues_share.set(level, !place.leaves_only && !begun.insert(place.partition).second);
       command.batch.changes = std::move(share.changes);
       command.batch.rows = std::move(share.rows).finish();
-      proposals.push_back({group_of(partition), encode(PartitionCommand(std::move(command)))});
+      proposals[place.round].push_back({group_of(place.partition), encode(PartitionCommand(std::move(command)))});
     }
     return proposals;
   }
@@ -63,7 +75,7 @@ class Shares {
 
   const Schema& schema_;
   ApplyChanges empty_;
-  std::map<PartitionId, Share> shares_;
+  std::map<Place, Share> shares_;
 };
 
 }  // namespace
@@ -103,30 +115,29 @@ Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, s
   command.batch.by_version = request->batch.by_version;
   command.copy_step = request->copy_step;
   command.spares_other_rows.set(level, *request->spares_other_rows || clears_unasked);
-  Shares all(schema, command);
+  const std::span<const RowChange> changes = request->batch.changes;
+  const bool has_transactions = level > kFirstLevel && !request->batch.by_version && request->batch.clears() == 0;
+  const std::vector<ChangeRounds> planned = plan_rounds(schema, partitions, changes, rows, has_transactions);
+  Shares shares(schema, command);
   if (request->only_fences() || *request->copy_step == CopyStep::end) {
-    for (PartitionId each(0); each.value < partitions; ++each.value) all.include(each);
+    for (PartitionId each(0); each.value < partitions; ++each.value) shares.include({0, each});
   }
-  command.leaves_only = true;
-  Shares leaves(schema, command);
-  const std::vector<bool> is_early = early_leaves(schema, partitions, request->batch.changes, rows);
   const std::size_t key = position_of(schema, schema.partition_by);
   std::vector<Value> scratch;
-  for (std::uint32_t at = 0; const RowChange& change : request->batch.changes) {
-    const bool leaves_early = is_early[at];
+  for (std::uint32_t at = 0; const RowChange& change : changes) {
+    const ChangeRounds& when = planned[at];
     const std::span<const Value> row = rows.row(at++, scratch);
     if (!std::ranges::equal(schema.columns, row, can_hold))
       return fail(Code::bad_request, "bad_batch", "a change has a value that its column cannot hold");
     if (change.kind == RowChange::Kind::clear) {
-      for (PartitionId each(0); each.value < partitions; ++each.value) all.add(each, change, row);
+      for (PartitionId each(0); each.value < partitions; ++each.value) shares.add({when.round, each}, change, row);
       continue;
     }
     const PartitionId partition = partition_of_key(row[key], partitions);
-    all.add(partition, change, row);
-    if (leaves_early) leaves.add(partition, change, row);
+    shares.add({when.round, partition}, change, row);
+    if (when.early) shares.add({*when.early, partition, /*leaves_only=*/true}, change, row);
   }
-  rounds.changes.push_back(std::move(leaves).finish());
-  rounds.changes.push_back(std::move(all).finish());
+  for (auto& [round, proposals] : std::move(shares).finish(level)) rounds.changes.push_back(std::move(proposals));
   return rounds;
 }
 

@@ -6,11 +6,12 @@
 
 namespace th {
 
-// Takes the batches of followers to the partitions, in up to three rounds. Loop thread only.
+// Takes the batches of followers to the partitions, in rounds. Loop thread only.
 //
 //   1. The feed's record checks the follower's ticket, and notes that the batches before this one are stored.
-//   2. Rows that go to another partition leave their old one, so that no row is ever stored twice.
-//   3. Each partition applies its share as one entry.
+//   2. Each partition applies its share as one entry. If rows go to other partitions, that takes several rounds, so
+//   that
+//      no row is ever stored twice. See plan_rounds().
 class Feeds {
  public:
   Feeds(Env& env, Cluster& cluster, prometheus::Counter& written_rows)
