@@ -12,4 +12,7 @@
 
 **Test:** `test_a_forgotten_source_is_followed_again_only_by_a_new_copy`.
 
-**Cost:** One more record, until it is forgotten too. A source with a name of its own from `--source` gets none.
+**Cost:** One more record, until it is forgotten too.
+
+At first a source that `--source` had named got no mark, as a database was told by its name. It is now told by its era
+(`test_a_forgotten_source_with_a_name_of_its_own_needs_a_new_copy`).

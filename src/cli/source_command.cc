@@ -55,15 +55,15 @@ Result<> forget(const SourceOptions& options) {
     if (source.feed && table.may_be_copying(*source.feed))
       TH_TRY(table.end_copy(client, source.name, source.ticket, table.next_era(*source.feed)));
     std::vector<SourceChange> changes{{.expected = source}};
-    // A new copy would not remove the rows that the database deletes meanwhile.
-    if (source.feed && source.feed->era > 0 && source.name.starts_with("postgres:"))
-      changes.push_back({.wanted = SourceRecord{follow::forgotten_mark(source.name)}});
+    // A new copy would not remove the rows that the database deletes meanwhile. Only a database has eras.
+    const bool has_copied = source.feed && source.feed->era > 0;
+    if (has_copied) changes.push_back({.wanted = SourceRecord{follow::forgotten_mark(source.name)}});
     TH_TRY(table.change_sources(client, changes));
     fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
                source.numbers_rows() && !source.copy_of
                    ? ", and another load of that file would store them a second time"
                    : "");
-    if (source.feed && source.name.starts_with("postgres:"))
+    if (has_copied || (source.feed && source.name.starts_with("postgres:")))
       fmt::print("PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot('tallyhost_{:016x}')\n",
                  source.ticket.id);
   }

@@ -116,6 +116,20 @@ def test_a_forgotten_source_is_followed_again_only_by_a_new_copy(cluster: Cluste
     assert "forgotten:" not in cluster.cli("source", "list", pair.name).stdout
 
 
+@pytest.mark.parametrize("flags", [["--source=shop"], []], ids=["same name", "no name"])
+def test_a_forgotten_source_with_a_name_of_its_own_needs_a_new_copy(
+    cluster: Cluster, server: Postgres, flags: list[str]
+) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ values (1, 1, 1), (2, 2, 1)")
+    with pair.follow("--source=shop") as follower:
+        assert pair.catches_up(follower)
+    assert "pg_drop_replication_slot" in cluster.cli("source", "forget", pair.name, "shop").stdout
+    pair.run("delete from $ where id = 1")
+    with pair.follow(*flags) as follower:
+        pair.check_broken(follower, "forgotten:shop", *flags)
+
+
 @pytest.mark.parametrize("way_out", ["end", "forget", "copy"])
 def test_a_copy_that_a_rescue_has_opened_again_has_a_way_out(
     start_cluster: StartCluster, server: Postgres, way_out: str

@@ -182,7 +182,7 @@ Result<> Follower::forget(bool leaves_mark, load::Query more) {
 Result<> Follower::check_sole_source(std::span<const std::string> given_up, WatchStep watch) {
   for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
     if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
-    if (contains(given_up, other.name) || other.name.starts_with(forgotten_mark("postgres:"))) continue;
+    if (contains(given_up, other.name) || is_forgotten_mark(other)) continue;
     return fail(
         Code::bad_request, "other_sources",
         "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",

@@ -20,6 +20,10 @@ inline constexpr Duration kReportInterval = 1s;
 inline std::string ended_mark(std::string_view source) { return fmt::format("ended:{}", source); }
 // The same for a database that has been forgotten. Other sources may erase its rows.
 inline std::string forgotten_mark(std::string_view source) { return fmt::format("forgotten:{}", source); }
+// --source can give a file or a feed such a name too.
+inline bool is_forgotten_mark(const SourceRecord& record) {
+  return record.name.starts_with(forgotten_mark("")) && record == SourceRecord{record.name};
+}
 
 struct BadRecord {
   std::string position;  // As the source's own tools spell it.

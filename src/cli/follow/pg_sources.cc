@@ -92,8 +92,7 @@ Result<std::vector<std::string>> find_ended_marks(Follower& follower) {
   const bool is_new = follower.state().note.empty();
   std::vector<std::string> marks;
   for (const SourceRecord& record : TH_TRY(follower.table().use(follower.client(), ListSources()))) {
-    const bool is_mark =
-        record.name.starts_with(ended_mark("postgres:")) || record.name.starts_with(forgotten_mark("postgres:"));
+    const bool is_mark = record.name.starts_with(ended_mark("postgres:")) || is_forgotten_mark(record);
     if (record.name == ended_mark(follower.name()) || (is_new && is_mark)) marks.push_back(record.name);
   }
   return marks;
