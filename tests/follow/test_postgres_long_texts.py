@@ -180,10 +180,7 @@ def test_a_doubtful_change_keeps_its_text_before_a_bad_one(cluster: Cluster, ser
     assert sorted(table_rows(cluster, pair.name)) == [(n, 1, 2, "old" * 1000, "x") for n in (1, 2)]
 
 
-UNSEEN = pytest.mark.xfail(reason="nothing tells of a past retention", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("is_seen", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("is_seen", [True, False])
 def test_a_row_comes_back_after_its_retention_is_lifted(
     start_cluster: StartCluster, server: Postgres, is_seen: bool
 ) -> None:

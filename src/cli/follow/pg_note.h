@@ -34,11 +34,12 @@ struct PgNote {
     std::optional<std::int64_t> rows;  // How many the source has by its log,
     Lsn counted_to = 0;                // after the commits before here.
     std::string server_start;          // At the last try of the copy, unless that was the first.
-    bool has_had_retention = false;    // So the table may lack rows of the source.
+    bool has_had_retention = false;    // Or it may have, unseen. So the table may lack rows of the source.
     PgKeySpellings keys;
     std::optional<PgStaleKeys> stale;  // Unless rows went stale before there was a proof.
     std::string reading_server;        // The start time of the server from which rows were last read ahead.
     bool must_read_again = false;      // Those rows, since the server has restarted and may have lost their commits.
+    std::uint64_t table_version = 0;   // The last one here that a follower has seen.
   };
 
   std::string system;       // The server's identifier. It is empty until a copy begins.

@@ -55,6 +55,7 @@ class Postgres {
       TH_TRY(slot.drop());
       note_ = {system.at(0), table.id, options_.publication.empty() ? slot.name() : options_.publication, 0,
                note_.clears};
+      proof_.table_version = follower_.table().version();
       if (options_.publication.empty()) TH_TRY(slot.publish(table));
       TH_TRY(table.check_publication(connection, note_.publication));
     }
@@ -120,10 +121,17 @@ class Postgres {
     });
   }
 
+  // Any definition of the table that no follower has seen may have had one.
+  void note_retention() {
+    const load::RemoteTable& table = follower_.table();
+    if (table.schema().retention_s > 0 || table.version() > proof_.table_version + 1) proof_.has_had_retention = true;
+    proof_.table_version = table.version();
+  }
+
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
     TH_TRY(check_later_try(connection));
     forget_filled_blanks();
-    if (follower_.table().schema().retention_s > 0) proof_.has_had_retention = true;
+    note_retention();
     types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
     PgEncoding encoding(options_.place, TH_TRY(connection.run("SHOW server_encoding")).at(0).at(0));
     if (note_.copied == 0) TH_TRY(copy(connection, table, slot, encoding));

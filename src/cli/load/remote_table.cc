@@ -48,6 +48,11 @@ Result<> RemoteTable::read_again(Client& client) {
   return {};
 }
 
+std::uint64_t RemoteTable::version() const {
+  std::uint64_t version = 0;
+  return absl::SimpleAtoi(version_.value_or("0"), &version) ? version : 0;
+}
+
 HttpRequest RemoteTable::post(std::string_view path, const char* content_type, Bytes body) const {
   HttpRequest request{"POST",
                       fmt::format("/v1/tables/{}/{}", url_escape(name_), path),

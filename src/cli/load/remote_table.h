@@ -25,6 +25,8 @@ class RemoteTable {
   const Schema& schema() const { return schema_; }
   Level level() const { return level_; }
   bool may_have_gained_columns() const { return version_ != "1"; }
+  // It rises by one with each change of the definition. Zero if the node has not told it.
+  std::uint64_t version() const;
   // See mark_of_rescues().
   std::uint32_t rescues() const { return rescues_; }
   // A rescue may have put a feed's record behind other partitions. After one, these two go on from the time of day.
