@@ -1,7 +1,6 @@
 # A table keeps values that a restore of PostgreSQL has undone
 
-**Status:** Open for a row whose next change is rejected, as the source no longer has its last good values. Fixed otherwise, at level 1
-only while the follower keeps running.
+**Status:** Fixed, at level 1 only while the follower keeps running.
 
 **Found by:** the tester of the PostgreSQL fixes.
 
@@ -16,11 +15,15 @@ would miss a busy server.
 
 At first the scan ran at once, and so doubled rows whose move was still in the backlog
 (`test_a_restart_doubles_no_row_whose_move_is_to_come`). It now waits for the backlog, and leaves out rows that were written after the
-follower connected. A move can still show twice until the log has caught up if its transaction was open then, the table is rewritten
+follower connected. A move can still show twice until the log has caught up if it was in an open subtransaction then, the table is rewritten
 meanwhile, or the role may read only some columns. Only then can a second restore leave a row that the scan has brought.
 
-**Test:** `test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes` in `tests/follow/test_postgres_long_texts.py`. There
-`test_a_rejected_row_keeps_nothing_that_a_restore_undoes` is expected to fail.
+A row whose next change was rejected kept its lost value, as the source no longer has its last good ones. The follower now stops for
+`--copy-again` if a row that may have been read ahead is stored here and bad there.
 
-**Cost:** One scan after such a restart. The keys are in a Bloom filter, so after some hundreds of them other rows are stored again too, up
+**Test:** `test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes` in `tests/follow/test_postgres_long_texts.py`, and there
+`test_a_rejected_row_keeps_nothing_that_a_restore_undoes`.
+
+**Cost:** Two scans after such a restart, and with such a bad row a new copy, even if nothing was lost.
+The keys are in a Bloom filter, so after some hundreds of them other rows are stored again too, up
 to all. The proof has new fields.

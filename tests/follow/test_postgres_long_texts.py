@@ -1,5 +1,6 @@
 """Without the full replica identity, the log lacks the long texts that an update has left alone."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from exports import table_rows
 from feeds import stored
 from harness import PATIENCE_S, Cluster, eventually
 from pairs import NOTED, PLAIN, Pair, server
+from relay import relay
 from servers import Postgres, catches_up
 
 __all__ = ["server"]
@@ -133,7 +135,6 @@ def test_a_row_that_is_read_ahead_keeps_nothing_that_a_restore_undoes(
         assert pair.catches_up(follower), follower.said()
 
 
-@pytest.mark.xfail(reason="the source no longer has the row's last good values", raises=AssertionError, strict=True)
 def test_a_rejected_row_keeps_nothing_that_a_restore_undoes(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server, definition=f"{LONG}; insert into $ values (1, 1, 1, repeat('old', 1000))")
     with pair.follow() as follower:
@@ -146,6 +147,7 @@ def test_a_rejected_row_keeps_nothing_that_a_restore_undoes(cluster: Cluster, se
     pair.run("update $ set step = null")
     with pair.follow("--rejects=/dev/null") as follower:
         assert not catches_up(cluster, pair.name, follower) or (1, 2, 9) not in stored(cluster, pair.name)
+        pair.check_broken(follower, "cannot be read again", mend="update $ set step = 2")
 
 
 def test_a_restart_doubles_no_row_whose_move_is_to_come(cluster: Cluster, server: Postgres) -> None:
@@ -163,6 +165,32 @@ def test_a_restart_doubles_no_row_whose_move_is_to_come(cluster: Cluster, server
     assert len(stored(cluster, pair.name)) == 1500
     with pair.follow("--rejects=/dev/null") as follower:
         assert pair.catches_up(follower), follower.said()
+
+
+def test_a_restart_doubles_no_row_whose_move_was_open(cluster: Cluster, server: Postgres) -> None:
+    rows = "insert into $ select n, 1, 1, repeat('old', 1000) from generate_series(1, 1500) n"
+    pair = Pair(cluster, server, definition=f"{LONG}; {rows}")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    pair.run("""update $ set account = 2 where id < 1000; update $ set account = 2 where id = 1000;
+        update $ set step = null where id = 1000""")
+    assert "--rejects" in pair.refusal()
+    server.stop()
+    server.start()
+    moves = "insert into $ values (0, 0, null); update $ set account = 2 where id > 1000"
+    with contextlib.ExitStack() as transaction:
+        transaction.enter_context(server.transaction(moves.replace("$", pair.name)))
+        # This backlog takes several batches, so the scan waits for the first.
+        pair.run("update $ set step = 1 where id = 1000;" + "update $ set account = 3 - account where id = 1;" * 100)
+
+        def admit(_method: str, _path: str, body: bytes) -> bool:
+            if b"oldold" in body:
+                transaction.close()
+            return True
+
+        with relay(cluster, admit, tells_level=True) as url:
+            assert "--rejects" in pair.refusal("--url", url, "--token", cluster.token)
+    assert len(stored(cluster, pair.name)) == 1500
 
 
 def test_a_doubtful_change_keeps_its_text_before_a_bad_one(cluster: Cluster, server: Postgres) -> None:

@@ -26,6 +26,8 @@ class PgCopiedRows {
   void treat_odd_keys(PgRows::OddKeys how) { rows_.treat_odd_keys(how); }
   // As PgStaleKeys::key_of() gives it, unless it is bad.
   Result<std::optional<std::uint64_t>> key_of(std::string_view line);
+  // A row with the key that key_of() has just read.
+  std::span<const Value> key() const { return row_.values; }
 
  private:
   Result<> arrange(std::string_view line);
@@ -75,6 +77,7 @@ class PgStream {
   // All that was committed before `lsn` has been read.
   Result<> pass(Lsn lsn);
   Result<> read_again(Lsn reached);
+  Result<> check_replaceable(std::string_view line);
   void note_twin(const PgRows::Row& row);
   // It is false until the log has been read far enough to tell.
   Result<bool> rule_out_twins(Lsn reached);

@@ -1,16 +1,18 @@
 // The doubts of a stream that only a reading of the whole source can settle.
 
 #include "cli/follow/pg_stream.h"
+#include "cli/follow/stored_values.h"
 
 namespace th::follow {
 namespace {
 
-// SQL that leaves out rows which have been written since the `first` look. It cannot tell after a rewrite.
+// SQL that leaves out rows which have been committed since the `first` look. It cannot tell after a rewrite.
 std::string unchanged_since(const PgCatalog& first, const PgCatalog& now) {
   if (first.fingerprint().files_hash != now.fingerprint().files_hash ||
       !std::ranges::all_of(now.leaves, &PgCatalog::Leaf::shows_versions))
     return "true";
-  return fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid)", first.snapshot.end);
+  return fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid) AND xmin <> ALL('{{{}}}'::xid[])", first.snapshot.end,
+                     fmt::join(first.snapshot.running, ","));
 }
 
 }  // namespace
@@ -41,10 +43,29 @@ Result<> PgStream::read_again(Lsn reached) {
     }
     return report(/*at_once=*/false);
   };
+  const auto check = [&](std::string_view line) -> Result<> {
+    TH_TRY(check_replaceable(line));
+    return report(/*at_once=*/false);
+  };
+  TH_TRY(watch_.catalog().scan(source, check));
   TH_TRY(watch_.catalog().scan(source, take, unchanged_since(first_look_, watch_.catalog())));
   TH_TRY(sink_.flush());
   notebook_.proof.must_read_again = false;
   return {};
+}
+
+// Neither the scan nor the log replaces a stored row whose present values are bad.
+Result<> PgStream::check_replaceable(std::string_view line) {
+  if (present_rows_.is_good(line)) return {};
+  const std::optional<PgStaleKeys>& stale = notebook_.proof.stale;
+  const std::optional<std::uint64_t> key = TH_TRY(present_rows_.key_of(line));
+  if (!key || (stale && !stale->read_ahead.may_have(*key))) return {};
+  TH_TRY(sink_.flush());
+  if (!TH_TRY(may_hold_row(follower_, present_rows_.key()))) return {};
+  return broken_off(
+      "PostgreSQL has been restarted or restored, and a row of {} that may have been read ahead of the log cannot be "
+      "read again, as it is a bad record now",
+      table_.name);
 }
 
 void PgStream::note_twin(const PgRows::Row& row) {

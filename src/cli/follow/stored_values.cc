@@ -50,12 +50,31 @@ bool all_start_a_day(std::span<const absl::Time> times, absl::TimeZone zone) {
       times, [zone](absl::Time time) { return absl::FromCivil(absl::ToCivilDay(time, zone), zone) == time; });
 }
 
+Result<std::vector<PackedRows>> find_row(Follower& follower, std::span<const Value> key) {
+  const Schema& schema = follower.table().schema();
+  Condition condition;
+  for (const ColumnId id : schema.primary_key) {
+    const auto position = static_cast<std::uint32_t>(position_of(schema, id));
+    const auto* const text = std::get_if<std::string_view>(&key[position]);
+    condition.push_back({ConditionStep::Kind::test, position, abi::Compare::eq,
+                         text != nullptr ? abi::Values(std::vector{std::string(*text)})
+                                         : std::vector{std::get<std::int64_t>(key[position])}});
+    if (condition.size() > 1) condition.push_back({ConditionStep::Kind::all});
+  }
+  const PartitionId partition =
+      partition_of_key(key[position_of(schema, schema.partition_by)], TH_TRY(follower.partitions()));
+  return find_rows(follower, partition, std::move(condition));
+}
+
+Result<bool> may_be_any(const Result<std::vector<PackedRows>>& parts) {
+  if (!parts && parts.error().code != Code::forbidden) return std::unexpected(parts.error());
+  return !parts || !parts->empty();
+}
+
 }  // namespace
 
 Result<bool> may_hold_values(Follower& follower, std::uint32_t position) {
-  const auto parts = sample(follower, position);
-  if (!parts && parts.error().code != Code::forbidden) return std::unexpected(parts.error());
-  return !parts || !parts->empty();
+  return may_be_any(sample(follower, position));
 }
 
 Result<bool> holds_date_keys_in_utc(Follower& follower, absl::TimeZone zone) {
@@ -91,24 +110,16 @@ Result<bool> may_hold_date_keys_elsewhere(Follower& follower) {
   return false;
 }
 
+Result<bool> may_hold_row(Follower& follower, std::span<const Value> key) {
+  return may_be_any(find_row(follower, key));
+}
+
 Result<std::vector<rows::ColumnValues>> read_stored_row(Follower& follower, std::span<const Value> key) {
-  const Schema& schema = follower.table().schema();
-  Condition condition;
-  for (const ColumnId id : schema.primary_key) {
-    const auto position = static_cast<std::uint32_t>(position_of(schema, id));
-    const auto* const text = std::get_if<std::string_view>(&key[position]);
-    condition.push_back({ConditionStep::Kind::test, position, abi::Compare::eq,
-                         text != nullptr ? abi::Values(std::vector{std::string(*text)})
-                                         : std::vector{std::get<std::int64_t>(key[position])}});
-    if (condition.size() > 1) condition.push_back({ConditionStep::Kind::all});
-  }
-  const PartitionId partition =
-      partition_of_key(key[position_of(schema, schema.partition_by)], TH_TRY(follower.partitions()));
-  auto found = find_rows(follower, partition, std::move(condition));
+  auto found = find_row(follower, key);
   if (!found && found.error().code == Code::forbidden) return {};
   const std::vector<PackedRows> parts = TH_TRY(std::move(found));
   if (parts.empty()) return {};
-  return parts.front().unpack(schema);
+  return parts.front().unpack(follower.table().schema());
 }
 
 }  // namespace th::follow

@@ -7,6 +7,8 @@ namespace th::follow {
 
 // False if no stored row has a value in this column. To know that takes the right to read.
 Result<bool> may_hold_values(Follower& follower, std::uint32_t position);
+// The same for the row that has the primary key of `key`.
+Result<bool> may_hold_row(Follower& follower, std::span<const Value> key);
 
 // Whether a sample of the rows has keys that are all midnights in UTC, and no times that are all midnights in this
 // other zone. False without the right to read.
