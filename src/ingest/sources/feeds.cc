@@ -80,6 +80,22 @@ class Shares {
 
 }  // namespace
 
+Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outcomes) {
+  Result<> fenced;
+  for (const Result<Bytes>& bytes : outcomes) {
+    const Result<ChangesOutcome> outcome = decode_changes(bytes);
+    if (outcome) {
+      add(total.counts, outcome->counts);
+      std::ranges::copy(outcome->unmatched, std::back_inserter(total.unmatched));
+    } else if (outcome.error().reason == kSourceFenced) {
+      fenced = std::unexpected(outcome.error());
+    } else {
+      return std::unexpected(outcome.error());
+    }
+  }
+  return fenced;
+}
+
 struct Feeds::Rounds {
   static Result<Rounds> plan(Level level, const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
                              std::string_view body);
@@ -189,12 +205,8 @@ void Feeds::commit(std::shared_ptr<Rounds> rounds, Instant deadline, Done<Change
   if (rounds->changes.empty()) return done(std::move(rounds->total));
   std::vector<Proposal> round = std::exchange(rounds->changes.front(), {});
   auto go_on = [this, rounds = std::move(rounds), deadline, done = std::move(done)](const auto& outcomes) mutable {
-    for (const Result<Bytes>& bytes : outcomes) {
-      const Result<ChangesOutcome> outcome = decode_changes(bytes);
-      if (!outcome) return done(outcome);
-      add(rounds->total.counts, outcome->counts);
-      std::ranges::copy(outcome->unmatched, std::back_inserter(rounds->total.unmatched));
-    }
+    if (const Result<> added = add_outcomes(rounds->total, outcomes); !added)
+      return done(std::unexpected(added.error()));
     commit(rounds, deadline, std::move(done));
   };
   cluster_.proposer().submit(std::move(round), deadline, std::move(go_on));

@@ -33,6 +33,10 @@ class Feeds {
   std::size_t held_bytes_ = 0;
 };
 
+// Adds what the partitions of one round have answered. It fails with kSourceFenced only if none has failed otherwise,
+// since a command that ends a feed takes that to mean that no partition will take a late batch.
+Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outcomes);
+
 // The feeds whose records lie in partitions that this node leads.
 std::vector<FeedReport> report_feeds(const Env& env, Replicas& replicas, const Catalog& catalog);
 
