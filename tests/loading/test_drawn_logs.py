@@ -101,7 +101,11 @@ class Logs:
 
         files = [other for other, log in self.log_of.items() if log == self.log_of[path]]
         files.sort(key=lambda other: (other == self.live, other.stat().st_mtime, other))
-        known_rows = max([self.loaded_rows.get(self.log_of[path], 0), *map(rows_of, files[: files.index(path)])])
+        older_rows = set(map(rows_of, files[: files.index(path)]))
+        # Either of two equal files may be read first. Had it been the other, the question would be about all rows.
+        if shared_rows != rows_of(path):
+            older_rows.discard(rows_of(path))
+        known_rows = max([self.loaded_rows.get(self.log_of[path], 0), *older_rows])
         return f"--{'same' if known_rows >= min(shared_rows, rows_of(path)) else 'new'}-log={path}"
 
     def load(self) -> None:
