@@ -1,13 +1,15 @@
 # `--live-files` loses a partition value where S3 forbids listing the log
 
-**Status:** Open.
+**Status:** Fixed, wherever the role [can see that there is a log](forbidden-listing-hides-a-delta-table.md).
 
 **Found by:** reading [an earlier fix](live-files-lose-a-partition-value.md).
 
 **How it showed:** A value that only the log has was stored as null.
 
-**Cause:** `check_remote` passes a file if it may not list or read the log.
+**Cause:** `check_remote` passed a file if it could not list or read the log.
 
-**Fix:** None has been tried. A log that may be read could be walked by name. For one that may not, the only rule left would refuse every Delta table under that role.
+**Fix:** A log that may not be listed is read by name: the checkpoint of `_last_checkpoint`, and then each next commit. If it may not be read either, a file in a folder that names no column, such as `Xq/`, is refused.
 
-**Test:** `test_live_files_lose_no_value_of_a_log_that_may_not_be_listed`, expected to fail.
+**Test:** `test_live_files_lose_no_value_of_a_log_that_may_not_be_listed`, `test_live_files_lose_no_value_of_a_log_that_may_not_be_read` and `test_a_checkpoint_is_found_by_name`.
+
+**Cost:** One more request for each commit. A table with random prefixes needs the right to read its log, even if it has no partitions.

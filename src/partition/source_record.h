@@ -109,6 +109,7 @@ struct LoadFacts {
   // The earlier versions of an edited file, the latest last. A rescue may undo their deletion in some partitions.
   std::vector<SourceTicket> replaced;
   std::uint64_t doubted_rows = 0;  // It had so many when a load asked whether another log opens with them all.
+  std::string delta_path;          // Of a Delta table's file, if the source has another name.
 
   bool operator==(const LoadFacts&) const = default;
 };

@@ -174,7 +174,6 @@ def test_a_load_doubles_no_rewritten_row(cluster: Cluster, tmp_path: Path, has_t
     assert count(cluster, table) == 1
 
 
-@pytest.mark.xfail(reason="only records with the file's path are checked", raises=AssertionError, strict=True)
 def test_a_rewrite_of_a_source_with_another_name_is_noticed(cluster: Cluster, tmp_path: Path) -> None:
     table = create_with(cluster)
     add(tmp_path, "a.parquet", 1)
@@ -197,3 +196,49 @@ def test_the_advice_keeps_rows_that_no_new_file_holds(cluster: Cluster, tmp_path
     cluster.cli("source", "forget", table, old)
     cluster.cli("load", table, new, "--live-files")
     assert count(cluster, table) == 3
+
+
+TIME, IN_BERLIN = "2026-01-02 03:04:05", ("--folders=columns", "--timezone=Europe/Berlin")
+
+
+def test_a_delta_folder_in_utc_keeps_its_instant(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster, v="timestamp")
+    add(tmp_path, f"v={TIME}/a.parquet", 1, v=TIME)
+    assert "--partition-timezone=UTC" in refusal(cluster, table, tmp_path, *IN_BERLIN)
+    cluster.cli("load", table, tmp_path, *IN_BERLIN, "--partition-timezone=UTC")
+    assert values(cluster, table) == ["2026-01-02T03:04:05Z"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "logged", "flags", "hour"),
+    [
+        ("timestamp", TIME, ["--folders=columns", "--timezone=UTC"], 3),
+        ("timestamp", TIME, [*IN_BERLIN, "--partition-timezone=Europe/Berlin"], 2),
+        ("timestamp", TIME, ["--folders=columns", "--partition-timezone=-01:00"], 4),
+        ("timestamp", "2026-01-02T08:04:05.000000Z", IN_BERLIN, 8),
+        ("timestamp_ntz", TIME, IN_BERLIN, 2),
+        ("timestamp_ntz", TIME, [*IN_BERLIN, "--partition-timezone=UTC"], 2),
+    ],
+)
+def test_the_zone_of_a_folder_is_the_stated_one(
+    cluster: Cluster, tmp_path: Path, kind: str, logged: str, flags: list[str], hour: int
+) -> None:
+    table = create_with(cluster, v="timestamp")
+    commit(tmp_path, metaData={"schemaString": json.dumps({"fields": [{"name": "v", "type": kind}]})})
+    add(tmp_path, f"v={TIME}/a.parquet", 1, v=logged)
+    cluster.cli("load", table, tmp_path, *flags)
+    assert values(cluster, table) == [f"2026-01-02T{hour:02}:04:05Z"]
+
+
+@pytest.mark.parametrize("is_named_whole", [False, True])
+def test_a_loaded_file_that_a_checkpoint_lacks_was_removed(
+    cluster: Cluster, tmp_path: Path, is_named_whole: bool
+) -> None:
+    table, old, new = create(cluster, schema()), tmp_path / "a.parquet", tmp_path / "b.parquet"
+    pq.write_table(pa.table({"k": [1, 2], "item": ["tea", "jam"]}), old)
+    cluster.cli("load", table, old)
+    pq.write_table(pa.table({"k": [2], "item": ["jam"]}), new)
+    live = [old.as_uri(), new.as_uri()] if is_named_whole else [new.name]
+    checkpoint(tmp_path, "single", {}, *({"add": {"path": path}} for path in live))
+    cluster.cli("load", table, new, "--live-files", check=False)
+    assert count(cluster, table) == (3 if is_named_whole else 2)

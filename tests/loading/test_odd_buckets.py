@@ -1,5 +1,6 @@
 """`load` accounts for every object, whatever S3 lists or fails to list."""
 
+import json
 import threading
 import urllib.parse
 from collections.abc import Iterator
@@ -9,7 +10,10 @@ from pathlib import Path
 import duckdb
 import pytest
 from harness import Cluster
-from small_tables import create_with, values
+from small_tables import create, create_with, refusal, values
+from test_delta_logs import add, checkpoint
+from test_delta_rewrites import change
+from tills import count, schema
 
 
 class Bucket(ThreadingHTTPServer):
@@ -108,7 +112,6 @@ def test_a_delta_table_that_may_not_be_listed_is_refused(
     assert "Delta" in cluster.cli("load", create_with(cluster), "s3://lake/pay/de", check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A log that may not be listed is not read.")
 def test_live_files_lose_no_value_of_a_log_that_may_not_be_listed(
     cluster: Cluster, bucket: Bucket, tmp_path: Path
 ) -> None:
@@ -119,3 +122,53 @@ def test_live_files_lose_no_value_of_a_log_that_may_not_be_listed(
     bucket.status_of_folders = 403
     cluster.cli("load", table, "s3://lake/pay/Xq", "--live-files", check=False)
     assert values(cluster, table) in ([], ["FR"])
+
+
+def upload(bucket: Bucket, root: Path) -> None:
+    bucket.objects = {f"pay/{file.relative_to(root)}": file.read_bytes() for file in root.rglob("*") if file.is_file()}
+    bucket.status_of_folders = 403
+
+
+@pytest.mark.parametrize(
+    ("form", "last"),
+    [
+        ("single", {}),
+        ("parts", {"parts": 2}),
+        ("sidecars", {"v2Checkpoint": {"path": f"{10:020}.checkpoint.80a0-83e8.parquet"}}),
+    ],
+)
+def test_a_checkpoint_is_found_by_name(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path, form: str, last: dict[str, object]
+) -> None:
+    table, flags = create_with(cluster, v="string"), ("--live-files", "--folders=columns")
+    checkpoint(tmp_path, form, {"partitionColumns": ["v"]})
+    (tmp_path / "_delta_log/_last_checkpoint").write_text(json.dumps({"version": 10, **last}))
+    add(tmp_path, "a.parquet", 1)
+    upload(bucket, tmp_path)
+    assert "only its log has" in refusal(cluster, table, "s3://lake/pay/a.parquet", *flags)
+
+
+def test_live_files_lose_no_value_of_a_log_that_may_not_be_read(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path
+) -> None:
+    table = create_with(cluster, v="string")
+    add(tmp_path, "Xq/a.parquet", 1, v="FR")
+    add(tmp_path, "b.parquet", 2)
+    upload(bucket, tmp_path)
+    bucket.objects["pay/_delta_log"] = b""  # Its listings have no folders otherwise.
+    bucket.status_of_folders, bucket.hides_logs = 200, True
+    assert "s3:GetObject" in refusal(cluster, table, "s3://lake/pay/Xq", "--live-files")
+    cluster.cli("load", table, "s3://lake/pay/b.parquet", "--live-files")
+
+
+def test_a_rewrite_in_s3_doubles_no_row(cluster: Cluster, bucket: Bucket, tmp_path: Path) -> None:
+    table, job = create(cluster, schema()), ("s3://lake/pay", "--live-files")
+    change(tmp_path, {"a": [1, 2]})
+    upload(bucket, tmp_path)
+    cluster.cli("load", table, *job)
+    change(tmp_path, {"b": [2]}, "a")
+    upload(bucket, tmp_path)
+    assert "--source=s3://lake/pay/a.parquet" in refusal(cluster, table, *job)
+    cluster.cli("table", "delete", table, "--source=s3://lake/pay/a.parquet")
+    cluster.cli("load", table, *job)
+    assert count(cluster, table) == 1

@@ -11,7 +11,7 @@ from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from servers import catches_up, following
 from small_tables import create, create_with, stored, values
-from test_delta_logs import add, commit
+from test_delta_logs import commit
 from test_each_row_once import load_cut_short
 from test_late_pieces import FIRST, SECOND, late_piece, run_through
 from test_loads_after_a_rescue import ROWS, lose_rows
@@ -34,13 +34,6 @@ def test_a_row_may_have_the_names_in_another_order(cluster: Cluster, tmp_path: P
     columns = [{"name": "r", "type": "string"}, *({"name": name, "type": "int64"} for name in "12")]
     table = create(cluster, {"columns": columns, "partition_by": "r", "primary_key": ["r"]})
     assert cluster.cli("load", table, write(tmp_path / "a.csv", "r,1,2\nR,2,1\n"), check=False).returncode == 0
-
-
-def test_a_delta_folder_in_utc_keeps_its_instant(cluster: Cluster, tmp_path: Path) -> None:
-    table = create_with(cluster, v="timestamp")
-    add(tmp_path, "v=2026-01-02 03:04:05/a.parquet", 1, v="2026-01-02 03:04:05")
-    cluster.cli("load", table, tmp_path, "--folders=columns", "--timezone=Europe/Berlin", check=False)
-    assert values(cluster, table) in ([], ["2026-01-02T03:04:05Z"])
 
 
 def test_a_file_takes_no_equal_row_of_a_body_for_its_own(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -346,7 +346,7 @@ class Folder {
     const bool is_uncommitted = !checked && !earlier && checked.error().reason == load::kUncommitted;
     const bool needs_log = is_uncommitted || (checked && checked->parquet() && !reading_.file.live_files);
     file.in_delta.reset();
-    if (const auto place = needs_log ? load::DeltaFile::at(path) : std::nullopt)
+    if (const auto place = needs_log ? TH_TRY(load::DeltaFile::at(path)) : std::nullopt)
       file.in_delta = {*place, is_uncommitted ? load::Liveness::uncommitted : load::Liveness::live};
     if (is_uncommitted) fmt::print(stderr, "{}: it is left out until its Delta log lists it\n", printable(path));
     if (waits(checked) || is_uncommitted) return std::nullopt;

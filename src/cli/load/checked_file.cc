@@ -92,6 +92,7 @@ Result<> CheckedFile::settle_options(const Input& input) {
   parquet_ = input.parquet;
   packed_ = input.packed;
   query_ = TH_TRY(reading_.file.query_for(path(), input, schema_));
+  if (parquet_ && path() != "-") in_delta_ = TH_TRY(DeltaFile::at(path()));
   options_ = TH_TRY(parse_read_options(query_, find_system_zone));
   options_.partial_rows = reading_.purpose == Purpose::update;
   options_.keys_suffice = reading_.purpose == Purpose::erase;
@@ -312,6 +313,8 @@ void CheckedFile::describe(SourceRecord& source, Level level) const {
   source.bytes.end = reading_end();
   if (numbered() && !passed_) source.facts.set(level, &LoadFacts::notes_own_numbers, true);
   source.facts.set(level, &LoadFacts::opening, numbered() ? opening_ : std::vector<std::uint32_t>());
+  if (in_delta_ && reading_.file.read.contains("source"))
+    source.facts.set(level, &LoadFacts::delta_path, in_delta_->path());
   source.facts.set(level, &LoadFacts::unpacked_bytes, end_.unpacked.size_bytes);
   source.facts.set(level, &LoadFacts::unpacked_crc, end_.unpacked.crc);
 }

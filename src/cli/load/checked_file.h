@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/load/file_options.h"
+#include "cli/load/lake_tables.h"
 #include "cli/load/snapshot.h"
 #include "ingest/formats/cutter.h"
 #include "ingest/formats/records.h"
@@ -111,6 +112,7 @@ class CheckedFile {
   const Snapshot& snapshot() const { return *snapshot_; }
   Query options() const { return reading_.file.recorded(); }
   bool parquet() const { return parquet_; }
+  const std::optional<DeltaFile>& in_delta() const { return in_delta_; }
   bool is_followed() const { return reading_.follows; }
   bool packed() const { return packed_; }
   Format format() const { return format_; }
@@ -173,6 +175,7 @@ class CheckedFile {
   std::shared_ptr<const Snapshot> snapshot_;
   bool parquet_ = false;
   bool packed_ = false;
+  std::optional<DeltaFile> in_delta_;
   Format format_ = Format::csv;
   Query query_;
   ReadOptions options_;

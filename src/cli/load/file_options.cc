@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/export/layout.h"
 #include "cli/load/lake_tables.h"
+#include "cli/load/partition_times.h"
 #include "cli/load/places.h"
 #include "ingest/formats/column_names.h"
 #include "ingest/formats/encoding.h"
@@ -46,6 +47,8 @@ Result<> check_points(const FolderValues& values, const Schema& table) {
   return {};
 }
 
+std::string timezone_in(const Query& read) { return read.contains("timezone") ? read.at("timezone") : ""; }
+
 }  // namespace
 
 void FileOptions::add_flags(CLI::App& command) {
@@ -56,6 +59,10 @@ void FileOptions::add_flags(CLI::App& command) {
   command.add_option("--last-line", last_line, "For a last line of CSV that has no line end")
       ->check(CLI::IsMember({"whole", "skip"}))
       ->group("Reading");
+  command
+      .add_option("--partition-timezone", partition_timezone, "In which a Delta table's writer named folders of times")
+      ->type_name("ZONE")
+      ->group("Reading");
   command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
       ->group("Reading");
 }
@@ -64,6 +71,9 @@ Query FileOptions::recorded() const {
   Query options = read;
   options.erase("source");
   if (!folders.empty()) options["folders"] = folders;
+  // Earlier releases read such folders in the zone of --timezone, so to state that one changes no reading.
+  if (!partition_timezone.empty() && partition_timezone != timezone_in(read))
+    options["partition_timezone"] = partition_timezone;
   return options;
 }
 
@@ -71,6 +81,8 @@ void FileOptions::follow(Query recorded) {
   read = std::move(recorded);
   const auto choice = read.extract("folders");
   folders = choice ? choice.mapped() : "";
+  const auto zone = read.extract("partition_timezone");
+  partition_timezone = zone ? zone.mapped() : timezone_in(read);
 }
 
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
@@ -96,6 +108,8 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   if (folders == "columns" && table != nullptr && mark != query.end() && mark->second == "comma")
     TH_TRY(check_points(values, *table));
   if (!values.empty()) query["folders"] = direct.substr(0, direct.rfind('/') + 1);
+  if (input.parquet && folders == "columns" && table != nullptr && !values.empty())
+    query["folders"] += TH_TRY(zoned_folders(*this, path, values, input, *table));
   const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };
   if (only_floats && std::ranges::any_of(values, is_nan) && query["null_folders"] != "keep")
     query["null_folders"] = "nan";

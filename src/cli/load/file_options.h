@@ -13,12 +13,15 @@ using Query = std::map<std::string, std::string>;
 // How the commands that send files read them.
 struct FileOptions {
   Query read;
-  std::string folders;    // Empty, "columns" or "ignore".
-  std::string last_line;  // Empty, "whole" or "skip": for one without a line end.
+  std::string folders;             // Empty, "columns" or "ignore".
+  std::string last_line;           // Empty, "whole" or "skip": for one without a line end.
+  std::string partition_timezone;  // In which a Delta table names the folders of instants.
   bool live_files = false;
 
   void add_flags(CLI::App& command);
-  bool any() const { return !read.empty() || !folders.empty() || !last_line.empty() || live_files; }
+  bool any() const {
+    return !read.empty() || !folders.empty() || !last_line.empty() || !partition_timezone.empty() || live_files;
+  }
   bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
   ParquetOptions parquet() const { return {nan_is_null(), read.contains("null")}; }
   // Those that can change a value, as the record of a source keeps them.

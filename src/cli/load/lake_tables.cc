@@ -44,20 +44,30 @@ std::unexpected<Error> in_a_lake(const std::string& folder, const char* reason =
               folder);
 }
 
-Result<> check_layout(const DeltaLog& log, const DeltaFile& file) {
+// Without the log, only the path can show that partition values are kept elsewhere: it has a folder such as Xq/.
+Result<> check_folders(const DeltaFile& file) {
+  if (std::cmp_equal(folder_values(file.name).size(), std::ranges::count(file.name, '/'))) return {};
+  return fail(Code::bad_request, "lake_table",
+              "{} is a Delta table, and this file's partition values may be only in its log, which S3 forbids reading; "
+              "allow s3:GetObject for its _delta_log, or export the table to plain files",
+              file.folder);
+}
+
+Result<> check_layout(const DeltaFile& file) {
+  const auto log = TH_TRY(file.log());
+  if (!log) return check_folders(file);
   const FolderValues in_path = folder_values(file.name);
   const auto is_in_path = [&](const std::string& column) { return in_path.contains(column); };
-  if (!log.maps_columns && std::ranges::all_of(log.partition_columns, is_in_path)) return {};
+  if (!log->maps_columns && std::ranges::all_of(log->partition_columns, is_in_path)) return {};
   return fail(Code::bad_request, "lake_table",
               "{} is a Delta table, and only its log has this file's {}; export the table to plain files", file.folder,
-              log.maps_columns ? "column names" : "partition values");
+              log->maps_columns ? "column names" : "partition values");
 }
 
 Result<> check_local(const std::string& path, bool is_called_live) {
-  if (const std::optional<DeltaFile> file = DeltaFile::at(path)) {
-    const auto log = TH_TRY(log_of(file->folder));
-    TH_TRY(check_layout(*log, *file));
-    const Liveness liveness = is_called_live ? Liveness::live : log->liveness_of(file->name);
+  if (const std::optional<DeltaFile> file = TH_TRY(DeltaFile::at(path))) {
+    TH_TRY(check_layout(*file));
+    const Liveness liveness = is_called_live ? Liveness::live : TH_TRY(file->liveness());
     if (liveness == Liveness::uncommitted) return in_a_lake(file->folder, kUncommitted);
     if (liveness == Liveness::doubtful) return in_a_lake(file->folder);
   }
@@ -71,33 +81,47 @@ Result<> check_local(const std::string& path, bool is_called_live) {
   return {};
 }
 
-// No log vouches for a file there. A folder that may not be listed counts as a plain one, unless a Delta log shows by
-// name.
-Result<> check_remote(const std::string& path, bool is_called_live) {
+// Which of the names that mark a table are in this folder of S3. One that may not be listed counts as a plain one,
+// unless a Delta log shows by name.
+Result<std::set<std::string>> marks_in(const std::string& folder) {
   static std::mutex mutex;
-  static std::map<std::string, std::vector<std::string>> listed;
+  static std::map<std::string, std::set<std::string>> known;
   const std::scoped_lock lock(mutex);
-  for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1)) {
-    const std::string folder = path.substr(0, end);
-    if (!listed.contains(folder)) {
-      const auto names = list_folder(folder);
-      if (!names && names.error().reason != kS3Forbids) {
-        return fail(names.error().code, names.error().reason,
-                    "cannot see whether {} is a Delta, Hudi or Iceberg table: {}", folder, names.error().detail);
-      }
-      const bool has_log = !names && (TH_TRY(shows_object(fmt::format("{}/_delta_log/{:020}.json", folder, 0))) ||
-                                      TH_TRY(shows_object(folder + "/_delta_log/_last_checkpoint")));
-      listed[folder] = names.value_or(std::nullopt).value_or(std::vector<std::string>());
-      if (has_log) listed[folder] = {"_delta_log"};
-    }
-    const auto has = [&](std::string_view name) { return std::ranges::binary_search(listed[folder], name); };
-    const bool is_lake =
-        has("_delta_log") || has(".hoodie") || (has("metadata") && path.substr(end).starts_with("/data/"));
-    if (is_lake && !is_called_live) return in_a_lake(folder);
-    if (!has("_delta_log")) continue;
-    auto log = log_of(folder);
-    if (!log && log.error().reason == kS3Forbids) return {};
-    return check_layout(*TH_TRY(std::move(log)), {folder, path.substr(end + 1)});
+  if (known.contains(folder)) return known[folder];
+  const auto names = list_folder(folder);
+  if (!names && names.error().reason != kS3Forbids) {
+    return fail(names.error().code, names.error().reason, "cannot see whether {} is a Delta, Hudi or Iceberg table: {}",
+                folder, names.error().detail);
+  }
+  std::set<std::string> marks;
+  if (!names && (TH_TRY(shows_object(fmt::format("{}/_delta_log/{:020}.json", folder, 0))) ||
+                 TH_TRY(shows_object(folder + "/_delta_log/_last_checkpoint"))))
+    marks.insert("_delta_log");
+  for (const std::string& name : names.value_or(std::nullopt).value_or(std::vector<std::string>())) {
+    if (name == "_delta_log" || name == ".hoodie" || name == "metadata") marks.insert(name);
+  }
+  return known[folder] = marks;
+}
+
+// Of an object in S3, from the innermost to the bucket.
+std::vector<std::string> folders_above(const std::string& path) {
+  std::vector<std::string> folders;
+  for (std::size_t end = path.rfind('/'); path[end - 1] != '/'; end = path.rfind('/', end - 1))
+    folders.push_back(path.substr(0, end));
+  return folders;
+}
+
+// No log vouches for a file there.
+Result<> check_remote(const std::string& path, bool is_called_live) {
+  if (is_called_live) {
+    const std::optional<DeltaFile> file = TH_TRY(DeltaFile::at(path));
+    return file ? check_layout(*file) : Result<>();
+  }
+  for (const std::string& folder : folders_above(path)) {
+    const std::set<std::string> marks = TH_TRY(marks_in(folder));
+    if (marks.contains("_delta_log") || marks.contains(".hoodie") ||
+        (marks.contains("metadata") && path.starts_with(folder + "/data/")))
+      return in_a_lake(folder);
   }
   return {};
 }
@@ -108,7 +132,13 @@ Result<> check_lake_file(const std::string& path, bool is_called_live) {
   return is_s3(path) ? check_remote(path, is_called_live) : check_local(path, is_called_live);
 }
 
-std::optional<DeltaFile> DeltaFile::at(const std::string& path) {
+Result<std::optional<DeltaFile>> DeltaFile::at(const std::string& path) {
+  if (is_s3(path)) {
+    for (const std::string& folder : folders_above(path)) {
+      if (TH_TRY(marks_in(folder)).contains("_delta_log")) return DeltaFile{folder, path.substr(folder.size() + 1)};
+    }
+    return std::nullopt;
+  }
   std::error_code ignored;
   const fs::path file = fs::weakly_canonical(path, ignored);
   for (fs::path folder = file; folder.has_relative_path();) {
@@ -120,11 +150,10 @@ std::optional<DeltaFile> DeltaFile::at(const std::string& path) {
 
 Result<Liveness> DeltaFile::liveness() const { return TH_TRY(log_of(folder))->liveness_of(name); }
 
-Result<bool> DeltaFile::is_rewritten() const {
-  const auto log = TH_TRY(log_of(folder));
-  if (log->files.contains(name)) return log->files.at(name) != Liveness::live;
-  std::error_code ignored;
-  return !log->has_gap && !fs::exists(fs::path(folder) / name, ignored);  // A checkpoint drops old removals.
+Result<std::shared_ptr<const DeltaLog>> DeltaFile::log() const {
+  auto log = log_of(folder);
+  if (!log && log.error().reason == kS3Forbids) return nullptr;
+  return log;
 }
 
 }  // namespace th::load

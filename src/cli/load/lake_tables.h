@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -15,13 +16,13 @@ inline constexpr const char* kUncommitted = "uncommitted";
 // that log may yet say so. It always refuses a file that means something else without its Delta log.
 Result<> check_lake_file(const std::string& path, bool is_called_live);
 
-// A local file below the folder of a Delta table.
+// A file below the folder of a Delta table.
 struct DeltaFile {
-  static std::optional<DeltaFile> at(const std::string& path);
-  // Reads the log only if that has changed.
+  static Result<std::optional<DeltaFile>> at(const std::string& path);
+  // These two read the log only if that has changed. It is null if S3 forbids reading it.
+  Result<std::shared_ptr<const DeltaLog>> log() const;
   Result<Liveness> liveness() const;
-  // Of a file that the table once had: whether its log shows that rows of it were deleted or rewritten.
-  Result<bool> is_rewritten() const;
+  std::string path() const { return folder + "/" + name; }
 
   std::string folder;
   std::string name;  // From the folder.

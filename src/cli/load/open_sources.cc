@@ -1,6 +1,6 @@
 #include "cli/load/open_sources.h"
 
-#include "cli/load/lake_tables.h"
+#include "cli/load/delta_rewrites.h"
 #include "cli/load/lost_records.h"
 #include "cli/load/progress.h"
 #include "os/store/external_store.h"
@@ -74,32 +74,6 @@ Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePla
   }
   for (std::size_t at = 0; at < starts.size(); ++at) {
     if ((*unstored)[at].count > 0) return missing_rows(starts[at].file->path(), (*unstored)[at].count);
-  }
-  return {};
-}
-
-// A new file of a Delta table may have the rows of a loaded one, of which only the record is left.
-Result<> check_none_rewritten(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
-                              const Choices& choices) {
-  std::set<std::string> folders;
-  for (const NamedFile& named : files) {
-    if (named.earlier || !named.file.parquet() || is_s3(named.file.path())) continue;
-    if (const auto place = DeltaFile::at(named.file.path())) folders.insert(place->folder);
-  }
-  if (folders.empty()) return {};
-  for (const SourceRecord& record : TH_TRY(table.all_sources(client))) {
-    if (record.feed || record.copy_of || !record.name.starts_with('/') || !record.name.ends_with(".parquet")) continue;
-    if (!record.numbers_rows() && !choices.follows_delta_logs) continue;
-    const std::optional<DeltaFile> place = DeltaFile::at(record.name);
-    if (!place || !folders.contains(place->folder) || !TH_TRY(place->is_rewritten())) continue;
-    const std::string name = shell_word(record.name);
-    return fail(Code::bad_request, "lake_table",
-                "a Delta table has deleted or rewritten rows of the loaded file {}. {}. Nothing was stored", name,
-                record.numbers_rows()
-                    ? fmt::format("If the new files hold its remaining rows, first run `tallyhost table delete {} "
-                                  "--source={}`. If they hold none, run `tallyhost source forget` for it",
-                                  table.name(), name)
-                    : "If its deleted rows may stay here, run `tallyhost source forget` for it");
   }
   return {};
 }

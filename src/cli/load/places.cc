@@ -139,6 +139,11 @@ Result<bool> shows_object(const std::string& path) {
   return std::unexpected(object.error());
 }
 
+Result<bool> is_there(const std::string& path) {
+  std::error_code ignored;
+  return is_s3(path) ? shows_object(path) : fs::exists(path, ignored);
+}
+
 Result<Descriptor> download(const std::string& path) {
   constexpr std::uint64_t kPartBytes = 16_MiB;  // Large enough that S3's delay before each does not count.
   const std::shared_ptr<File> object = TH_TRY(TH_TRY(open_object_store(folder_of(path)))->open(name_in(path)));
