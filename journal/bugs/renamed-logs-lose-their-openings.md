@@ -10,8 +10,9 @@
 
 **Fix:** A plan notes the rows by which alone it took a file for a copy. If at its end a record, or any file of another source, begins with them, it is made again and asks.
 
-**Test:** `test_renamed_logs_keep_their_openings`, whose case `rwl` is expected to fail.
+**Test:** `test_renamed_logs_keep_their_openings`, whose cases `rwl`, `wrl` and `rrl` are expected to fail.
 
 **Cost:** More questions about quiet logs, and a second plan then.
 
-**What is left:** A first load of a quiet log and one successor has the same rows as a backup beside a grown file, and under rsync the same inodes and times. To ask would stop those. An opening of more than 16 rows is known only if the same command reads another log with it from its start, and a later command cannot undo what an earlier one took for a copy.
+**What is left:** A first load of quiet logs and at most one other, in any order, has the same rows as backups beside a grown file, and under rsync the same inodes and times. To ask would stop those. Of the orders of up to five sales, rotations and loads before a last load, with openings of 1 and of 17 rows, only such first loads lost rows.
+An opening of more than 16 rows is known only if the same command reads another log with it from its start, and a later command cannot undo what an earlier one took for a copy.

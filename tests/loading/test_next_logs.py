@@ -225,7 +225,13 @@ LIKE_A_COPY = pytest.mark.xfail(reason="nothing shows that the rows are an openi
 
 @pytest.mark.parametrize(
     ("opening_rows", "steps"),
-    [(17, "wlrrwl"), (1, "lrrl"), (1, "rwrwrwl"), (40, "rwrwl"), pytest.param(1, "rwl", marks=LIKE_A_COPY)],
+    [
+        (17, "wlrrwl"),
+        (1, "lrrl"),
+        (1, "rwrwrwl"),
+        (40, "rwrwl"),
+        *(pytest.param(1, steps, marks=LIKE_A_COPY) for steps in ("rwl", "wrl", "rrl")),
+    ],
 )
 def test_renamed_logs_keep_their_openings(cluster: Cluster, tmp_path: Path, opening_rows: int, steps: str) -> None:
     """The steps write a sale, rotate the log, or load all files."""
