@@ -1,5 +1,7 @@
 """A log is written, rotated and packed at random, while its follower is killed and started again."""
 
+import gzip
+import itertools
 import random
 import shutil
 import subprocess
@@ -61,3 +63,27 @@ def test_a_log_may_be_truncated_between_a_scan_and_its_reading(cluster: Cluster,
     ):
         await_a_look(cluster, table, follower)
     assert old.exists() and stored(cluster, table) == [(1, 1, 2)]
+
+
+def test_a_packed_log_may_be_rotated_between_its_check_and_its_plan(cluster: Cluster, tmp_path: Path) -> None:
+    def pack(some: list[Row]) -> None:
+        (tmp_path / ".part").write_bytes(gzip.compress(text_of(some).encode()))
+        (tmp_path / ".part").rename(log)
+
+    def rotate_at_the_second_look_up(_method: str, path: str, body: bytes) -> bool:
+        if path.endswith("/sources") and log.name.encode() in body and next(look_ups) == 2:
+            log.rename(old)
+            pack(rows[10:])
+        return True
+
+    table, log, old = create(cluster, MOVING), tmp_path / "log.csv.1.gz", tmp_path / "log.csv.2.gz"
+    rows: list[Row] = [(key, 1, key) for key in range(100)]
+    look_ups = itertools.count(1)
+    pack(rows[:10])
+    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        await_a_look(cluster, table, follower)
+    with (
+        relay(cluster, rotate_at_the_second_look_up) as url,
+        following(cluster, table, tmp_path, *ROTATING, "--url", url, "--token", cluster.token) as follower,
+    ):
+        follower.until(lambda: stored(cluster, table) == rows)

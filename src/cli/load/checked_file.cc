@@ -356,13 +356,17 @@ Result<CheckedFile::End> CheckedFile::end_of(const Piece& last, std::size_t unre
 }
 
 // A text that has passed the check can be refused only if it is no longer the same.
+Error CheckedFile::fault_of_rereading(const Error& error) const {
+  return error.code == Code::bad_request && !pieces_.empty() ? changed().error() : error;
+}
+
 Result<> CheckedFile::cut_again(Fn<Result<>(Piece)> take) const {
   const Result<> was_cut = [&]() -> Result<> {
     Input input = TH_TRY(snapshot_->open(schema_, reading_.file.parquet()));
     Bytes start = TH_TRY(read_start(input));
     return cut(input, std::move(start), std::move(take));
   }();
-  return !was_cut && was_cut.error().code == Code::bad_request && !pieces_.empty() ? changed() : was_cut;
+  return was_cut ? was_cut : std::unexpected(fault_of_rereading(was_cut.error()));
 }
 
 }  // namespace th::load

@@ -168,6 +168,7 @@ class CheckedFile {
   Result<> cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end = nullptr) const;
   Result<End> end_of(const Piece& last, std::size_t unread_bytes) const;
   Result<std::vector<BadRow>> sift(Piece& piece) const;
+  Error fault_of_rereading(const Error& error) const;
   Result<> cut_again(Fn<Result<>(Piece)> take) const;
 
   const Schema* schema_;

@@ -30,7 +30,7 @@ Result<TextStarts> CheckedFile::text_starts(std::set<std::uint64_t> sizes_bytes)
     if ((packed_ ? TH_TRY(snapshot_->extend_crc(0, 0, bytes_.size_bytes)) : sum.crc) != bytes_.crc) return changed();
     return starts;
   }();
-  return found ? found : explain(found.error());
+  return found ? found : explain(fault_of_rereading(found.error()));
 }
 
 bool CheckedFile::is_intact() const { return snapshot_->extend_crc(0, 0, bytes_.size_bytes) == bytes_.crc; }
