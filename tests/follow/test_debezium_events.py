@@ -12,7 +12,7 @@ import pytest
 from exports import table_rows
 from feeds import MOVING, as_object, stored
 from harness import Cluster
-from servers import Kafka, following, rejects_in, report_of
+from servers import Kafka, catches_up, following, rejects_in, report_of
 from small_tables import create
 from test_follow_kafka import FULL, UNCHANGED, server
 
@@ -223,3 +223,19 @@ def test_a_stale_row_does_not_end_the_rejects(cluster: Cluster, server: Kafka) -
             server.send(table, 0, noted(number, step, note), {**KEY, "id": number})
     follow_to_the_end(cluster, server, table, url, "--rejects=/dev/null")
     assert sorted(table_rows(cluster, table))[:2] == [(1, 7, 1, "old"), (2, 7, 4, "whole")]
+
+
+@pytest.mark.parametrize("lanes", [1, 3])
+def test_a_whole_row_ends_the_rejects_through_a_crash(cluster: Cluster, server: Kafka, lanes: int) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    arguments, home = [server.create(table, lanes), "--rejects=/dev/null"], server.home_of(KEY, lanes)
+    for step, note in [(1, "old"), ("bad", "new"), (3, "whole")]:
+        server.send(table, home, noted(1, step, note), KEY)
+    with following(cluster, table, *arguments) as follower:
+        follower.until(lambda: (1, 7, 3) in stored(cluster, table))
+        follower.kill()
+    server.send(table, home, noted(1, 4, UNCHANGED), KEY)
+    server.flush()
+    with following(cluster, table, *arguments) as follower:
+        assert catches_up(cluster, table, follower)
+    assert min(table_rows(cluster, table)) == (1, 7, 4, "whole")

@@ -336,14 +336,19 @@ class Session {
     return events_.primary_key().transform(mark_of);
   }
 
-  // Whether the stored row may keep its place by its version.
-  Result<bool> may_be_stale(const JsonEvents::Change& change) {
+  // A whole row or a delete ends the mark of a reject, unless the stored row keeps its place by its version. Once the
+  // change is stored it looks stale itself, so the end is saved first, with the position just before its message. No
+  // batch that is read again therefore has a mark to end by version.
+  Result<> end_reject(std::uint32_t mark, const JsonEvents::Change& change) {
     const std::int64_t* const version = version_of(change);
-    if (version == nullptr) return false;
-    if (sink_.is_resuming()) return true;  // That batch must be stored as one.
-    TH_TRY(sink_.flush());
-    const std::optional<std::int64_t> stored = TH_TRY(stored_version(change));
-    return stored && (change.kind == RowChange::Kind::put ? *version <= *stored : *version < *stored);
+    if (version != nullptr) {
+      if (sink_.is_resuming()) return {};
+      TH_TRY(sink_.flush());
+      const std::optional<std::int64_t> stored = TH_TRY(stored_version(change));
+      if (stored && (change.kind == RowChange::Kind::put ? *version <= *stored : *version < *stored)) return {};
+    }
+    std::erase(rejected_.hashes, mark);
+    return version != nullptr ? sink_.flush() : Result<>();  // Without changes, a flush saves the state.
   }
 
   Result<std::optional<std::int64_t>> stored_version(const JsonEvents::Change& change) {
@@ -366,7 +371,7 @@ class Session {
     if (rejected_.hashes.empty() && !rejected_.lacks_some) return false;
     const bool is_patch = change.kind == RowChange::Kind::patch;
     if (const std::optional<std::uint32_t> mark = mark_of_row(message); mark && contains(rejected_.hashes, *mark)) {
-      if (!is_patch && !TH_TRY(may_be_stale(change))) std::erase(rejected_.hashes, *mark);
+      if (!is_patch) TH_TRY(end_reject(*mark, change));
       return is_patch;
     }
     if (contains(rejected_.hashes, mark_of(message.key))) return is_patch;
