@@ -1,6 +1,6 @@
 # A follower whose record a rescue had lost kept deleted rows
 
-**Status:** Fixed.
+**Status:** Fixed in part.
 
 **Found by:** the connectors' tester.
 
@@ -15,4 +15,9 @@ A topic stops only if it has dropped its first messages, since the rows that the
 
 **Cost:** A source that is really new needs that flag once, unless its token may read the table and finds it empty. The user drops the lost source's slot.
 
-**Limits:** A table that has lost all its rows with the record is followed as a new one, from the oldest message. To stop there would refuse every new table of a cluster that was once rescued.
+**Still open:** A table that has lost all its rows with a topic's record is followed as a new one, from the oldest message. The rows of expired messages are then missing without a stop.
+`test_a_rescue_that_loses_a_topics_record_and_all_rows_stops_it` shows that with a real loss, and is expected to fail.
+
+**Why no fix tells it from plain use:** The surviving node may have stopped before the follower first ran. Its disk is then the same as if the table had never been followed, wherever in the cluster
+a follower leaves its trace. A stop for each empty table would refuse every new table of a cluster that was once rescued. A count of rescues in the table's entry of the catalog would spare those made later,
+but would still refuse a table made before the rescue and first followed after it. Neither was built.

@@ -2,7 +2,8 @@
 
 import pytest
 from broker import Broker
-from feeds import stored
+from conftest import StartCluster
+from feeds import MOVING, as_object, stored
 from harness import Cluster, eventually
 from servers import catches_up, following, report_of
 from small_tables import create
@@ -53,3 +54,26 @@ def test_an_unread_repeat_of_the_stored_version_revives_no_row(cluster: Cluster,
     topic.write_as_client(5)
     topic.send(None, 5)
     assert not topic.read()
+
+
+@pytest.mark.xfail(reason="the table is like one that was never followed", raises=AssertionError, strict=False)
+def test_a_rescue_that_loses_a_topics_record_and_all_rows_stops_it(start_cluster: StartCluster, broker: Broker) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table = create(cluster, MOVING)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(3)
+    for number in (1, 2):
+        log.add(as_object((number, 7, 1)))
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 2)
+    log.first = 1
+    cluster.kill(1, 2)
+    cluster.start(3)
+    for node in (1, 2):
+        cluster.wipe(node)
+        cluster.start(node)
+    eventually(lambda: cluster.cli("declare-lost", 1, 2, "--yes", "--keep-tokens", check=False).returncode == 0)
+    with following(cluster, table, url) as follower:
+        assert not catches_up(cluster, table, follower), f"it is current with {stored(cluster, table)}"
