@@ -50,6 +50,11 @@ bool Access::shows_secret(const HttpRequest& request) const {
   return token && sha256(*token) == formation_token_;
 }
 
+bool Access::may_monitor(const HttpRequest& request) const {
+  const Result<Digest> hash = token_hash(request);
+  return hash && (*hash == monitoring_token_ || *hash == formation_token_);
+}
+
 Result<Caller> Access::authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
                                  std::string_view subject) {
   if (need == Need::nothing) return Caller{catalog};

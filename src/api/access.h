@@ -31,15 +31,19 @@ struct Caller {
 // Loop thread only.
 class Access {
  public:
-  explicit Access(const Digest& formation_token) : formation_token_(formation_token) {}
+  Access(const Digest& formation_token, const Digest& monitoring_token)
+      : formation_token_(formation_token), monitoring_token_(monitoring_token) {}
 
   Result<Caller> authorize(const std::shared_ptr<const Catalog>& catalog, const HttpRequest& request, Need need,
                            std::string_view subject);
-  // Whether the request has the token of the nodes' secret beside its own.
+  // Whether the request has the formation token beside its own.
   bool shows_secret(const HttpRequest& request) const;
+  // Whether its own token is the monitoring token or the formation token.
+  bool may_monitor(const HttpRequest& request) const;
 
  private:
   const Digest formation_token_;
+  const Digest monitoring_token_;
   std::shared_ptr<const Catalog> indexed_;
   std::map<Digest, Caller> callers_;
 };

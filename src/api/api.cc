@@ -118,10 +118,9 @@ void consult_for_rescue(Cluster& cluster, Fn<void(bool)> done) {
 // An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
 bool shows_state(const Endpoint& endpoint) { return contains(std::array{get_cluster, get_metrics}, endpoint.handler); }
 
-// The token of the nodes' secret opens those too, since no catalog is needed to check it.
-Need need_of(const Endpoint& endpoint, const HttpRequest& request, Access& access) {
-  const bool by_secret = shows_state(endpoint) && access.authorize(nullptr, request, Need::formation_token, {});
-  return by_secret ? Need::formation_token : endpoint.need;
+// The tokens of the nodes' secret open those too, since no catalog is needed to check them.
+Need need_of(const Endpoint& endpoint, const HttpRequest& request, const Access& access) {
+  return shows_state(endpoint) && access.may_monitor(request) ? Need::nothing : endpoint.need;
 }
 
 bool is_call(const Endpoint& endpoint) { return endpoint.handler == call_service || endpoint.handler == call_query; }
@@ -180,7 +179,7 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
           {env, bus, replicas, cluster, calls, deployer, Ingest(env, bus, replicas, cluster, options.find_zone),
            KeyReader(env, bus, replicas, cluster), std::make_shared<TableReader>(env, bus, replicas, cluster),
            CallMetrics(env.metrics), options.formation_token, archiver},
-          Access(options.formation_token)}) {
+          Access(options.formation_token, options.monitoring_token)}) {
   serve_backups(parts_->shared);
   serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {

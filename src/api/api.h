@@ -18,6 +18,7 @@ struct Exchange;
 struct ApiOptions {
   // The hash of the token that may form the cluster, derived from the secret that the nodes share.
   Digest formation_token{};
+  Digest monitoring_token{};  // Likewise, of the one that opens only the state and the metrics.
   ZoneFinder* find_zone = nullptr;
 };
 

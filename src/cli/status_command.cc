@@ -92,7 +92,7 @@ Result<ClusterView> widest_view(Client& client) {
 Result<ClusterView> view_by(ClientOptions options, const std::string& secret_file) {
   if (!secret_file.empty()) {
     options.token_file.clear();
-    options.token = formation_token(TH_TRY(read_secret_file(secret_file)));
+    options.token = monitoring_token(TH_TRY(read_secret_file(secret_file)));
   }
   Client client = TH_TRY(Client::open(options));
   return widest_view(client);

@@ -3,10 +3,11 @@
 import hmac
 import json
 import re
+from hashlib import sha256
 from pathlib import Path
 
 from conftest import StartCluster
-from harness import Cluster, eventually, tallyhost
+from harness import ROOT, Cluster, eventually, tallyhost
 from small_tables import create_with
 from traffic import ALL_TIME, Ledger
 
@@ -81,6 +82,19 @@ def test_the_nodes_secret_gives_the_first_token_only_until_the_cluster_is_in_use
     create_with(cluster)
     assert cluster.retrying(*init, token=forming).status == 409
     eventually(lambda: "audit: POST /v1/cluster/init by (the nodes' secret): 409" in cluster.log(1), "the audit's line")
+
+
+def test_the_token_for_prometheus_opens_only_the_state(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1)
+    (label,) = re.findall(rb"printf '(.+)' \| openssl", (ROOT / "docs/access.md").read_bytes())
+    token = hmac.digest((cluster.dir / "secret").read_bytes().strip(), label, "sha256").hex()
+    for path in ("/v1/cluster", "/metrics"):
+        answer = cluster.retrying("GET", path, token=token)
+        assert answer.status == 200
+        seed = f"{sha256(token.encode()).hexdigest()} {answer.headers['tallyhost-cluster']}"
+        assert sha256(seed.encode()).hexdigest() != cluster.token
+    assert cluster.retrying("POST", "/v1/cluster/init", {"nodes": 1, "partitions": 12}, token=token).status == 401
+    assert cluster.retrying("GET", "/v1/tables", token=token).status == 401
 
 
 def test_anothers_erased_result_looks_like_no_result(cluster: Cluster) -> None:

@@ -51,4 +51,6 @@ Digest sign(std::string_view secret, std::string_view message) {
 
 std::string formation_token(std::string_view secret) { return to_hex(sign(secret, "tallyhost formation token")); }
 
+std::string monitoring_token(std::string_view secret) { return to_hex(sign(secret, "tallyhost monitoring token")); }
+
 }  // namespace th

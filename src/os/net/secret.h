@@ -19,8 +19,11 @@ Result<std::string> read_secret_file(const std::filesystem::path& path);
 // HMAC-SHA-256.
 Digest sign(std::string_view secret, std::string_view message);
 
-// The bearer token that may form the cluster. It does not reveal the secret.
+// The bearer token that may form the cluster. It does not reveal the secret, but the first admin token follows from it.
 std::string formation_token(std::string_view secret);
+
+// The bearer token that opens only the state and the metrics. No other token follows from it.
+std::string monitoring_token(std::string_view secret);
 
 // Refuses a file that every user can read.
 Result<> check_private(const std::filesystem::path& path);

@@ -76,6 +76,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
   options.cluster.seeds = config.seeds;
   options.cluster.standalone = config.standalone;
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
+  options.api.monitoring_token = sha256(monitoring_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
   options.open_store = [key = resources.archive_key](const std::string& place) -> Result<std::shared_ptr<ObjectStore>> {
     const char* const mark = std::getenv(kCopyMarkVariable);  // NOLINT(concurrency-mt-unsafe): never set here.
