@@ -7,7 +7,14 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Start it again; `tallyhost status` says what is at risk."
+          summary: "{{ $labels.instance }} gives no metrics. Start it if it has stopped; `tallyhost status` says what is at risk."
+      # The nodes that still run then soon refuse a principal's token, so the rules below may have no series.
+      - alert: TallyhostNoMajority
+        expr: avg by (job) (up{job=~"tallyhost.*"}) <= 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "At least half of the nodes give no metrics, so the cluster may serve nothing. Run `tallyhost status --secret-file FILE`."
       - alert: TallyhostNodeNotReady
         expr: tallyhost_ready == 0
         for: 10m

@@ -66,6 +66,12 @@ def test_alerts_and_their_page_name_only_series_that_exist(start_cluster):
         assert named and named <= served
 
 
+def test_a_critical_alert_needs_no_series_of_a_node():
+    """Once its lease has ended, a node that reaches few others refuses a principal's scrapes."""
+    rules = (ROOT / "packaging/alerts.yml").read_text().split("- alert:")
+    assert any("severity: critical" in rule and "up{" in rule and "tallyhost_" not in rule for rule in rules)
+
+
 def test_the_metrics_show_a_lost_majority(start_cluster):
     cluster = start_cluster()
 
