@@ -136,3 +136,10 @@ def test_no_row_is_lost_or_doubled_in_silence(cluster: Cluster, tmp_path: Path, 
             step()
     finally:
         print(*logs.history, logs.rows, {path.name: log for path, log in logs.log_of.items()}, sep="\n")
+
+
+def test_the_copy_of_a_quiet_log_may_take_the_name_of_another(cluster: Cluster, tmp_path: Path) -> None:
+    logs = Logs(cluster, tmp_path, 0, ["open"])
+    logs.truncates = logs.shifts = True
+    for step in (logs.load, logs.rotate, logs.rotate, logs.load, logs.rotate, logs.grow, logs.load):
+        step()

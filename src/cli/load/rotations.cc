@@ -172,7 +172,10 @@ Result<Answer> SourcePlan::judge_log(const NamedFile& named, const SourceRecord&
           other.origin->modified_ns > source.origin->modified_ns && TH_TRY(file.begins_with(other)))
         return Answer::new_log;
     }
-    return ask(named, source, follows_it ? "whose file has been moved or packed" : kOpensOthers);
+    const Answer answer = TH_TRY(ask(named, source, follows_it ? "whose file has been moved or packed" : kOpensOthers));
+    // A source that was first loaded as a.csv.1 has moved on, so this file may be the copy of an equal, later log.
+    if (answer == Answer::same_log && follows_it && file.rows() == source.rows) copied_by_answer_.insert(source.hash);
+    return answer;
   }
   // A copy has outgrown it.
   if (follows_it || choices_.answer_for(named.name) == Answer::new_log) return Answer::new_log;
