@@ -26,4 +26,4 @@ The others are emptied all the same, as the error says. Three more cases remaine
   of another source ends its watch (`test_a_source_that_starts_after_the_question_keeps_its_rows`). That costs one more round, and a field
   in the entry and the manifest. To hold other writes back instead would have needed a lease for a follower that dies.
 - A follower that had started at level 1 never asked. It now reads the level before each clear
-  (`test_a_follower_that_runs_through_the_finish_asks_for_other_writers`). For one of 0.7.0 the node asks, but watches for no new source.
+  (`test_a_follower_that_runs_through_the_finish_asks_for_other_writers`). If the finish comes just after that, the node asks for it.

@@ -66,6 +66,17 @@ HttpResponse render_list(const SourceRecords& records) {
   return json_response(body);
 }
 
+// A follower of 0.7.0 takes a note of level 2 for none, and would drop its slot and copy over the stored rows. That
+// release names the table's id, and all later ones add the rescues.
+Result<> check_follower(const Exchange& exchange) {
+  if (exchange.caller.catalog->level == kFirstLevel || !exchange.request.header("tallyhost-table-id") ||
+      exchange.request.header("tallyhost-rescues"))
+    return {};
+  return fail(Code::conflict, kOtherLevel,
+              "this follower is too old, since `upgrade finish` has been run. Start it with the program of release {}",
+              this_release().name);
+}
+
 }  // namespace
 
 Result<TableId> table_of(const Exchange& exchange) {
@@ -99,6 +110,7 @@ Result<> list_sources(ApiParts& parts, Exchange& exchange) {
 Result<> post_sources(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   SourceRequest request = TH_TRY(parse<SourceRequest>(exchange));
+  if (std::holds_alternative<TakeFeed>(request)) TH_TRY(check_follower(exchange));
   const Instant deadline = TH_TRY(deadline_of(parts, exchange));
   const WriteId write = TH_TRY(write_id_of(parts, exchange, table));
   const auto* find = std::get_if<FindSources>(&request);
@@ -118,6 +130,7 @@ Result<> post_sources(ApiParts& parts, Exchange& exchange) {
 Result<> post_changes(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   const Instant deadline = TH_TRY(deadline_of(parts, exchange));
+  TH_TRY(check_follower(exchange));
   std::optional<std::uint64_t> version;
   if (const auto text = exchange.request.header("tallyhost-table-version");
       text && !absl::SimpleAtoi(std::string(*text), &version.emplace()))

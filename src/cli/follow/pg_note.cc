@@ -4,11 +4,20 @@
 #include "cli/cluster_view.h"
 
 namespace th::follow {
+namespace {
+
+// It goes before the publication's name. Release 0.7.0 finds no such publication, and prints this as it stops.
+constexpr std::string_view kRowsAhead =
+    "(a later release has read rows ahead of the log: let its follower catch up, or give --copy-again) ";
+
+}  // namespace
 
 Result<PgNote> PgNote::of(const FeedState& state) { return state.note.empty() ? PgNote() : decode<PgNote>(state.note); }
 
 Result<> PgNotebook::read() {
   note = TH_TRY(PgNote::of(follower_.state()));
+  rows_ahead_to = note.publication.starts_with(kRowsAhead) ? kUnknown : 0;
+  if (rows_ahead_to != 0) note.publication.erase(0, kRowsAhead.size());
   if (note.system.empty()) proof = {};
   if (note.proof->empty()) return learn_level();
   proof = TH_TRY(decode<PgNote::Proof>(*note.proof));
@@ -25,6 +34,9 @@ Result<> PgNotebook::learn_level() {
 Bytes PgNotebook::encoded() const {
   PgNote whole = note;
   whole.proof.set(level_, encode(proof));
+  const std::vector<FeedPosition>& stored = follower_.state().positions;
+  if (level_ == kFirstLevel && !stored.empty() && stored.front().major < rows_ahead_to)
+    whole.publication.insert(0, kRowsAhead);
   return encode(whole);
 }
 

@@ -69,6 +69,10 @@ class PgNotebook {
 
   PgNote note;
   PgNote::Proof proof;
+  // Until the table stands here, a row may be missing or ahead, and only a follower that reads the source mends
+  // that. So long, a note of level 1 stops release 0.7.0. That note has no room for the place itself.
+  static constexpr Lsn kUnknown = UINT64_MAX;
+  Lsn rows_ahead_to = 0;
 
  private:
   Follower& follower_;

@@ -48,6 +48,7 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, const PgTable& 
       rows_(follower.table().schema(), options, encoding, types, notebook.proof.keys),
       present_rows_(follower.table().schema(), options, encoding, types, notebook.proof.keys) {
   if (notebook.proof.witness.commit == 0) first_witness_ = {start};
+  if (notebook.rows_ahead_to == PgNotebook::kUnknown) notebook.rows_ahead_to = first_look_.written;
   sink_.note_ahead([&notebook] { return notebook.encoded(); });
   sink_.before_sending([&watch] { return watch.await_durable(); });
 }
@@ -335,6 +336,7 @@ Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>
   const Lsn read_ahead_to = notebook_.proof.read_ahead_to;
   const std::optional<std::string> present =
       is_doubtful || lacks_values ? TH_TRY(watch_.read_row(begin_, after_.fields)) : std::nullopt;
+  if (is_doubtful || lacks_values) notebook_.rows_ahead_to = notebook_.proof.read_ahead_to;
   // No renaming explains such a bad value. A later change has brought it, whose reject leaves the row as it was logged.
   // That does not do where the log may have given a column the value of another.
   const bool trusts_log =
@@ -345,8 +347,11 @@ Result<> PgStream::apply(const pg::Change& change, const std::set<std::uint32_t>
   // A later change of the row may be rejected, which would leave it under no key.
   const bool may_miss =
       needs_source && !follower_.options().rejects.empty() && !(present && present_rows_.is_good(*present));
-  if (may_miss && can_move && !is_doubtful && TH_TRY(move_stored_row(first, second, read_ahead_to))) return {};
+  const bool puts_first = lacks_values && erases && has_stopped_within(first);
+  if (may_miss && can_move && !is_doubtful && !puts_first && TH_TRY(move_stored_row(first, second, read_ahead_to)))
+    return {};
   if (needs_source) mark_stale(may_miss && present ? &PgStaleKeys::rejected : &PgStaleKeys::read_ahead);
+  if (puts_first) return finish_old_move(present, first, second);
   if (erases) TH_TRY(sink_.add({puts ? leave : erase, 0, first}, before_.values));
   if (needs_source) {
     TH_TRY(put_present_row(present, second));
@@ -382,6 +387,24 @@ bool PgStream::may_be_ahead() const {
 Result<> PgStream::put_present_row(const std::optional<std::string>& line, FeedPosition position) {
   if (!line) return sink_.add({erase, 0, position}, after_.values);
   return present_rows_.put(*line, sink_, position);
+}
+
+// Whether an earlier follower's last batch, or its last saved one, ended with the `first` half of a change.
+bool PgStream::has_stopped_within(FeedPosition first) {
+  const FeedState& state = sink_.state();
+  return state.positions.at(0) == first || (state.sent.contains(0) && state.sent.at(0) == first);
+}
+
+// Release 0.7.0 moves a row with long values in two batches, the new row first. Its partition may have passed that
+// position, so the halves keep their order. They keep their batches too, by which the next follower knows such a move.
+//
+// Our own batch ends there only if the present row was bad. Should it be good by now, a later change brings it.
+Result<> PgStream::finish_old_move(const std::optional<std::string>& line, FeedPosition first, FeedPosition second) {
+  TH_TRY(put_present_row(line, first));
+  sink_.reach(0, first);
+  TH_TRY(sink_.flush());
+  TH_TRY(sink_.add({leave, 0, second}, before_.values));
+  return sink_.flush();
 }
 
 // The row takes its stored long values along, so nothing has been read ahead after all. It is false if they cannot be

@@ -96,6 +96,8 @@ class PgStream {
   bool can_patch();
   bool may_be_ahead() const;
   Result<> put_present_row(const std::optional<std::string>& line, FeedPosition position);
+  bool has_stopped_within(FeedPosition first);
+  Result<> finish_old_move(const std::optional<std::string>& line, FeedPosition first, FeedPosition second);
   Result<bool> move_stored_row(FeedPosition first, FeedPosition second, Lsn read_ahead_to);
   void adopt_witness(Lsn reached);
   Result<FeedPosition> next_position();
