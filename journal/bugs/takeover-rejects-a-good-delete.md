@@ -1,6 +1,6 @@
 # A follower without a proof rejects good changes of stored keys
 
-**Status:** Open for a twin that is deleted in that backlog, if the follower restarts before its end. Fixed otherwise.
+**Status:** Fixed
 
 **Found by:** the tester of the PostgreSQL fixes.
 
@@ -11,10 +11,10 @@ started. That stopped at the delete, and with `--rejects` kept the row. So it di
 
 **Fix:** A change from before that reading may spell its key in any way, and settles no form. It may thereby hit the row of another text.
 So if the last change of a key was oddly spelled and the source still has that key, the follower stops for a new copy. Those keys are kept
-only in memory: after a restart within that backlog, such a twin's row is lost unnoticed, as in 0.7.0. A note has no room to list
-them, and at level 1 no place.
+only in memory, as a note has no room for them. But it says that there are some, in a [remark](going-back-loses-moved-rows.md) that level 1
+can hold too, and a follower that finds that remark stops for a new copy.
 
-**Test:** `test_a_follower_without_a_proof_applies_changes_of_a_spelling_that_has_gone` in `tests/upgrades/test_old_feeds.py`. There
-`test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart` is expected to fail.
+**Test:** `test_a_follower_without_a_proof_applies_changes_of_a_spelling_that_has_gone` in `tests/upgrades/test_old_feeds.py`, and there
+`test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart`.
 
-**Cost:** One more reading of the table after such a backlog. The proof has a new field.
+**Cost:** One more reading of the table after such a backlog, or a new copy if that is cut short. The proof has a new field.

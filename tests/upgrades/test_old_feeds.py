@@ -137,9 +137,6 @@ def test_a_new_copy_without_a_proof_keeps_no_dropped_rows(start_cluster: StartCl
         assert "Following" in follow("--copy-again") and has_row(2) and not has_row(1)
 
 
-@pytest.mark.xfail(
-    reason="the keys that an odd spelling has hit are kept in memory", raises=AssertionError, strict=True
-)
 def test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -158,6 +155,9 @@ def test_a_twin_of_a_spelling_that_has_gone_is_noticed_after_a_restart(
                 eventually(lambda: follower.process.poll() or has(3))
                 said = follower.said()
         assert has(1) or "are one value here" in said
+        with following(cluster, "bills", server.url, "--token", token, *flags, "--copy-again") as follower:
+            follower.await_following()
+        assert has(1)
 
 
 @pytest.mark.parametrize("flag", ["--rejects=/dev/null", "--erase-other-rows"])

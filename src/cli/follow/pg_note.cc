@@ -6,9 +6,16 @@
 namespace th::follow {
 namespace {
 
-// It goes before the publication's name. Release 0.7.0 finds no such publication, and prints this as it stops.
+// These go before the publication's name. Release 0.7.0 finds no such publication, and prints them as it stops.
 constexpr std::string_view kRowsAhead =
     "(a later release has read rows ahead of the log: let its follower catch up, or give --copy-again) ";
+constexpr std::string_view kSuspectsTwins = "(a later release has yet to check some keys: give --copy-again) ";
+
+bool take_remark(std::string& publication, std::string_view remark) {
+  const bool has_it = publication.starts_with(remark);
+  if (has_it) publication.erase(0, remark.size());
+  return has_it;
+}
 
 }  // namespace
 
@@ -16,8 +23,8 @@ Result<PgNote> PgNote::of(const FeedState& state) { return state.note.empty() ? 
 
 Result<> PgNotebook::read() {
   note = TH_TRY(PgNote::of(follower_.state()));
-  rows_ahead_to = note.publication.starts_with(kRowsAhead) ? kUnknown : 0;
-  if (rows_ahead_to != 0) note.publication.erase(0, kRowsAhead.size());
+  rows_ahead_to = take_remark(note.publication, kRowsAhead) ? kUnknown : 0;
+  suspects_twins = take_remark(note.publication, kSuspectsTwins);
   if (note.system.empty()) proof = {};
   if (note.proof->empty()) return learn_level();
   proof = TH_TRY(decode<PgNote::Proof>(*note.proof));
@@ -34,6 +41,7 @@ Result<> PgNotebook::learn_level() {
 Bytes PgNotebook::encoded() const {
   PgNote whole = note;
   whole.proof.set(level_, encode(proof));
+  if (suspects_twins) whole.publication.insert(0, kSuspectsTwins);
   const std::vector<FeedPosition>& stored = follower_.state().positions;
   if (level_ == kFirstLevel && !stored.empty() && stored.front().major < rows_ahead_to)
     whole.publication.insert(0, kRowsAhead);

@@ -73,6 +73,9 @@ class PgNotebook {
   // that. So long, a note of level 1 stops release 0.7.0. That note has no room for the place itself.
   static constexpr Lsn kUnknown = UINT64_MAX;
   Lsn rows_ahead_to = 0;
+  // A change may have hit the row of another text. The note has no room for the keys, so no later stream can check
+  // them.
+  bool suspects_twins = false;
 
  private:
   Follower& follower_;

@@ -75,6 +75,7 @@ void PgStream::note_twin(const PgRows::Row& row) {
   } else if (!twins_.empty()) {
     twins_.erase(PgStaleKeys::key_of(sink_.schema(), row.values));
   }
+  notebook_.suspects_twins = !twins_.empty();
 }
 
 // The odd texts have gone. A row that has such a key now, and that no later change has brought, was there beside one.
@@ -90,6 +91,7 @@ Result<bool> PgStream::rule_out_twins(Lsn reached) {
     TH_TRY(watch_.catalog().scan(source, take));
     TH_TRY(watch_.look());
     twins_seen_at_ = watch_.catalog().written;
+    notebook_.suspects_twins = !twins_.empty();
   }
   if (twins_.empty() || reached < *twins_seen_at_) return twins_.empty();
   return has_twin_keys(table_);

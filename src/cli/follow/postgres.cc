@@ -130,6 +130,10 @@ class Postgres {
 
   Result<> follow(PgConnection& connection, const PgTable& table, const PgSlot& slot) {
     TH_TRY(check_later_try(connection));
+    if (notebook_.suspects_twins)
+      return broken_off(
+          "a follower was cut short while it checked whether two texts in the key of {} are one value here",
+          table.name);
     forget_filled_blanks();
     note_retention();
     types_ = TH_TRY(PgTypes::read(connection, table.id, follower_.table().schema()));
