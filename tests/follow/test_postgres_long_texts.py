@@ -172,16 +172,16 @@ def test_a_restart_doubles_no_row_whose_move_was_open(cluster: Cluster, server: 
     pair = Pair(cluster, server, definition=f"{LONG}; {rows}")
     with pair.follow() as follower:
         assert pair.catches_up(follower)
-    pair.run("""update $ set account = 2 where id < 1000; update $ set account = 2 where id = 1000;
-        update $ set step = null where id = 1000""")
-    assert "--rejects" in pair.refusal()
+    pair.run("update $ set account = 2 where id <= 1000")
+    with relay(cluster, lambda *_: (1, 2, 1) not in stored(cluster, pair.name), tells_level=True) as url:
+        assert "cut short" in pair.refusal("--url", url, "--token", cluster.token)
     server.stop()
     server.start()
     moves = "insert into $ values (0, 0, null); update $ set account = 2 where id > 1000"
     with contextlib.ExitStack() as transaction:
         transaction.enter_context(server.transaction(moves.replace("$", pair.name)))
         # This backlog takes several batches, so the scan waits for the first.
-        pair.run("update $ set step = 1 where id = 1000;" + "update $ set account = 3 - account where id = 1;" * 100)
+        pair.run("update $ set account = 3 - account where id = 1;" * 100)
 
         def admit(_method: str, _path: str, body: bytes) -> bool:
             if b"oldold" in body:
