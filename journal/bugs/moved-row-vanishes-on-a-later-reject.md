@@ -20,3 +20,6 @@ case `own_reject` is expected to fail.
 
 **Cost:** With `--rejects`, a flush and a scan of one partition for each such move. A backlog that moved 3,000 long rows twice
 took 43 s, against 2.3 s before. The filters take up to 1 KiB of the note.
+
+**What failed:** A stop for `--copy-again` at such a move. The new copy rejects the same row, so it was still absent, and the table had been
+unreadable meanwhile. Only mending the row in the source brings it back, and that works without a stop.

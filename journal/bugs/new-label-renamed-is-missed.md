@@ -18,3 +18,6 @@ first. The catalog then equals that after two labels are added and one is used, 
 
 **Cost:** A query in each look for each column of an enum, and one for each doubtful change, whose row is ahead until the log has caught up.
 A backlog of 100,000 such changes took 33 s instead of 1.6 s, on shared cores.
+
+**What failed:** A stop at every key with one of several labels that no look had seen. It caught the exchange, but also asked for a new copy
+after a plain migration that adds two labels and uses one.

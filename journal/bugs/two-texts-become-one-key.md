@@ -21,3 +21,7 @@ fail.
 **Cost:** A new copy of padded ids, or of times in several offsets or layouts, needs a column of strings, even if no two of them are equal.
 A table with such a key is read once at a start without a proof. If its spellings are mixed, it is read again with a hash of each key in
 memory. The proof has a new field.
+
+**What failed:** A stop for every source with mixed spellings. It ends feeds that have no twin, and `--copy-again` is no way on, since a new
+copy refuses those keys. To keep the hashes of all keys while following was not tried: its memory has no bound, and each start would scan the
+source.
