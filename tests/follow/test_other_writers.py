@@ -62,10 +62,11 @@ def test_a_truncation_spares_a_file_that_is_loaded_just_before_it(
     (file := tmp_path / "a.csv").write_text("id,account,step,note\n9,9,1,\n")
     bodies = [b""]
 
-    def admit(_method: str, path: str, body: bytes) -> bool:
+    def admit(method: str, path: str, body: bytes) -> bool:
         if bodies[-1] == LIST_SOURCES and path.endswith("/changes"):
             cluster.cli("load", pair.name, file)
-        bodies.append(body)
+        if method != "GET":
+            bodies.append(body)
         return True
 
     with (
@@ -84,10 +85,11 @@ def test_a_truncation_that_is_set_aside_has_erased_nothing(cluster: Cluster, ser
     )
     bodies = [b"", b""]
 
-    def admit(_method: str, path: str, body: bytes) -> bool:
+    def admit(method: str, path: str, body: bytes) -> bool:
         if bodies[-2] == LIST_SOURCES and path.endswith("/changes"):
             cluster.insert(pair.name, [as_object((9, 9, 1))])
-        bodies.append(body)
+        if method != "GET":
+            bodies.append(body)
         return True
 
     with relay(cluster, admit, tells_level=True) as url:
@@ -100,7 +102,9 @@ def refusal_after(pair: Pair, step: Callable[[], object], *flags: str, requests:
     """Runs `step` before the last of so many requests after the watch and the listing. False refuses that one."""
     seen: list[bool | None] = []
 
-    def admit(_method: str, path: str, body: bytes) -> bool:
+    def admit(method: str, path: str, body: bytes) -> bool:
+        if method == "GET":  # The follower asks about the archive at any time.
+            return True
         seen.append(None if body == LIST_SOURCES else path.endswith("/changes"))
         return seen[-requests - 2 :] != [True, None, *[True] * requests] or step() is not False
 
