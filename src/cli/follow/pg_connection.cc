@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <array>
 
@@ -13,6 +14,8 @@ namespace th::follow {
 namespace {
 
 constexpr Duration kStopCheckInterval = 100ms;
+constexpr Duration kSilenceCheckInterval = 10s;
+constexpr int kMostStalledChecks = 3;
 
 constexpr std::string_view kLockNotAvailable = "55P03";
 
@@ -79,11 +82,14 @@ Result<PgConnection> PgConnection::open(const std::string& url, Use use) {
   PgConnection opened(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
   if (PQstatus(opened.connection_.get()) != CONNECTION_OK) return opened.failure();
   // Without row security, a copy that a policy would cut short fails.
-  std::ignore = TH_TRY(opened.run(
+  const Rows backend = TH_TRY(opened.run(
       "SET DateStyle = ISO; SET TimeZone = UTC; SET IntervalStyle = iso_8601; SET extra_float_digits = 3; "
       "SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET client_min_messages = error; "
       "SET jit = off; SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('lock_timeout', "
-      "'transaction_timeout', 'idle_in_transaction_session_timeout')"));
+      "'transaction_timeout', 'idle_in_transaction_session_timeout'); "
+      "SELECT pg_backend_pid(), clock_timestamp(), pg_is_in_recovery()"));
+  opened.url_ = url;
+  opened.backend_ = Backend{parse_id(backend.at(0).at(0)), backend.at(0).at(1), backend.at(0).at(2) == "t"};
   return opened;
 }
 
@@ -95,6 +101,7 @@ Result<std::string> PgConnection::literal(std::string_view text) {
 
 Result<PgConnection::Rows> PgConnection::execute(const std::string& statement) {
   if (PQsendQuery(connection_.get(), statement.c_str()) == 0) return failure();
+  note_progress();
   return await_result();
 }
 
@@ -109,6 +116,7 @@ Result<PgConnection::Rows> PgConnection::await_result() {
     }
     const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_.get()), PQclear);
     const ExecStatusType status = PQresultStatus(result.get());
+    is_streaming_ = status == PGRES_COPY_BOTH;
     if (!result || status == PGRES_COPY_OUT || status == PGRES_COPY_BOTH) return rows;
     if (rows && status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) rows = failure(result.get());
     if (!rows) continue;
@@ -121,9 +129,46 @@ Result<PgConnection::Rows> PgConnection::await_result() {
   }
 }
 
-Result<> PgConnection::await_input(Duration timeout) {
+PgConnection::Fate PgConnection::ask_for_fate() const {
+  if (!backend_) return Fate::waits_for_us;  // Only statements that wait for nothing run without one.
+  Result<PgConnection> other = open(url_, Use::only_sql);
+  if (!other) return Fate::unknown;
+  // A URL with several hosts may lead to a standby, which knows nothing of the primary's processes.
+  const std::optional<Backend> asked = std::exchange(other->backend_, std::nullopt);
+  if (!asked || (asked->on_standby && !backend_->on_standby)) return Fate::unknown;
+  const Result<Rows> found = other->run(
+      "SELECT wait_event_type, wait_event FROM pg_stat_activity WHERE pid = {} AND (backend_start > '{}') IS NOT TRUE",
+      backend_->pid, backend_->seen_at);
+  if (!found) return Fate::unknown;
+  if (found->empty()) return Fate::gone;
+  // A wait for more of the log has the type Client too. A stream answers during it, but the making of a slot does not.
+  return found->front().at(is_streaming_ ? 0 : 1).starts_with("Client") ? Fate::waits_for_us : Fate::busy;
+}
+
+void PgConnection::note_progress() {
+  next_check_ = Clock::now() + kSilenceCheckInterval;
+  stalled_checks_ = 0;
+}
+
+Result<> PgConnection::check_silence() {
+  if (Clock::now() < next_check_) return {};
+  const Fate fate = ask_for_fate();
+  next_check_ = Clock::now() + kSilenceCheckInterval;
+  stalled_checks_ = fate == Fate::waits_for_us ? stalled_checks_ + 1 : 0;
+  if ((fate != Fate::gone && stalled_checks_ < kMostStalledChecks) || has_input(0us)) return {};
+  // Later statements fail at once.
+  shutdown(PQsocket(connection_.get()), SHUT_RDWR);
+  return fail(Code::unavailable, "postgres", "a connection is still open, but no longer reaches PostgreSQL");
+}
+
+bool PgConnection::has_input(Duration timeout) const {
   pollfd readable{.fd = PQsocket(connection_.get()), .events = POLLIN};
-  if (timeout > 0us) poll(&readable, 1, static_cast<int>(timeout / 1ms));
+  return poll(&readable, 1, static_cast<int>(timeout / 1ms)) > 0;
+}
+
+Result<> PgConnection::await_input(Duration timeout) {
+  if (has_input(timeout)) note_progress();
+  TH_TRY(check_silence());
   return PQconsumeInput(connection_.get()) != 0 ? Result<>() : failure();
 }
 
@@ -135,6 +180,7 @@ Result<PgConnection::Received> PgConnection::receive(Duration timeout) {
     size = PQgetCopyData(connection_.get(), &bytes, /*async=*/1);
   }
   message_.reset(bytes);
+  if (size != 0) note_progress();
   if (size > 0) return Received{std::string_view(bytes, static_cast<std::size_t>(size))};
   if (size == 0) return Received{};
   if (size != -1) return failure();

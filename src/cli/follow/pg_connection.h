@@ -2,6 +2,7 @@
 
 #include <postgresql/libpq-fe.h>
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,6 +26,9 @@ inline constexpr const char* kPgLocked = "postgres_locked";
 
 // A connection for logical replication, which also takes SQL. Values come as text, spelled the same on any server.
 // An error is Code::unavailable if it may pass. One thread.
+//
+// A relay can keep a connection open that leads nowhere. Silence alone proves nothing, as a statement may wait for a
+// lock for hours. So during a silence, the server is asked over a new connection what has become of this one.
 class PgConnection {
  public:
   using Rows = std::vector<std::vector<std::string>>;  // A null is empty.
@@ -56,6 +60,23 @@ class PgConnection {
 
  private:
   explicit PgConnection(PGconn* connection) : connection_(connection, PQfinish) {}
+
+  struct Backend {
+    std::uint32_t pid = 0;
+    std::string seen_at;  // By the server's clock. A later process may get the same id.
+    bool on_standby = false;
+  };
+  enum class Fate : std::uint8_t {
+    unknown,
+    busy,
+    waits_for_us,
+    gone,
+  };
+
+  Fate ask_for_fate() const;
+  void note_progress();
+  Result<> check_silence();
+  bool has_input(Duration timeout) const;
   Result<Rows> execute(const std::string& statement);
   Result<Rows> await_result();
   Result<> await_input(Duration timeout);
@@ -63,6 +84,11 @@ class PgConnection {
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
   std::unique_ptr<char, decltype(&PQfreemem)> message_{nullptr, PQfreemem};
+  std::string url_;
+  std::optional<Backend> backend_;  // Once open() has ended.
+  bool is_streaming_ = false;       // Its reader then keeps asking for replies.
+  std::chrono::steady_clock::time_point next_check_;
+  int stalled_checks_ = 0;  // In a row, at which each side waited for the other.
 };
 
 }  // namespace th::follow
