@@ -41,6 +41,24 @@ void inherit_old_version(load::Query& recorded, const load::Query& old) {
   if (const auto entry = old.find(kOldVersion); entry != old.end()) recorded.insert(*entry);
 }
 
+bool is_heeded_by(const load::Query& recorded, std::uint64_t generation) {
+  return recorded.contains(kHeededBy) && recorded.at(kHeededBy) == std::to_string(generation);
+}
+
+load::Query options_in_force(const Schema& schema, load::Query recorded, std::uint64_t generation) {
+  if (!recorded.contains(kHeededBy) || is_heeded_by(recorded, generation)) return recorded;
+  recorded[kBegun] = recorded[kBegun].ends_with(kWithoutZone) ? kUnrecordedWithoutZone : kUnrecorded;
+  if (schema.version_by) recorded[kOldVersion] = schema.find(schema.version_by)->name;
+  return recorded;
+}
+
+std::unexpected<Error> needs_finish(const Column& column) {
+  return fail(Code::conflict, "upgrade_unfinished",
+              "release 0.7.0 would read the column {} otherwise, so after going back to it, changes would miss their "
+              "rows. Run `tallyhost upgrade finish`, and then this command again",
+              column.name);
+}
+
 load::Query options_of_mark(const Schema& schema, const load::Query& recorded, bool has_rows) {
   load::Query kept = kept_options(recorded);
   const bool is_unrecorded = recorded.empty() && has_rows;
@@ -85,6 +103,7 @@ Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Q
   ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
   options.dates_in_utc = recorded.at(kBegun).ends_with(kWithoutZone);
   options.old_feed = is_of_old_feed(recorded);
+  options.may_go_back = recorded.contains(kHeededBy);
   options.unknown_zone = recorded.contains(kUnknownZone);
   if (recorded.contains(kOldVersion)) options.old_version = recorded.at(kOldVersion);
   return options;

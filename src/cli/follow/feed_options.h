@@ -17,6 +17,15 @@ bool is_of_old_feed(const load::Query& recorded);
 // Lets a new record read times as the old feed of that record or mark did.
 void inherit_old_version(load::Query& recorded, const load::Query& old);
 
+// Until an upgrade is finished, a release that ignores the options may take a feed over. So the record has the
+// generation of the last follower that heeded them, and under any other the feed counts as an old one. That moves no
+// stored key, as until then a key that an old feed reads otherwise is refused with needs_finish().
+inline constexpr const char* kHeededBy = "heeded";
+bool is_heeded_by(const load::Query& recorded, std::uint64_t generation);
+// The options of a feed that has stored rows, and whose record has this generation.
+load::Query options_in_force(const Schema& schema, load::Query recorded, std::uint64_t generation);
+std::unexpected<Error> needs_finish(const Column& column);
+
 // An entry of a record without a zone, whose table had keys that may be midnights in one. See ZoneDoubt.
 inline constexpr const char* kUnknownZone = "unknown_zone";
 // An entry with the mark_of_rescues() after which the feed's rows were stored, unless that is zero.

@@ -30,6 +30,11 @@ std::atomic<bool> stopping = false;
 
 bool has_rows(const FeedState& state) { return state.changes > 0 || !state.sent.empty(); }
 
+load::Query options_of(const SourceRecord& record, const Schema& schema) {
+  const bool has_stored = record.feed && has_rows(*record.feed);
+  return has_stored ? options_in_force(schema, record.options, record.ticket.generation) : record.options;
+}
+
 // A partition that a rescue has taken back lacks changes that the record counts as stored.
 Result<> check_rescues(const load::Query& recorded, const load::RemoteTable& table) {
   if (recorded.empty()) return {};
@@ -94,15 +99,22 @@ Result<> Follower::take_over() {
     const auto taken = table_.use(client_, take);
     if (taken && taken->size() != 1) return not_from_a_node();
     if (taken) {
-      ticket_ = take.ticket;
+      const SourceTicket last = std::exchange(ticket_, take.ticket);
       state_ = taken->front().feed.value_or(FeedState());
       saves_ = state_.saves;
       current_us_ = state_.current_us;
-      return {};
+      return is_heeded_by(taken->front().options, last.generation) ? note_heeded(taken->front()) : Result<>();
     }
     if (taken.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(taken.error());
     std::ignore = TH_TRY(read_record());
   }
+}
+
+Result<> Follower::note_heeded(const SourceRecord& taken) {
+  SourceRecord wanted = taken;
+  wanted.options[kHeededBy] = std::to_string(taken.ticket.generation);
+  const Result<> changed = table_.change_sources(client_, std::vector<SourceChange>{{taken, wanted}});
+  return !changed && changed.error().reason == kSourceChanged ? feed_fenced() : changed;
 }
 
 Result<SourceRecords> Follower::find_ended_mark() {
@@ -120,7 +132,7 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
     if (earlier.empty()) earlier = mark.options;
   }
   std::optional<load::Query> before;
-  if (record && !anew && has_rows(state_)) before = record->options;
+  if (record && !anew && has_rows(state_)) before = options_of(*record, table_.schema());
   if (before && !options_->skip_lost) TH_TRY(check_rescues(*before, table_));
   // The rows of an old feed outlast its end, so their keys are still read in its way.
   const bool inherits = !before && !anew && is_of_old_feed(earlier);
@@ -142,6 +154,8 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
   reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
   if (inherits) inherit_old_version(reading_, earlier);
   if (!zone && lacks_zone && TH_TRY(may_hold_date_keys_elsewhere(*this))) reading_[kUnknownZone] = "true";
+  reading_.erase(kHeededBy);
+  if (level() == kFirstLevel && !is_of_old_feed(reading_)) reading_[kHeededBy] = std::to_string(ticket_.generation + 1);
   reading_.erase(kRescues);
   if (table_.rescues() != 0) reading_[kRescues] = std::to_string(table_.rescues());
   return options_to_read_with(given, reading_);
@@ -163,13 +177,14 @@ Result<> Follower::forget(bool leaves_mark, load::Query more) {
   if (std::optional<SourceRecord> record = TH_TRY(read_record())) {
     if (record->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
+    const load::Query recorded = options_of(*record, table_.schema());
     TH_TRY(table_.fence_feed(client_, *record));
     ticket_ = record->ticket;
     if (leaves_mark && table_.may_be_copying(state_))
       TH_TRY(table_.end_copy(client_, name_, ticket_, table_.next_era(state_)));
     std::vector<SourceChange> changes{{.expected = record}};
     SourceRecord mark{ended_mark(name_)};
-    mark.options = options_of_mark(table_.schema(), record->options, has_rows(state_));
+    mark.options = options_of_mark(table_.schema(), recorded, has_rows(state_));
     mark.options.merge(more);
     const bool lacks_mark = TH_TRY(find_ended_mark()).empty();
     if (lacks_mark && (leaves_mark || !mark.options.empty())) changes.push_back({.wanted = mark});

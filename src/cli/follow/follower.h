@@ -83,6 +83,7 @@ class Follower {
   Follower(const Options& options, Client client, load::RemoteTable table, std::string name)
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
   Result<std::optional<SourceRecord>> read_record();
+  Result<> note_heeded(const SourceRecord& taken);  // See kHeededBy.
   Result<SourceRecords> find_ended_mark();
   Result<> learn_level();
   Level level() const { return std::max(table_.level(), learned_level_); }

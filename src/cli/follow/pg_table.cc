@@ -175,7 +175,7 @@ void PgRows::describe(std::span<const pg::Relation::Column> columns) {
 }
 
 Result<> PgRows::check_options() const {
-  TH_TRY(zone_);
+  TH_TRY(keys_readable_);
   return check_marks(cells_.marks(), schema_, options_);
 }
 
@@ -235,7 +235,7 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
   if (field.kind == pg::Field::Kind::unchanged && !is_key) {
     row.kept.push_back(position);
   } else if (field.kind == pg::Field::Kind::text && !means_null) {
-    if (zone_) zone_ = zone_doubt_.check(schema_, column, field.text);
+    if (keys_readable_) keys_readable_ = zone_doubt_.check(schema_, column, field.text);
     // Old releases read every type alike, and the stored keys must still be found.
     const PgSpelling spelling = options_.old_feed && is_key ? PgSpelling::literal : spellings_.at(position);
     const Result<Value> value = read_value(cells_, column, field.text, spelling);
@@ -244,6 +244,9 @@ Result<> PgRows::read_cell(std::uint32_t position, const pg::Field& field, Row& 
       TH_TRY(check_sole_spelling(column, field.text));
     if (types_.converts_key(schema_, position))
       TH_TRY(admit_key(column, field.text, std::get<std::int64_t>(*value), row));
+    if (options_.may_go_back && is_key && spelling != PgSpelling::literal && column.type != ColumnType::string &&
+        read_value(old_cells_, column, field.text, PgSpelling::literal).value_or(Value()) != *value)
+      keys_readable_ = needs_finish(column);
     row.values[position] = *value;
   } else if (!column.nullable) {
     return bad_value("column {}: there is no value, and the column is not nullable", column.name);

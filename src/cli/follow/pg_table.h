@@ -105,8 +105,9 @@ class PgRows {
   OddKeys odd_keys_ = OddKeys::refuse;
   std::vector<PgSpelling> spellings_;  // By column.
   CellReader cells_;
+  CellReader old_cells_{options_};  // For how an old release reads a key. Its marks do not count.
   const ZoneDoubt zone_doubt_{options_};
-  Result<> zone_;                                   // Its first refusal.
+  Result<> keys_readable_;                          // Or why the options do not allow one that was met.
   std::vector<std::optional<std::size_t>> fields_;  // By column.
   std::size_t width_ = 0;
 };

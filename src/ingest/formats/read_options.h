@@ -74,7 +74,8 @@ struct ReadOptions {
 
   // For a follower, which must read a key as it did for the rows that it has stored.
   bool dates_in_utc = false;  // `timezone` moves no date's midnight.
-  bool old_feed = false;      // A release up to 0.7.0 began it.
+  bool old_feed = false;      // A release up to 0.7.0 began it, or may have had it since.
+  bool may_go_back = false;   // Such a release may yet take it over, and must then find the same keys.
   bool unknown_zone = false;  // Stored keys may have been read in a zone that is not given.
   std::string old_version;    // The column that was its table's version_by then.
 
