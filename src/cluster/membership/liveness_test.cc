@@ -34,7 +34,7 @@ TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {
       catalog.nodes[NodeId(id)].incarnation = Incarnation(1);
       if (id > clocks.size()) continue;
       beats.push_back({.member = {NodeId(id), Incarnation(1)}, .wall_us = clocks[id - 1].wall_us});
-      beats.back().clock_error_us.set(2, clocks[id - 1].error_us.value_or(INT64_MAX));
+      beats.back().clock_error_us.set(2, clocks[id - 1].error_us.value_or(1));
     }
     const Limits limits;
     Liveness liveness(limits);
@@ -43,7 +43,8 @@ TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {
   };
   for (const std::int64_t wrong : {40, 60}) {
     EXPECT_EQ(agree(3, {{wrong, 10}, {50, 0}}), 50);
-    EXPECT_EQ(agree(3, {{wrong, {}}, {50, 1}}), 50);
+    EXPECT_EQ(agree(3, {{wrong, {}}, {50, 0}}), 50);
+    EXPECT_EQ(agree(3, {{wrong, 10}, {50, {}}}), 50);
     EXPECT_EQ(agree(4, {{wrong, {}}, {50, {}}, {50, {}}}), 50);
     EXPECT_EQ(agree(5, {{wrong, 10}, {wrong, {}}, {50, 0}}), 50);
     // Most clocks were wrong, and have been put right.
