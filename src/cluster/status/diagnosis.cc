@@ -206,10 +206,14 @@ class Examiner {
     }
   }
 
+  static bool lacks_successor(const GroupReport& group) {
+    return group.sound.empty() && contains(group.damaged, group.hint.leader);
+  }
+
   // While a group cannot commit, no replica counts as sound, though its files may be whole.
   bool ruined(const GroupReport& group) const {
     if (group.damaged.empty() || !group.sound.empty()) return false;
-    if (group.hint.leader) return contains(group.damaged, group.hint.leader);
+    if (group.hint.leader && !lacks_successor(group)) return false;
     return std::ranges::none_of(report_.nodes, [&](const NodeReport& node) {
       return node.reachable && contains(group.replicas, node.id) && !contains(group.damaged, node.id) &&
              !contains(group.replaced, node.id);
@@ -221,6 +225,11 @@ class Examiner {
         "critical", "No running replica can read its files",
         "Start any node that has another replica. The nodes' logs name the files: put them back, or restore a backup.",
         [&](GroupId, const GroupReport& group) { return ruined(group); });
+    about_groups("critical", "The leader cannot read its files, and no other replica is up to date",
+                 "One takes over if it can catch up. Start any node that has another replica, and check the logs and "
+                 "the free disk of those that run. If none catches up, put back the files that the leader's log "
+                 "names, or else restore a backup.",
+                 [&](GroupId, const GroupReport& group) { return lacks_successor(group) && !ruined(group); });
     about_groups("critical", "The leader cannot commit or apply",
                  "Check the logs and the free disk of its replicas' nodes, and the network between them.",
                  [&](GroupId, const GroupReport& group) { return group.stalled && !ruined(group); });

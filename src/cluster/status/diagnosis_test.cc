@@ -113,6 +113,13 @@ TEST(Diagnosis, NoRestoreIsOfferedWhileARunningReplicaHasItsFiles) {
   EXPECT_FALSE(says("No running replica"));
   EXPECT_TRUE(says("The leader cannot commit"));
 
+  group.hint.leader = NodeId(1);
+  for (const bool stalled : {true, false}) {
+    group.stalled = stalled;
+    EXPECT_FALSE(says("No running replica"));
+    EXPECT_TRUE(says("The leader cannot read"));
+  }
+
   group.hint = {};
   group.stalled = false;
   EXPECT_FALSE(says("No running replica"));
