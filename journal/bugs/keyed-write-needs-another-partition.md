@@ -16,6 +16,7 @@ meet in one group that the key alone selects, and a write fails while that group
 |---|---|
 | The catalog | every keyed write would pass through one log, and all would fail with it |
 | A majority of three partitions | two nodes can still take two of them down, and each write costs three claims |
+| The partition of the body's first row | another body selects another partition, so both would be stored |
 | None, while the key's partition is down | two bodies under one key would both get `200`, and a repeat after a new column would double rows |
 
 The refusal is retryable and stores nothing.

@@ -1,6 +1,6 @@
 # Large rankings over many windows, beside other large calls, take a node past its `memory`
 
-**Status:** Fixed in part. Nodes of 512 MiB still pass it by up to about a quarter.
+**Status:** Fixed in part. A scan of about a million long keys still takes a node of 512 MiB up to a third past it.
 
 **Found by:** a run of `tests/overload/test_mixed_load.py`, at 91e52552.
 
@@ -18,15 +18,17 @@ The runs of the last row shared their cores with one another, and the first thre
 **Cause:** Heap profiles showed memory without a lease: an order's merged tallies, their written copy, the join of its windows, and the windows of a lone order that was refused room. Caches gave way only afterwards.
 
 **Fix:** The written copy and the join take a lease that cannot be refused, before they allocate. Caches shrink first, and other work waits.
+Large windows are also [joined as they end](windows-wait-for-their-own-memory.md). With three times the test's keys, on four cores, that took the three nodes' peaks from 513-546 MiB to 453-470, in one run each.
+With its usual keys they stayed at 437-445.
 
 **What is left:** Merged tallies have no lease, and a lone order still keeps windows that it cannot lease. A lease that can be refused would make such an order wait for itself. It should wait only for the work of others, which was not tried.
+One call over twelve windows of 800,000 keys of 100 bytes peaks at 563 MiB, and one of a million keys at 663.
 In one early run at 512 MiB, a call with twelve windows also got `budget` under load after its like had been answered. That was before a949e5b3, and has not been seen since.
 
 **What failed:** A lease that can be refused, of three times the merged tallies, for all scans but those of followed windows. With three times the keys, on 32 cores, peaks fell only from 555-609 MiB
 to 518-572, in two runs each. It could also refuse a lone call that is answered today, so it was not kept.
-At the peak, one order holds about 170 MiB of windows and 110 for their join. Each window should be folded into the join as it ends.
-Also, `MemoryAccount::review` takes every lease for resident. So room that is reserved but still unused is given out again, whenever other memory has cut the share.
+`MemoryAccount::review` takes every lease for resident. So room that is reserved but still unused is given out again, whenever other memory has cut the share.
 
-**Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. `test_nodes_stay_within_memory_with_three_times_the_keys` is expected to fail, and has reached 647 MiB.
+**Test:** `Memory.AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork` covers the lease, but not its two uses. `test_nodes_stay_within_memory_with_three_times_the_keys` is still marked as expected to fail. It had reached 647 MiB, and passes on four cores since windows are joined early, but has not been measured on more.
 
 **Cost:** Caches are evicted sooner beside partials of over 4 MiB. It has not been timed.

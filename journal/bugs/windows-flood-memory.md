@@ -15,5 +15,5 @@ If that is refused, it drops its windows and waits for that room until its deadl
 
 **Test:** `test_calls_with_many_windows_stay_within_memory`.
 
-**Cost:** Three or more windows are no longer scanned side by side (not measured), and an order that waits scans its first window twice. Windows that together pass
+**Cost:** Three or more windows are no longer scanned side by side (not measured), and an order that waits scans its first window twice. Windows that, [joined early](windows-wait-for-their-own-memory.md), still pass
 nine sixteenths of `memory` get `422`. The join of an order that runs alone without its full room has no lease.

@@ -165,7 +165,7 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
   if (sources == kUndisclosed) {
     return Disclosure{{}, std::make_shared<KeptTallies>(TH_TRY(freeze()), std::move(abridgement), nullptr)};
   }
-  if (merged_) only_ = TH_TRY(merged_->freeze());
+  if (merged_) TH_TRY(freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
   const std::span<const abi::TallyView> tallies = only_->views();
   const Withholding withholding(only_, declared, sources, budget);

@@ -5,15 +5,15 @@
 
 namespace th {
 
-Result<RunningPartial> RunningPartial::of(std::span<const abi::TallyLayout> layouts, Counted windows,
-                                          const abi::Budget& budget) {
-  const std::shared_ptr<const Tallies> joined = TH_TRY(side_by_side(windows, budget));
+Result<RunningPartial> RunningPartial::of(std::span<const abi::TallyLayout> layouts, Counted partials,
+                                          std::size_t windows, const abi::Budget& budget) {
+  const std::shared_ptr<const Tallies> joined = TH_TRY(side_by_side(partials, budget));
   TH_ENSURE(joined->views().size() == layouts.size(), "a partial has the tallies of its stage");
   RunningPartial all;
-  all.windows_ = windows.size();
+  all.windows_ = windows;
   for (std::size_t at = 0; at < layouts.size(); ++at) {
     const abi::TallyView& tally = joined->views()[at];
-    TH_ENSURE(tally.columns.size() == (layouts[at].columns.size() + (layouts[at].scalar ? 0 : 1)) * windows.size(),
+    TH_ENSURE(tally.columns.size() == (layouts[at].columns.size() + (layouts[at].scalar ? 0 : 1)) * windows,
               "a running tally starts from counted ones");
     // Each gets bytes of its own, which go when it has a new base.
     std::shared_ptr<const Tallies> own = joined;
@@ -23,7 +23,7 @@ Result<RunningPartial> RunningPartial::of(std::span<const abi::TallyLayout> layo
       write_all(out, tally);
       own = TH_TRY(Tallies::read(std::move(bytes)));
     }
-    all.tallies_.emplace_back(std::move(own), 0, layouts[at].scalar ? 0 : windows.size());
+    all.tallies_.emplace_back(std::move(own), 0, layouts[at].scalar ? 0 : windows);
   }
   return all;
 }

@@ -13,7 +13,8 @@ class RunningPartial {
  public:
   using Counted = std::span<const std::shared_ptr<const Tallies>>;
 
-  static Result<RunningPartial> of(std::span<const abi::TallyLayout> layouts, Counted windows,
+  // `partials` may also be just one, the join of all the windows.
+  static Result<RunningPartial> of(std::span<const abi::TallyLayout> layouts, Counted partials, std::size_t windows,
                                    const abi::Budget& budget);
 
   // Fails as RunningTally::moved() does.

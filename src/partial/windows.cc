@@ -39,7 +39,19 @@ void write_window(TallyWriter& out, const abi::TallyView& tally, std::span<const
   }
 }
 
-Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows, Footprint& total,
+// One of the windows of a join, with the keys of all.
+std::vector<abi::TallyView> window_of(const Tallies& join, std::size_t window, std::size_t windows) {
+  std::vector<abi::TallyView> tallies;
+  for (const abi::TallyView& tally : join.views()) {
+    const std::size_t columns = tally.columns.size() / windows;
+    const auto own = std::span(tally.columns).subspan(window * columns, columns);
+    tallies.push_back({tally.header, tally.keys, tally.key_bytes, {own.begin(), own.end()}});
+  }
+  return tallies;
+}
+
+// The first `alike` windows have the same keys.
+Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows, std::size_t alike, Footprint& total,
                       const abi::Budget& budget) {
   const abi::TallyView& like = windows.front();
   const std::size_t columns = windows.size() * like.columns.size();
@@ -53,14 +65,14 @@ Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows,
     }
     TH_TRY(MergedTally(like).expect(window));
   }
-  const KeyUnion keys(windows);
+  const KeyUnion keys(windows.subspan(alike - 1));
   total.keys += keys.size();
   total.bytes += keys.size() * (Footprint::kKeyBytes + Footprint::kValueBytes * columns);
   TH_TRY(total.check(budget));
 
   keys.write(out, like.header, columns);
   for (std::size_t window = 0; window < windows.size(); ++window)
-    write_window(out, windows[window], keys.rows_in(window));
+    write_window(out, windows[window], keys.rows_in(window < alike ? 0 : window - alike + 1));
   return {};
 }
 
@@ -73,10 +85,12 @@ abi::Budget budget_on_host(abi::Budget budget) {
 }
 
 Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_ptr<const Tallies>> windows,
-                                                    const abi::Budget& budget) {
+                                                    const abi::Budget& budget, std::size_t in_first) {
   if (windows.size() == 1) return windows[0];
-  std::vector<std::span<const abi::TallyView>> partials;
-  for (const auto& window : windows) partials.push_back(window->views());
+  std::vector<std::vector<abi::TallyView>> earlier;
+  for (std::size_t window = 0; window < in_first; ++window) earlier.push_back(window_of(*windows[0], window, in_first));
+  std::vector<std::span<const abi::TallyView>> partials(earlier.begin(), earlier.end());
+  for (const auto& window : windows.subspan(1)) partials.push_back(window->views());
   const auto like = std::ranges::max(partials, {}, [](auto tallies) { return tallies.size(); });
   Bytes bytes;
   if (like.empty()) return windows[0];
@@ -94,8 +108,10 @@ Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_
       tallies.push_back(position < partial.size() ? partial[position] : like[position]);
       if (position >= partial.size()) tallies.back().keys = {};
     }
-    TH_TRY(write_joined(out, tallies, total, budget));
+    TH_TRY(write_joined(out, tallies, in_first, total, budget));
   }
+  // What is kept is leased by its capacity.
+  if (bytes.capacity() > bytes.size() * 3 / 2 + MemoryAccount::kSmallBytes) bytes.shrink_to_fit();
   std::shared_ptr<const Tallies> joined = TH_TRY(Tallies::read(std::move(bytes)));
   TH_TRY(Footprint::of(joined->views()).check(budget));
   return joined;

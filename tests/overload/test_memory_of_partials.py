@@ -91,3 +91,10 @@ def test_a_lone_call_with_many_windows_does_not_wait_for_itself(start_cluster: S
     for least in range(6):
         assert len(cluster.request("POST", "/services/app/growth", {"least": least}, headers=PATIENT).ok()) == 10
     assert cluster.peak_mib(1) <= MEMORY_MIB
+
+
+def test_windows_need_room_for_their_common_keys_only_once(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=250_000)
+    leaders = cluster.retrying("POST", "/services/app/growth", {"least": 0}, headers=PATIENT).ok()
+    assert leaders == [f"{n:0100}" for n in range(999, 989, -1)]
+    assert cluster.peak_mib(1) <= MEMORY_MIB

@@ -25,6 +25,11 @@ constexpr std::size_t kMostPatientScans = 16;
 constexpr int kMostWaits = 2;
 // More windows than these are scanned one after another, within a WindowRoom.
 constexpr std::size_t kMostWindowsAtOnce = 2;
+// Those that have finished are joined early once they take this part of the cap on a partial. Each has its own copy
+// of its keys, and a join has one for all.
+constexpr std::uint64_t kJoinedFromOneIn = 8;
+// A scan that may be waiting for the memory of its own order's windows gives up at this pause.
+constexpr Duration kLongestPauseIfCrowded = 400ms;
 
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
@@ -195,6 +200,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     OrderRun::Setup setup = part_;
     setup.job.narrow_to(windows_[window]);
     setup.counted = following_ != nullptr;
+    if (room_.may_crowd_out_scan()) setup.longest_memory_pause = kLongestPauseIfCrowded;
     return setup;
   }
 
@@ -214,8 +220,13 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     });
   }
 
-  void run_windows() {
+  void drop_windows() {
     outcomes_.clear();
+    in_first_ = 1;
+  }
+
+  void run_windows() {
+    drop_windows();
     run_next_windows();
   }
 
@@ -232,12 +243,36 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     }
   }
 
+  std::uint64_t held_bytes() const {
+    std::uint64_t total = 0;
+    for (const Outcome& outcome : outcomes_) {
+      if (const auto& kept = outcome.disclosure->kept) total += kept->size_bytes();
+    }
+    return total;
+  }
+
+  // Each join copies the last one, so it waits for half as much again.
+  bool is_worth_joining() const {
+    if (outcomes_.size() == in_first_ || outcomes_.size() == windows_.size() || part_.job.latest_by) return false;
+    const std::uint64_t first_bytes = outcomes_[0].disclosure->kept->size_bytes();
+    return held_bytes() - first_bytes >= std::max(budget_.partial_bytes / kJoinedFromOneIn, first_bytes / 2);
+  }
+
+  // On a worker.
+  Result<> join_into_first() {
+    std::vector<std::shared_ptr<const Tallies>> partials;
+    for (Outcome& outcome : outcomes_) {
+      if (const auto kept = std::move(outcome.disclosure->kept)) partials.push_back(kept->listed());
+    }
+    auto joined = TH_TRY(side_by_side(partials, part_.job.budget, std::exchange(in_first_, outcomes_.size())));
+    outcomes_[0].disclosure = TH_TRY(Partial(std::move(joined)).disclose(kUndisclosed, budget_));
+    return {};
+  }
+
   void go_on_within_room() {
-    std::uint64_t held_bytes = 0;
-    for (const Outcome& outcome : outcomes_) held_bytes += outcome.disclosure->kept->size_bytes();
-    Result<> room = room_.reserve(held_bytes, outcomes_.size(), windows_.size());
+    Result<> room = room_.reserve(held_bytes(), outcomes_.size(), windows_.size());
     if (room) return outcomes_.size() < windows_.size() ? run_next_windows() : on_all_windows();
-    outcomes_.clear();
+    drop_windows();
     if (room.error().reason != kNoMemory || part_.is_withdrawn() ||
         loop_.now() + Scheduler::kLongTask >= part_.deadline)
       return finish(failure(std::move(room).error()));
@@ -252,9 +287,21 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 
   void on_outcomes() {
     for (Outcome& outcome : outcomes_) {
-      if (!outcome.disclosure) return finish(std::move(outcome));
+      if (outcome.disclosure) continue;
+      const bool had_every_try = loop_.now() + kLongestPauseIfCrowded < part_.deadline;
+      if (had_every_try) outcome.disclosure.error() = room_.explain(outcome.disclosure.error());
+      return finish(std::move(outcome));
     }
-    windows_.size() > kMostWindowsAtOnce && !outcomes_.empty() ? go_on_within_room() : on_all_windows();
+    if (windows_.size() <= kMostWindowsAtOnce || outcomes_.empty()) return on_all_windows();
+    if (!is_worth_joining()) return go_on_within_room();
+    TH_PROBE("windows.joined_early");
+    on_worker(
+        place_of_a_join(), [this] { return join_into_first(); },
+        [this](Result<> joined) { joined ? go_on_within_room() : finish(failure(std::move(joined).error())); });
+  }
+
+  Scheduler::Place place_of_a_join() const {
+    return std::ranges::any_of(outcomes_, &Outcome::dear) ? Scheduler::Place::dear_front : Scheduler::Place::front;
   }
 
   void on_all_windows() {
@@ -263,9 +310,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       TH_PROBE("latest_rows.looked_further_back");
       return look_back(*reach_ * std::min(2 / share, kMostGrowth));
     }
-    const bool dear = std::ranges::any_of(outcomes_, &Outcome::dear);
     on_worker(
-        dear ? Scheduler::Place::dear_front : Scheduler::Place::front, [this] { return join(loop_.now()); },
+        place_of_a_join(), [this] { return join(loop_.now()); },
         [this](Outcome outcome) { finish(std::move(outcome)); });
   }
 
@@ -323,10 +369,12 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 
   // The task that calls it began at `start`.
   Outcome join(Instant start) {
+    if (Result<> joined = in_first_ > 1 ? join_into_first() : Result<>(); !joined)
+      return failure(std::move(joined).error());
     std::vector<Disclosure> partials;
     std::uint64_t rows = 0;
     for (Outcome& outcome : outcomes_) {
-      partials.push_back(*std::move(outcome.disclosure));
+      if (outcome.disclosure->kept) partials.push_back(*std::move(outcome.disclosure));
       for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
     }
     Outcome all = outcomes_.empty() ? following_->outcome(worked_ + (loop_.now() - start)) : std::move(outcomes_[0]);
@@ -358,6 +406,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   int waits_ = 0;
 
   std::vector<Outcome> outcomes_;  // By window, of those that have started.
+  std::size_t in_first_ = 1;  // The first has the tallies of this many windows, and the others among those have none.
   WindowRoom room_{owner_.holders_};
   std::vector<Labelling> labellings_;
   std::vector<Reading> readings_;

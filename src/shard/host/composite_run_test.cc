@@ -24,10 +24,14 @@ struct Composites {
   void start(const Job& job, const Versions& versions, bool plain, Fn<void(Answer)> done) {
     OrderRun::Setup setup = host.setup_for(job, versions);
     setup.plain = plain;
+    if (partial_bytes_on_host) setup.job.budget.partial_bytes = *partial_bytes_on_host;
     // Then few keys are told at once, and the contest asks for the others.
     setup.order.sources = host.random().one_of({1, 1000});
     runner.run(setup, [budget = job.budget, done = std::move(done)](OrderRun::Outcome outcome) mutable {
-      Answer answer{settle({&outcome.disclosure.value(), 1}, budget).value().partial, 0, outcome.reused, outcome.newer};
+      const auto settled =
+          outcome.disclosure ? settle({&*outcome.disclosure, 1}, budget) : std::unexpected(outcome.disclosure.error());
+      if (!settled) ADD_FAILURE() << settled.error().detail;
+      Answer answer{settled ? settled->partial : Bytes(), 0, outcome.reused, outcome.newer};
       for (const CoveredDetail& detail : outcome.details) answer.rows += detail.rows;
       done(std::move(answer));
     });
@@ -37,6 +41,7 @@ struct Composites {
   }
 
   Host& host;
+  std::optional<std::uint64_t> partial_bytes_on_host;
   OrderRunner simple{host.env(), host.scheduler(), [this](PartitionId id) { return host.versions()[id.value]; }};
   ReuseComparison comparison{host.env(), host.scheduler()};
   CompositeRunner runner{host.env(), host.scheduler(), simple, comparison};
@@ -111,6 +116,29 @@ TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
   }
   for (const char* probe : {"following.moved", "running_tally.patched", "running_tally.rebased"})
     EXPECT_GT(probe_counts()[probe], (before.contains(probe) ? before.at(probe) : 0) + 20) << probe;
+}
+
+TEST(CompositeRun, WindowsThatAreJoinedEarlyGiveTheSameAnswer) {
+  const auto before = probe_counts()["windows.joined_early"];
+  for (std::uint64_t seed = 0; seed < 32; ++seed) {
+    Host host(seed);
+    Composites composites{host};
+    const std::uint32_t route = std::array{kMixed, kNames, kViaItself, kHighs}[seed % 4];
+    Job job = route == kViaItself ? job_with_labels() : job_with_ordering(route, 20, host.below(2) == 0);
+    for (std::int64_t windows = 3 + host.below(8); windows > 0; --windows) {
+      const std::int64_t end = host.clock() - host.below(kSpan / 2);
+      job.windows.push_back(window_of(host.below(4) == 0 ? end : end - host.below(kSpan), end));
+    }
+    const Composites::Answer expected = composites.answer(job, host.versions(), /*plain=*/true);
+    composites.partial_bytes_on_host = host.random().one_of<std::uint64_t>({1_KiB, 16_KiB, 64_KiB});
+    const bool meets_the_cap = route == kMixed || route == kNames;  // If followed, with their unordered tallies.
+    for (const bool plain : {true, meets_the_cap, meets_the_cap}) {
+      const Composites::Answer got = composites.answer(job, host.versions(), plain);
+      ASSERT_TRUE(got.partial == expected.partial) << "seed " << seed;
+      ASSERT_EQ(got.rows, expected.rows) << "seed " << seed;
+    }
+  }
+  EXPECT_GT(probe_counts()["windows.joined_early"], before + 50);
 }
 
 TEST(CompositeRun, AWindowOnAnIndexedColumnCountsEachRowOnce) {

@@ -4,10 +4,13 @@ namespace th {
 namespace {
 
 constexpr std::uint64_t kUnleasedBytes = 1_MiB;
+// Work gets about half of the memory, and a scan takes up to four times what it yields.
+constexpr std::uint64_t kCrowdingFromOneIn = 10;
 
 }  // namespace
 
 Result<> WindowRoom::reserve(std::uint64_t held_bytes, std::size_t finished, std::size_t all) {
+  held_bytes_ = held_bytes;
   if (finished > 0) expected_bytes_ = held_bytes * all / finished;
   if (expected_bytes_ <= kUnleasedBytes) return {};
   // One part is for the windows and one for their join. The third stays free for the scans, which lease their own.
@@ -27,7 +30,19 @@ Result<> WindowRoom::reserve(std::uint64_t held_bytes, std::size_t finished, std
   return room;
 }
 
+bool WindowRoom::may_crowd_out_scan() const { return held_bytes_ > account_.bound_bytes() / kCrowdingFromOneIn; }
+
+Error WindowRoom::explain(Error refusal) {
+  if (refusal.reason != kNoMemory || !may_crowd_out_scan()) return refusal;
+  lease_.shrink_to(0);
+  if (account_.leased_bytes() > MemoryAccount::kSmallBytes) return refusal;
+  return {Code::budget, "memory",
+          fmt::format("a node with {} MiB of memory has no room to scan a window beside the {} MiB of the earlier ones",
+                      account_.bound_bytes() / 1_MiB, held_bytes_ / 1_MiB)};
+}
+
 void WindowRoom::release() {
+  held_bytes_ = 0;
   lease_.shrink_to(0);
   held_.reset();
 }

@@ -17,5 +17,21 @@ TEST(WindowRoom, ALoneOrderIsRefusedOnlyForGood) {
   EXPECT_TRUE(beyond.error().code == Code::budget);
 }
 
+TEST(WindowRoom, AScanThatWaitsOnlyForItsOwnWindowsIsRefusedForGood) {
+  MemoryAccount account;
+  account.set_bound(512_MiB, [] {});
+  const WindowRoom::Holders holders = std::make_shared<std::monostate>();
+  const auto is_final = [&](std::uint64_t held_bytes) {
+    WindowRoom room(holders, account);
+    EXPECT_TRUE(room.reserve(held_bytes, 8, 12).has_value());
+    return !room.explain({Code::unavailable, kNoMemory}).retryable();
+  };
+  EXPECT_TRUE(is_final(200_MiB));
+  EXPECT_FALSE(is_final(10_MiB));
+  MemoryAccount::Lease other_work(account);
+  ASSERT_TRUE(other_work.grow_to(20_MiB).has_value());
+  EXPECT_FALSE(is_final(200_MiB));
+}
+
 }  // namespace
 }  // namespace th

@@ -370,6 +370,7 @@ bool OrderRun::start_again() {
     return false;
   } else if (error_->reason == kNoMemory) {
     setup_.memory_pause = std::max(2 * setup_.memory_pause, Scheduler::kLongTask);
+    if (setup_.memory_pause > setup_.longest_memory_pause) return false;
     if (env_.loop.now() + setup_.memory_pause >= setup_.deadline) return false;
   } else if (setup_.dear) {
     if (!cold_ || std::exchange(setup_.warms, true)) return false;

@@ -40,6 +40,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool warms = false;       // Each partition's rows are read once beforehand, which does not count against `cpu_ms`.
     Duration dear_cost{};     // What the flow's last dear order took, if there was one.
     Duration memory_pause{};  // Before this run, if the last one found no memory.
+    Duration longest_memory_pause = Duration::max();
     std::shared_ptr<const std::atomic<bool>> withdrawn;  // May be null. Once it is set, nobody waits for the outcome.
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.

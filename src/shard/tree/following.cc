@@ -185,8 +185,9 @@ void Following::scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup s
 }
 
 Result<> Following::keep(RunningPartial::Counted windows, std::uint64_t rows) {
-  followed_ = std::make_shared<const Followed>(TH_TRY(RunningPartial::of(layouts(), windows, asked_.job.budget)),
-                                               windows_, scope_.moment->position(), rows);
+  followed_ = std::make_shared<const Followed>(
+      TH_TRY(RunningPartial::of(layouts(), windows, windows_.size(), asked_.job.budget)), windows_,
+      scope_.moment->position(), rows);
   put(free_slot_, SliceStore::Use::in_passing);
   return {};
 }

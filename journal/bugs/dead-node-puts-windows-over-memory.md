@@ -1,0 +1,17 @@
+# Once a node is dead, a call with many windows gets `422`
+
+**Status:** Fixed in part.
+
+**Found by:** the services tester, at 192fa76c.
+
+**How it showed:** Four nodes of 512 MiB answered a top 3 over 16 windows of 330,000 long keys. So did three, while the fourth was absent. Once it was dead, they gave `422 budget`.
+
+**Cause:** Inherited partitions go in orders of their own only while their node is absent. The windows of the larger orders passed a node's share of memory, and that refusal does not start the plan again in smaller shares.
+
+**Fix:** Windows are [joined as they end](windows-wait-for-their-own-memory.md). That call is now answered throughout, with a peak of 269 MiB.
+
+**What is left:** By reading, a call with several times the keys can still fit only while all nodes are there. Smaller shares were not tried for this refusal: they run on the same host, which keeps all their tallies, so they could turn it into a `503` without end.
+
+**Test:** `test_windows_need_room_for_their_common_keys_only_once`. None shows what is left.
+
+**Cost:** That of the early joins.
