@@ -18,5 +18,5 @@ If an order holds over a tenth of `memory`, a scan that finds no room gets five 
 
 **Test:** `test_windows_need_room_for_their_common_keys_only_once`, `CompositeRun.WindowsThatAreJoinedEarlyGiveTheSameAnswer` and `WindowRoom.AScanThatWaitsOnlyForItsOwnWindowsIsRefusedForGood`.
 
-**Cost:** Each early join copies the last one, which was not timed. Beside other large work, such a call gets its `503` sooner. Memory without a lease, such as that of a burst of writes, is not seen as other work, so it can bring the `422` about.
+**Cost:** Each early join copies the last one. Six calls over twelve windows of 150,000 such keys, with their set-up, took 14.6 s instead of 9.8, in one run each. Beside other large work, such a call gets its `503` sooner. Memory without a lease, such as that of a burst of writes, is not seen as other work, so it can bring the `422` about.
 The largest calls that are answered still [pass `memory`](mixed-load-passes-memory.md).
