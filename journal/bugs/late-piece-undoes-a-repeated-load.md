@@ -1,6 +1,6 @@
 # A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys
 
-**Status:** Fixed in part: from level 2 on, and for input with a name.
+**Status:** Fixed in part: from level 2 on.
 
 **Found by:** the connectors' tester.
 
@@ -13,6 +13,7 @@ file by its generation, so a new generation fenced nothing there.
 
 **Fix:** Each command takes a `FileTurn` in the file's record, and its pieces carry that. A partition refuses a turn below the latest that it
 has seen. That needs no further round, as two commands can only conflict in a partition that both write to.
+A pipe has no record, so its pieces take the time as their turn, under an id that follows from its first key. A loader that is alive sends a refused piece again without a turn. So only a killed one is shut out, and neither a wrong clock nor a second pipe stops a load.
 
 **Test:** `tests/loading/test_late_pieces.py`.
 
@@ -23,6 +24,7 @@ same time, the earlier now fails. A file that is sent again or deleted leaves a 
 of an update has no span. At level 1 a node refuses any new option of a piece, and a record has no room for an id, so the fence waits for
 level 2.
 
-**What is left:** Input without a name has no record, and so no turn. And a load that starts during a deletion is not refused: the deletion then
-fails, or succeeds if it had sent all its pieces, and the load's rows stay. No fix has been tried for either.
-`test_a_late_piece_of_a_pipe_does_not_undo_the_next_load` and `test_no_load_of_rows_with_keys_starts_during_their_deletion` are expected to fail.
+**What is left:** A late piece of a pipe is not fenced by a load with another first key, or from a machine whose clock is behind.
+And a load that starts during a deletion is not refused: the deletion then fails by name, or succeeds if it had sent all its pieces, and the load's rows stay, whole and with their record
+(`test_a_load_that_starts_during_a_deletion_ends_it`). The cluster cannot tell a deletion that is under way from one that was killed:
+it gets the same requests in `test_a_late_piece_of_a_deletion_spares_the_next_load`, where the load must pass, and in `test_no_load_of_rows_with_keys_starts_during_their_deletion`, which is expected to fail.

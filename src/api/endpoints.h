@@ -85,6 +85,7 @@ Handler call_service, call_query, get_call, get_receipt;                        
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
 Handler read_page;                                                                        // page_endpoints.cc
+Handler find_source_traces, post_correction;                                              // source_endpoints.cc
 Handler list_sources, post_sources, sweep_source, post_changes;                           // source_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;       // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc

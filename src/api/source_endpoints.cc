@@ -28,8 +28,8 @@ Result<WriteId> write_id_of(const ApiParts& parts, const Exchange& exchange, Tab
 }
 
 template <class Request>
-Result<Request> parse(const Exchange& exchange) {
-  if (exchange.request.body.size() > kMostSourceRequestBytes) return foreign_body();
+Result<Request> parse(const Exchange& exchange, std::size_t most_bytes = kMostSourceRequestBytes) {
+  if (exchange.request.body.size() > most_bytes) return foreign_body();
   Result<Request> request = decode<Request>(exchange.request.body);
   if (!request) return foreign_body();
   return request;
@@ -145,9 +145,26 @@ Result<> post_changes(ApiParts& parts, Exchange& exchange) {
 
 Result<> sweep_source(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
-  const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange));
+  const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange, kMostSweepBytes));
   const Instant deadline = TH_TRY(deadline_of(parts, exchange));
   parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render_encoded<Swept>));
+  return {};
+}
+
+Result<> find_source_traces(ApiParts& parts, Exchange& exchange) {
+  AskTraces ask = TH_TRY(parse<AskTraces>(exchange));
+  if (ask.keys.size() > kMostSoughtSources) return foreign_body();
+  ask.table = TH_TRY(table_of(exchange));
+  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
+  parts.ingest.sources().find_traces(ask, deadline, exchange.answer<SourceTraces>(render_encoded<SourceTraces>));
+  return {};
+}
+
+Result<> post_correction(ApiParts& parts, Exchange& exchange) {
+  const TableId table = TH_TRY(table_of(exchange));
+  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
+  parts.ingest.corrections().apply(table, std::move(exchange.request.body), deadline,
+                                   exchange.answer<Corrected>(render_encoded<Corrected>));
   return {};
 }
 

@@ -62,7 +62,8 @@ struct TableInfo {
   TableId id;
   std::uint64_t version = 0;
   Schema schema;
-  bool keeps_sources = false;  // Since it was made. Otherwise it may hold files of which there is no SourceRecord.
+  bool keeps_sources = false;       // Since it was made. Otherwise it may hold files of which there is no SourceRecord.
+  Since<2, bool> marks_plain_rows;  // Likewise. See Contents::UserTable::has_plain_rows.
 };
 
 // A create, alter or drop that is on its way to the partitions.

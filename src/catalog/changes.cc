@@ -57,12 +57,14 @@ Result<> run(Catalog& catalog, const DefineTable& define, std::uint64_t id_seed)
     TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
     catalog.table_jobs[define.name] = {
         .table = {new_table_id(catalog, id_seed), 1, define.schema, define.keeps_sources}};
+    catalog.table_jobs[define.name].table.marks_plain_rows.set(catalog.level, true);
     return {};
   }
   const TableInfo& table = existing->second;
   if (table.schema == define.schema) return {};
   TH_TRY(check_alteration(define.name, table.schema, define.schema));
-  catalog.table_jobs[define.name] = {.table = {table.id, table.version + 1, define.schema, table.keeps_sources}};
+  catalog.table_jobs[define.name] = {
+      .table = {table.id, table.version + 1, define.schema, table.keeps_sources, table.marks_plain_rows}};
   return {};
 }
 

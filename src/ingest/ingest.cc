@@ -202,10 +202,7 @@ void Ingest::look_up(const JobPtr& job) {
   if (table == job->catalog->tables.end() ||
       table->second.id != job->write.request().table_id.value_or(table->second.id))
     return finish_if_current(job, no_such_table(name));
-  if (job->catalog->is_closing(name)) {
-    return finish(job, fail(Code::unavailable, "table_closing",
-                            "table {} is about to be dropped or to get a shorter retention", name));
-  }
+  if (job->catalog->is_closing(name)) return finish(job, table_closing(name));
   // A key is no guard here, as it is scoped to the table that the write was meant for.
   if (const auto known = known_since_.find(table->second.id);
       known != known_since_.end() && known->second > job->start + kLongestCatchUp) {
@@ -224,7 +221,7 @@ void Ingest::check_source(const JobPtr& job) {
   submit(job, {std::move(question)}, [this, job](const auto& outcomes) {
     const Result<SourceRecords> records = decode_sources(outcomes.front());
     if (!records) return finish_if_current(job, std::unexpected(records.error()));
-    for (const SourceRecord& record : *records) job->write.note_position(record.position);
+    for (const SourceRecord& record : *records) job->write.note_record(record);
     parse(job);
   });
 }

@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "cluster/cluster.h"
+#include "ingest/sources/corrections.h"
 #include "ingest/sources/feeds.h"
 #include "ingest/sources/sources.h"
 #include "ingest/write/write.h"
@@ -23,6 +24,7 @@ class Ingest {
   // stored.
   void write(WriteRequest request, Done<WriteOutcome> done);
   Sources& sources() { return sources_; }
+  Corrections& corrections() { return corrections_; }
   Feeds& feeds() { return feeds_; }
   // Inserted or replaced through this node since it started.
   std::uint64_t written_rows() const { return static_cast<std::uint64_t>(written_rows_.Value()); }
@@ -71,6 +73,7 @@ class Ingest {
   ZoneFinder* find_zone_;
   Sources sources_;
   prometheus::Counter& written_rows_;
+  Corrections corrections_{env_, cluster_, sources_, written_rows_};
   Feeds feeds_{env_, cluster_, written_rows_};
   std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
   std::shared_ptr<const Catalog> noted_;

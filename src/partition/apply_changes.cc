@@ -192,8 +192,7 @@ class Applier {
 
   Result<> erase_rows(const Bytes& encoded, bool by_version) {
     const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
-    const bool by_text = table_.shape().type(table_.shape().partition) == ColumnType::string;
-    const abi::Values none = by_text ? abi::Values(std::vector<std::string>()) : std::vector<std::int64_t>();
+    const abi::Values none = no_keys(schema_);
     const WriteOutcome counts = by_version
                                     ? TH_TRY(contents_.deleted.erase(table_, user_.emptied->truncation, none, keys,
                                                                      contents_.writes.surely_after(command_.keep_us)))

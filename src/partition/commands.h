@@ -28,6 +28,14 @@ struct WriteId {
       0;  // How long its node may send it again. The id outlasts that, whatever the leader's limits.
 };
 
+// Rows of an edited file's last version, which go in the entry that stores their successors.
+struct SupersededRows {
+  Bytes primary_keys;        // As in DeleteRows,
+  std::int64_t keep_us = 0;  // and so is this.
+
+  bool operator==(const SupersededRows&) const = default;
+};
+
 struct WriteRows {
   WriteId write;
   TableId table;
@@ -45,6 +53,8 @@ struct WriteRows {
   std::optional<SourceSpan> span;     // See TakenRows.
   Since<2, bool> has_no_source;       // See Contents::UserTable::has_plain_rows.
   Since<2, Turns> turns;              // See FileTurn.
+  Since<2, SourceTrace> trace;        // Of a file whose rows have keys.
+  Since<2, SupersededRows> superseded;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -73,6 +83,9 @@ struct DeleteRows {
   std::optional<SourceSpan> span;  // Only its ticket counts, which fences the loads of that source.
   Since<2, Turns> turns;           // As in WriteRows.
 };
+
+// An empty list of values of the partition column.
+abi::Values no_keys(const Schema& schema);
 
 // One partition's share of a follower's batch. Its outcome is an encoded Result<ChangesOutcome>. See apply_changes().
 struct ApplyChanges {
@@ -139,6 +152,12 @@ struct SettleSources {
   std::int64_t resend_us = 0;  // As in WriteId.
 };
 
+// Changes nothing. Its outcome is an encoded Result<SourceTraces>: those that the partition has with these keys.
+struct AskTraces {
+  TableId table;
+  std::vector<std::uint64_t> keys;
+};
+
 // Creates the table or moves it to a later version. An earlier version, or a dropped table, is left alone.
 struct PutTable {
   TableId table;
@@ -188,8 +207,8 @@ struct HoldState {
 
 // The entries of a partition's log. Each one's outcome is an encoded Result<WriteOutcome>; a dropped table gives
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
-using PartitionCommand =
-    std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep, UpdateRows, ClaimKey,
-                 RaiseTableFloor, HoldState, AskSource, UseSources, AskDefinition, ApplyChanges, SettleSources>;
+using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
+                                      UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource, UseSources,
+                                      AskDefinition, ApplyChanges, SettleSources, AskTraces>;
 
 }  // namespace th

@@ -6,6 +6,7 @@
 #include "partition/file_turns.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
+#include "partition/source_traces.h"
 #include "partition/taken_rows.h"
 #include "rows/block/loose_name.h"
 #include "rows/column/scan_spec.h"
@@ -150,6 +151,19 @@ Result<Outcome> change_only(Contents& contents, Contents::UserTable& user, Write
   return outcome;
 }
 
+// For a piece of a file whose rows have just been taken.
+Result<Outcome> finish_piece(Contents& contents, Contents::UserTable& user, const WriteRows& write,
+                             WriteOutcome outcome, std::int64_t place) {
+  if (!write.trace.is_left_out()) TH_TRY(leave_trace(contents.writes, write.table, *write.trace, place));
+  if (write.superseded.is_left_out()) return Outcome(std::move(outcome));
+  DeleteRows erase{.primary_keys = write.superseded->primary_keys, .keep_us = write.superseded->keep_us};
+  erase.partition_keys = no_keys(user.rows.shape().schema);
+  const Outcome erased = TH_TRY(change(contents, user, erase));
+  if (!erased) return erased;
+  outcome.deleted = erased->deleted;
+  return Outcome(std::move(outcome));
+}
+
 // Like change(), but takes each row of a source once.
 template <class Write>
 Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const Write& write, std::int64_t place) {
@@ -164,7 +178,9 @@ Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const
       }
       return change(contents, user, write);
     }());
-    if (outcome && outcome->conflicts == 0) TH_TRY(taken.remember(contents.writes, write.write.resend_us, place));
+    if (!outcome || outcome->conflicts > 0) return outcome;
+    TH_TRY(taken.remember(contents.writes, write.write.resend_us, place));
+    if constexpr (std::is_same_v<Write, WriteRows>) return finish_piece(contents, user, write, *outcome, place);
     return outcome;
   } else {
     return change(contents, user, write);
@@ -241,6 +257,10 @@ Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex in
 Result<Bytes> settle_sources(Contents& contents, const SettleSources& settled, LogIndex index) {
   TH_TRY(TakenRows::settle(contents.writes, settled, contents.restored.place_of(index)));
   return encode(Outcome());
+}
+
+Result<Bytes> ask_traces(Contents& contents, const AskTraces& ask) {
+  return encode(Result<SourceTraces>(TH_TRY(find_traces(contents.writes, ask))));
 }
 
 Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
@@ -341,6 +361,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
                         [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
                         [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
+                        [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },

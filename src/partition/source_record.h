@@ -154,8 +154,21 @@ struct SourceRecord {
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }
+  // Whether rows of the version that its file has last replaced may still be stored. They go before the position moves.
+  bool is_correcting() const { return !facts->replaced.empty() && position == 0; }
   bool operator==(const SourceRecord&) const = default;
 };
+
+// What a partition that has taken rows of a file knows of its record, which a rescue may lose or put back.
+struct SourceTrace {
+  std::uint64_t key = 0;  // The source's id, or if the rows have keys a hash of its name and its first row.
+  std::uint64_t generation = 0;
+  std::uint64_t rows = 0;  // Known only if they have keys.
+
+  static SourceTrace of(const SourceRecord& record);
+  auto operator<=>(const SourceTrace&) const = default;
+};
+using SourceTraces = std::vector<SourceTrace>;
 
 // The most that an encoded record takes without its name, from level 2 on. Until then it must fit a user's string.
 inline constexpr std::uint32_t kLongRecordBytes = 32768;

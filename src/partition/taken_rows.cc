@@ -48,6 +48,11 @@ Result<bool> TakenRows::is_ahead_of(WriteMemory& writes, TableId table, const So
   return TH_TRY(recall(writes, table, span)).is_ahead();
 }
 
+Result<std::uint64_t> TakenRows::latest_generation(WriteMemory& writes, TableId table, std::uint64_t id) {
+  const SourceSpan span{{id}};
+  return TH_TRY(recall(writes, table, span)).before_.generation;
+}
+
 Result<> TakenRows::admit() const {
   if (before_.generation > span_->ticket.generation) return source_fenced();
   if (after_.stretches.size() <= kMostStretches || span_->after <= span_->position) return {};

@@ -22,6 +22,9 @@ class TakenRows {
   // Whether the partition has taken rows beyond the record's position.
   static Result<bool> is_ahead_of(WriteMemory& writes, TableId table, const SourceRecord& record);
 
+  // Zero if the partition remembers none of this source.
+  static Result<std::uint64_t> latest_generation(WriteMemory& writes, TableId table, std::uint64_t id);
+
   // Refuses the span if a later generation has been here, or if too many before it are missing.
   Result<> admit() const;
   // The rows of the span that are new, by their places in it. Nothing stands for all.

@@ -119,7 +119,7 @@ def test_logs_may_open_with_the_same_row(cluster: Cluster, tmp_path: Path, days:
     assert items(cluster, table) == sorted("".join(days))
 
 
-@pytest.mark.xfail(reason="the old rows are deleted before the new ones are sent", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="at level 1, the old rows go before the new ones come", raises=AssertionError, strict=True)
 def test_no_call_counts_a_half_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     load(cluster, table, file)

@@ -43,6 +43,32 @@ def test_a_late_piece_does_not_undo_the_next_load(cluster: Cluster, tmp_path: Pa
     assert (arrive().status, values(cluster, table)) == (409, [2])
 
 
+def test_a_late_piece_of_a_pipe_does_not_undo_the_next_load(cluster: Cluster) -> None:
+    table = create_with(cluster, v="int64")
+    words = "load", table, "-", "--format=csv", "--on-conflict=replace"
+    arrive = late_piece(cluster, *words, piped=FIRST)
+    tallyhost(*words, "--dir", cluster.dir, input=SECOND)
+    arrive()
+    assert values(cluster, table) == [2]
+
+
+def test_pipes_with_the_same_first_key_do_not_stop_each_other(cluster: Cluster) -> None:
+    table = create_with(cluster, v="int64")
+    words = "load", table, "-", "--format=csv", "--on-conflict=replace"
+    rival = before("/rows?", 0, lambda: tallyhost(*words, "--dir", cluster.dir, input=SECOND))
+    done = run_through(cluster, lambda _method, path, _body: rival(path), *words, piped=FIRST + "1,2,3\n")
+    assert (done.returncode, values(cluster, table)) == (0, [1, 3])
+
+
+def test_a_load_that_starts_during_a_deletion_ends_it(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", FIRST)
+    load(cluster, table, file)
+    rival = before("/deletions?", 0, lambda: load(cluster, table, file))
+    done = run_through(cluster, lambda _method, path, _body: rival(path), "table", "delete", table, "--rows", file)
+    assert done.returncode == 1 and "another command has since" in done.stderr
+    assert values(cluster, table) == [1] and sources(cluster, table) == {"a.csv": (1, 1)}
+
+
 def test_the_repeat_of_an_unchanged_file_fences_its_first_load(cluster: Cluster, tmp_path: Path) -> None:
     words = "load", create_with(cluster, v="int64"), write(tmp_path / "a.csv", FIRST), "--on-conflict=replace"
     arrive = late_piece(cluster, *words)

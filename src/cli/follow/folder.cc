@@ -91,6 +91,7 @@ class Folder {
         choices_(follower.options().choices) {
     reading_.follows = reading_.takes_empty = choices_.follows = true;
     choices_.began_ns = absl::GetCurrentTimeNanos();
+    choices_.stray_rows = std::make_shared<std::optional<std::vector<EqualRow>>>();
     choices_.follows_delta_logs = !reading_.file.live_files;
     reading_.sifts = !follower.options().rejects.empty();
   }

@@ -1,5 +1,8 @@
 #include "cli/load/file_sender.h"
 
+#include <absl/time/clock.h>
+
+#include "cli/load/correction.h"
 #include "cli/load/progress.h"
 
 namespace th::load {
@@ -34,9 +37,32 @@ std::uint64_t passed_rows(const Sending& sending, const CheckedFile& file, const
   return sending.on_conflict && source && is_placed(sending, *source) ? std::min(source->position, file.rows()) : 0;
 }
 
+// Input without a name has no record that could give out turns. Its repeat is known by its first key, and is later by
+// the clock. Either may be wrong, which does no harm, as a command that is alive sends a refused piece again.
+SourceTicket turn_without_a_record(const CheckedFile& file) {
+  constexpr std::uint64_t kIds = 1024;  // Bounds the partitions' notes. They are even, unlike those of records.
+  return {2 * (1 + file.first_row(kMaxColumns) % kIds), static_cast<std::uint64_t>(absl::ToUnixMicros(absl::Now()))};
+}
+
+// Gets rid of the last version of an edited file.
+Result<Correction> end_last_version(const RemoteTable& table, const Sending& sending, const CheckedFile& file,
+                                    const SourceRecord& source) {
+  Client client = TH_TRY(Client::open(sending.client));
+  client.outlast_restarts();
+  if (!can_correct(file, source)) {
+    TH_TRY(table.delete_earlier_versions(client, source));
+    return {};
+  }
+  const Correction done = TH_TRY(correct(client, table, file, source));
+  print_note(fmt::format("{}: {} earlier rows deleted", source.name, done.deleted));
+  return done;
+}
+
 // If the uploader has failed, its error is the one to report.
 Result<> send_file(const RemoteTable& table, const Sending& sending, const CheckedFile& file,
                    const std::optional<SourceRecord>& source, double rows_of_all, Uploader& uploader) {
+  const bool needs_own_turn = !source && sending.on_conflict && !sending.only_adds && !file.numbered() &&
+                              file.rows() > 0 && table.level() != kFirstLevel;
   const std::uint64_t passed = passed_rows(sending, file, source);
   const auto position = std::make_shared<Position>(passed);
   const Turns turns = source && !source->turn.is_left_out() ? Turns{source->turn->ticket} : sending.turns;
@@ -52,8 +78,7 @@ Result<> send_file(const RemoteTable& table, const Sending& sending, const Check
     if (source && is_placed(sending, *source)) {
       part.query["place"] = spell_place({hash_of_source_name(source->name), source->ticket, part.after});
       if (sending.on_conflict) {
-        upload.then = [&table, &record = *source, position, after = part.after,
-                       through = part.through](Client& client) {
+        upload.then = [&table, record = *source, position, after = part.after, through = part.through](Client& client) {
           const std::optional<std::uint64_t> moved = position->acknowledge(after, through);
           return moved ? table.advance(client, record, *moved) : Result<>();
         };
@@ -61,6 +86,10 @@ Result<> send_file(const RemoteTable& table, const Sending& sending, const Check
     }
     upload.request = table.post(fmt::format("{}?{}", sending.on_conflict ? "rows" : "deletions", as_query(part.query)),
                                 file.format() == Format::csv ? "text/csv" : "application/json", std::move(part.body));
+    if (needs_own_turn) {
+      upload.target_if_fenced = upload.request.target;
+      upload.request.target += "&turns=" + spell_turns({turn_without_a_record(file)});
+    }
     if (uploader.add(std::move(upload))) return {};
     return fail(Code::failed, "stopped", "an earlier piece was not stored");
   });
@@ -101,9 +130,18 @@ Sent send_files(const RemoteTable& table, const Sending& sending, std::span<cons
     return progress;
   });
   Result<> sent;
-  for (std::size_t at = 0; at < files.size() && sent; ++at)
-    sent = send_file(table, sending, files[at].file, sources[at], rows_of_all, uploader);
+  std::uint64_t corrected_rows = 0;
+  const auto send = [&](const CheckedFile& file, std::optional<SourceRecord> source) -> Result<> {
+    if (sending.on_conflict && source && source->is_correcting()) {
+      const Correction done = TH_TRY(end_last_version(table, sending, file, *source));
+      source->position = done.position;
+      corrected_rows += done.inserted;
+    }
+    return send_file(table, sending, file, source, rows_of_all, uploader);
+  };
+  for (std::size_t at = 0; at < files.size() && sent; ++at) sent = send(files[at].file, sources[at]);
   if (std::optional<Failure> failure = uploader.finish()) sent = explain(*std::move(failure));
+  uploader.count_as_inserted(corrected_rows);
   return {uploader.totals(), std::move(sent)};
 }
 

@@ -75,8 +75,7 @@ Result<> SourcePlan::reload_keyed(const NamedFile& named, const SourceRecord& be
                   "go on without those, give that again. To send all rows, with any that were deleted, give --resend",
                   sent.position);
   }
-  if (resumes && before.position > 0 && !before.ticket.has_seen(rescues_))
-    keyed_before_a_rescue_.push_back({&named.file, before.position});
+  if (resumes && !before.ticket.has_seen(rescues_)) keyed_before_a_rescue_.push_back({&named.file, before.rows});
   const bool sends_rows = !resumes || record.rows > record.position;
   // Set before any row is sent, as the load may be cut short.
   record.facts.set(level_, &LoadFacts::skipped, has_skipped || (choices_.skips && sends_rows));

@@ -1,9 +1,45 @@
 #include "cli/load/lost_records.h"
 
 #include "ingest/formats/row_numbers.h"
+#include "ingest/sources/stray_rows.h"
 
 namespace th::load {
 namespace {
+
+// Stored rows of ids that no record has: the last of each in each partition.
+class Strays {
+ public:
+  explicit Strays(std::span<const EqualRow> rows) {
+    for (const EqualRow& row : rows) {
+      const std::uint64_t id = source_id_of(row.digest, row.sought.position);
+      ids_.emplace(row.sought, id);
+      ++counts_[id];
+    }
+  }
+
+  // Those that the file has, if it has most of their id's.
+  Result<std::set<SoughtRow>> of_file(const Schema& schema, const CheckedFile& file) const {
+    std::set<SoughtRow> found;
+    if (ids_.empty()) return found;
+    std::map<std::uint64_t, std::set<SoughtRow>> by_id;
+    RowHasher hasher(schema, kMaxColumns);
+    std::uint64_t position = 0;
+    auto next = ids_.begin();
+    TH_TRY(file.visit(0, file.rows(), [&](const ReadRow& row) {
+      for (++position; next != ids_.end() && next->first.position <= position; ++next) {
+        if (next->first == SoughtRow{position, hasher.hash_of(row)}) by_id[next->second].insert(next->first);
+      }
+    }));
+    for (auto& [id, rows] : by_id) {
+      if (2 * rows.size() > counts_.at(id)) found.merge(rows);
+    }
+    return found;
+  }
+
+ private:
+  std::multimap<SoughtRow, std::uint64_t> ids_;
+  std::map<std::uint64_t, std::size_t> counts_;
+};
 
 // The first 16 rows and then ever fewer, since the file may have had any length when it was loaded.
 Result<std::set<SoughtRow>> sample(const Schema& schema, const CheckedFile& file) {
@@ -20,11 +56,31 @@ Result<std::set<SoughtRow>> sample(const Schema& schema, const CheckedFile& file
   return rows;
 }
 
+Result<std::set<std::uint64_t>> find_known_ids(Client& client, const RemoteTable& table) {
+  std::set<std::uint64_t> ids;
+  for (const SourceRecord& record : TH_TRY(table.all_sources(client))) {
+    ids.insert(record.ticket.id);
+    if (record.is_correcting()) ids.insert(record.facts->replaced.back().id);
+  }
+  return ids;
+}
+
+Result<Strays> find_strays(Client& client, const RemoteTable& table, const Choices& choices) {
+  std::optional<std::vector<EqualRow>> own;
+  std::optional<std::vector<EqualRow>>& rows = choices.stray_rows ? *choices.stray_rows : own;
+  if (!rows) rows = TH_TRY(table.find_stray_rows(client, TH_TRY(find_known_ids(client, table))));
+  // A follower would stop for each log that opens like a small body. A sample has those rows anyway.
+  std::erase_if(*rows,
+                [](const EqualRow& row) { return row.may_be_plain && row.sought.position <= LoadFacts::kOpeningRows; });
+  return Strays(*rows);
+}
+
 struct Search {
   const NamedFile* named;
   SourceRecord source;
   std::set<SoughtRow> rows;
-  std::set<std::uint64_t> lost_ids;  // No record has them, and each has a stored row that equals one of `rows`.
+  std::set<std::uint64_t> lost_ids;      // No record has them, and each has a stored row that equals one of `rows`.
+  std::set<std::uint64_t> ids_of_files;  // Those of them that cannot be a body's.
 };
 using Searches = std::map<std::uint64_t, Search>;  // By the new source's id.
 
@@ -33,13 +89,14 @@ Result<> find_lost_ids(Client& client, const RemoteTable& table, Searches& searc
   for (const auto& [new_id, search] : searches) sought.insert(search.rows.begin(), search.rows.end());
   const std::vector<EqualRow> equal = TH_TRY(table.find_equal_rows(client, {sought.begin(), sought.end()}));
   if (equal.empty()) return {};
-  std::set<std::uint64_t> known_ids;
-  for (const SourceRecord& record : TH_TRY(table.all_sources(client))) known_ids.insert(record.ticket.id);
+  const std::set<std::uint64_t> known_ids = TH_TRY(find_known_ids(client, table));
   for (const EqualRow& row : equal) {
     const std::uint64_t id = source_id_of(row.digest, row.sought.position);
-    if (known_ids.contains(id)) continue;
+    if (known_ids.contains(id) || !may_be_of_a_file(id)) continue;
     for (auto& [new_id, search] : searches) {
-      if (search.rows.contains(row.sought)) search.lost_ids.insert(id);
+      if (!search.rows.contains(row.sought)) continue;
+      search.lost_ids.insert(id);
+      if (!row.may_be_plain) search.ids_of_files.insert(id);
     }
   }
   return {};
@@ -81,38 +138,62 @@ Result<std::vector<Match>> find_matches(Client& client, const RemoteTable& table
   return matches;
 }
 
+// Above any that the lost record can have had, and any that a partition remembers of a record that was made again.
+Result<SourceTicket> ticket_for(Client& client, const RemoteTable& table, std::uint64_t lost_id) {
+  SourceTicket ticket{lost_id, std::uint64_t{1} << 60U};
+  for (const SourceTrace& trace : TH_TRY(table.find_traces(client, {&lost_id, 1})))
+    ticket.generation = std::max(ticket.generation, trace.generation + 1);
+  ticket.see(table.rescues());
+  return ticket;
+}
+
+// Gives the ids that new sources have taken.
+Result<std::set<std::uint64_t>> take_lost_ids(Client& client, const RemoteTable& table, const Choices& choices,
+                                              Searches& searches, SourcePlan& plan) {
+  std::set<std::uint64_t> taken;
+  for (const auto& [search, id, lead] : TH_TRY(find_matches(client, table, choices, searches))) {
+    if (search->lost_ids.empty() || !taken.insert(id).second) continue;
+    if (!search->ids_of_files.contains(id) && choices.answer_for(search->named->name) != Answer::same_log) {
+      return refuse(*search->named,
+                    "disks have been declared lost, and the table has some of its rows but no record of them. A client "
+                    "may have written those. If the file was loaded before, also give --same-log={0}. If its rows only "
+                    "look the same, give --new-log={0}",
+                    shell_word(search->named->name));
+    }
+    search->lost_ids.clear();
+    search->source.ticket = TH_TRY(ticket_for(client, table, id));
+    plan.want(search->source);
+  }
+  return taken;
+}
+
 }  // namespace
 
 Result<> check_lost_records(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                             const Choices& choices, SourcePlan& plan) {
   if (table.rescues() == 0 || plan.new_ids().empty()) return {};
   Searches searches;
+  std::optional<Strays> strays;
   const std::vector<std::optional<SourceRecord>> sources = plan.sources();
   for (std::size_t at = 0; at < files.size(); ++at) {
     const std::optional<SourceRecord>& source = sources[at];
     const CheckedFile& file = files[at].file;
     const bool has_just_appeared = choices.follows && file.snapshot().born_ns() > choices.began_ns &&
                                    file.snapshot().modified_ns() > choices.began_ns;
-    if (!source || !plan.new_ids().contains(source->ticket.id) || has_just_appeared ||
-        choices.answer_for(files[at].name) == Answer::new_log)
+    if (!source || !plan.new_ids().contains(source->ticket.id) || choices.answer_for(files[at].name) == Answer::new_log)
       continue;
+    if (!strays) strays = TH_TRY(find_strays(client, table, choices));
+    std::set<SoughtRow> rows = TH_TRY(strays->of_file(table.schema(), file));
+    // A follower meets new files too often to scan the table for each.
+    if (has_just_appeared && rows.empty()) continue;
     Search& search = searches.try_emplace(source->ticket.id, Search{&files[at], *source}).first->second;
+    search.rows.merge(rows);
     search.rows.merge(TH_TRY(sample(table.schema(), file)));
   }
 
   TH_TRY(find_lost_ids(client, table, searches));
   std::set<std::uint64_t> taken;
-  if (choices.resend) {
-    for (const auto& [search, id, lead] : TH_TRY(find_matches(client, table, choices, searches))) {
-      if (search->lost_ids.empty() || !taken.insert(id).second) continue;
-      search->lost_ids.clear();
-      // The partitions may remember the lost record's generation, which rose with each earlier rescue.
-      constexpr std::uint64_t kLateGeneration = std::uint64_t{1} << 60U;
-      search->source.ticket = {id, kLateGeneration};
-      search->source.ticket.see(table.rescues());
-      plan.want(search->source);
-    }
-  }
+  if (choices.resend) taken = TH_TRY(take_lost_ids(client, table, choices, searches, plan));
   for (const auto& [new_id, search] : searches) {
     if (std::ranges::includes(taken, search.lost_ids)) continue;
     const std::string name = shell_word(search.named->name);

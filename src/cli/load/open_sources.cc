@@ -2,6 +2,7 @@
 
 #include "cli/load/delta_rewrites.h"
 #include "cli/load/lost_records.h"
+#include "cli/load/lost_rows.h"
 #include "cli/load/progress.h"
 #include "os/store/external_store.h"
 
@@ -40,40 +41,16 @@ Result<> check_whole(Client& client, const RemoteTable& table, const SourceRecor
 Result<> delete_replaced(Client& client, const RemoteTable& table, SourcePlan& plan) {
   SourceRecords replaced = plan.replaced();
   for (const SourceRecord& source : replaced) TH_TRY(check_whole(client, table, source));
+  std::set<std::uint64_t> corrected;
+  for (const std::optional<SourceRecord>& next : plan.sources()) {
+    if (next && next->is_correcting()) corrected.insert(next->facts->replaced.back().id);
+  }
   for (SourceRecord& source : replaced) {
     TH_TRY(table.begin_deletion(client, source));
+    plan.note_stored(source);
+    if (corrected.contains(source.ticket.id)) continue;  // They go when the new rows come.
     const std::uint64_t deleted = TH_TRY(table.delete_rows_of(client, source));
     print_note(fmt::format("{}: {} earlier rows deleted", source.name, deleted));
-    plan.note_stored(source);
-  }
-  return {};
-}
-
-std::unexpected<Error> missing_rows(const std::string& name, std::uint64_t rows) {
-  return fail(Code::conflict, "ambiguous_source",
-              "disks have been declared lost since the source {} was loaded, and {} of its rows are missing. To store "
-              "them again, with any that were deleted or have expired, run `tallyhost load --resend`. To go on "
-              "without them, give --some-gone. Nothing was stored",
-              shell_word(name), rows);
-}
-
-// The record lies in one partition, which need not have gone back with the others.
-Result<> check_rescued(Client& client, const RemoteTable& table, const SourcePlan& plan) {
-  for (const SourceRecord& source : plan.from_before_a_rescue()) {
-    const std::uint64_t stored = source.adopted_rows + TH_TRY(table.count_rows_of(client, source));
-    // Rows beyond the position could make up for missing ones.
-    if (source.position == 0 || stored >= source.rows) continue;
-    return missing_rows(source.name, source.rows - stored);
-  }
-  const std::span<const FileStart> starts = plan.keyed_before_a_rescue();
-  Result<std::vector<UnstoredRows>> unstored = find_unstored(client, table, starts);
-  if (!unstored) {
-    unstored.error().detail +=
-        ". After declare-lost, the table is read to find missing rows, unless you give --resend or --some-gone";
-    return std::unexpected(unstored.error());
-  }
-  for (std::size_t at = 0; at < starts.size(); ++at) {
-    if ((*unstored)[at].count > 0) return missing_rows(starts[at].file->path(), (*unstored)[at].count);
   }
   return {};
 }
@@ -123,10 +100,11 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
       if (!kept && kept.error().reason == kSourceChanged && tries < kMostTries) continue;
       return std::unexpected(planned.error());
     }
-    if (!choices.resend && !choices.some_gone) TH_TRY(check_rescued(client, table, plan));
+    if (!choices.resend && !choices.some_gone) TH_TRY(check_lost_rows(client, table, files, choices, plan));
     TH_TRY(check_lost_records(client, table, files, choices, plan));
     TH_TRY(delete_replaced(client, table, plan));
-    for (const SourceRecord& source : plan.from_before_a_rescue()) TH_TRY(table.delete_revived_rows(client, source));
+    for (const SourceRecord& source : plan.from_before_a_rescue())
+      TH_TRY(table.delete_earlier_versions(client, source));
     const Result<> changed = table.change_sources(client, plan.changes());
     if (changed) return plan.sources();
     if (changed.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(changed.error());

@@ -149,9 +149,11 @@ Result<> RemoteTable::advance(Client& client, const SourceRecord& source, std::u
   return {};
 }
 
-Result<> RemoteTable::delete_revived_rows(Client& client, const SourceRecord& source) const {
+Result<> RemoteTable::delete_earlier_versions(Client& client, const SourceRecord& source) const {
   std::vector<SourceTicket> replaced = source.facts->replaced;
-  if (replaced.empty() || source.ticket.has_seen(rescues_)) return {};
+  if (source.ticket.has_seen(rescues_))
+    replaced.erase(replaced.begin(), replaced.end() - (source.is_correcting() ? 1 : 0));
+  if (replaced.empty()) return {};
   // --resend may have given such rows to another file.
   for (const SourceRecord& other : TH_TRY(all_sources(client)))
     std::erase_if(replaced, [&](SourceTicket ticket) { return !other.copy_of && other.ticket.id == ticket.id; });
@@ -159,8 +161,22 @@ Result<> RemoteTable::delete_revived_rows(Client& client, const SourceRecord& so
   return {};
 }
 
+Result<Corrected> RemoteTable::correct(Client& client, const CorrectionRequest& request) const {
+  const Settling settling;
+  return ask<Corrected>(client, "corrections", encode(request));
+}
+
+Result<SourceTraces> RemoteTable::find_traces(Client& client, std::span<const std::uint64_t> keys) const {
+  SourceTraces traces;
+  while (!keys.empty() && level_ != kFirstLevel) {
+    std::ranges::copy(TH_TRY(ask<SourceTraces>(client, "traces", encode(AskTraces{.keys = take_some(keys)}))),
+                      std::back_inserter(traces));
+  }
+  return traces;
+}
+
 Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const {
-  TH_TRY(delete_revived_rows(client, source));
+  TH_TRY(delete_earlier_versions(client, source));
   if (source.deleting) return {};
   const SourceRecord before = source;
   source.deleting = true;
@@ -196,6 +212,17 @@ Result<std::vector<EqualRow>> RemoteTable::find_equal_rows(Client& client, std::
     rest = rest.subspan(some.size());
   }
   return equal;
+}
+
+Result<std::vector<EqualRow>> RemoteTable::find_stray_rows(Client& client,
+                                                           const std::set<std::uint64_t>& known_ids) const {
+  std::vector ids(known_ids.begin(), known_ids.end());
+  ids.resize(std::min(ids.size(), kMostKnownIds));
+  SweepSource request;
+  request.known_ids.set(level_, std::move(ids));
+  std::vector<EqualRow> rows;
+  if (level_ != kFirstLevel) std::ignore = TH_TRY(sweep(client, std::move(request), &rows));
+  return rows;
 }
 
 Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal) const {

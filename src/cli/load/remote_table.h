@@ -1,8 +1,10 @@
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "cli/client.h"
+#include "ingest/sources/correction_protocol.h"
 #include "ingest/sources/feed_protocol.h"
 #include "ingest/sources/row_run.h"
 #include "ingest/sources/sources.h"
@@ -53,8 +55,11 @@ class RemoteTable {
   Result<> advance(Client& client, const SourceRecord& source, std::uint64_t position) const;
   // Fences the source's loads, and marks its record so that no other begins.
   Result<> begin_deletion(Client& client, SourceRecord& source) const;
-  // If the record is from before a rescue, deletes again the rows of the versions that its file has replaced.
-  Result<> delete_revived_rows(Client& client, const SourceRecord& source) const;
+  // Deletes what a rescue or an unfinished correction may have left of the versions that its file has replaced.
+  Result<> delete_earlier_versions(Client& client, const SourceRecord& source) const;
+  Result<Corrected> correct(Client& client, const CorrectionRequest& request) const;
+  // It finds nothing before level 2.
+  Result<SourceTraces> find_traces(Client& client, std::span<const std::uint64_t> keys) const;
 
   // These three scan the table. The first two give a number of rows.
   Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;
@@ -63,6 +68,8 @@ class RemoteTable {
   Result<bool> has_changed_rows_of(Client& client, const SourceRecord& source) const;
   // It scans the table too, and finds nothing before level 2.
   Result<std::vector<EqualRow>> find_equal_rows(Client& client, std::vector<SoughtRow> sought) const;
+  // Likewise. See SweepSource::known_ids.
+  Result<std::vector<EqualRow>> find_stray_rows(Client& client, const std::set<std::uint64_t>& known_ids) const;
 
  private:
   template <class Answer>

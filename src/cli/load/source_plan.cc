@@ -487,7 +487,7 @@ std::vector<SourceChange> SourcePlan::changes() const {
   for (const auto& [name, record] : wanted_) {
     SourceChange change{.wanted = record, .starts_like_no_other = unrivalled_.contains(name)};
     if (const auto stored = stored_.find(name); stored != stored_.end()) change.expected = stored->second;
-    const int rank = retired_.contains(name) ? 0 : change.starts_like_no_other ? 1 : 2;
+    const int rank = retired_.contains(name) || record.is_correcting() ? 0 : change.starts_like_no_other ? 1 : 2;
     if (change.expected != change.wanted) ranked.emplace(rank, std::move(change));
   }
   std::vector<SourceChange> changes;

@@ -22,6 +22,8 @@ struct Choices {
   bool replaces = false;      // It takes that one's place.
   bool follows = false;       // Of a file whose rows have keys too, only the new ones are sent.
   std::int64_t began_ns = 0;  // When a follower began. It stops at a rescue, so that was after the last.
+  // Where a follower keeps what its one search for rows without a record has found.
+  std::shared_ptr<std::optional<std::vector<EqualRow>>> stray_rows;
   bool follows_delta_logs = false;        // Their deletions stop it even if the rows have keys.
   std::map<std::string, Answer> answers;  // By name. One counts only if that file is in doubt.
 

@@ -8,9 +8,14 @@
 namespace th::load {
 namespace {
 
-Result<Counts> send(Client& client, HttpRequest request, const char* main_count) {
+Result<Counts> send(Client& client, Upload& upload, const char* main_count) {
   const Settling settling;
-  return parse_counts(TH_TRY(client.send_retrying(std::move(request), kPatience)), main_count);
+  if (!upload.target_if_fenced.empty()) {
+    const Result<HttpResponse> answer = client.send_retrying(upload.request, kPatience);
+    if (answer || answer.error().reason != kSourceFenced) return parse_counts(TH_TRY(answer), main_count);
+    upload.request.target = upload.target_if_fenced;
+  }
+  return parse_counts(TH_TRY(client.send_retrying(std::move(upload.request), kPatience)), main_count);
 }
 
 }  // namespace
@@ -47,6 +52,14 @@ void Uploader::count_duplicates(std::uint64_t rows) {
   if (rows > 0) totals_.counts["duplicates"] += rows;
 }
 
+void Uploader::count_as_inserted(std::uint64_t rows) {
+  if (rows == 0) return;
+  const std::scoped_lock lock(mutex_);
+  totals_.counts["inserted"] += rows;
+  std::uint64_t& duplicates = totals_.counts["duplicates"];
+  duplicates -= std::min(duplicates, rows);
+}
+
 std::optional<Failure> Uploader::finish() {
   {
     const std::scoped_lock lock(mutex_);
@@ -75,7 +88,7 @@ void Uploader::work(Client& client) {
     const std::uint64_t number = taken_++;
     changed_.notify_all();
     lock.unlock();
-    const Result<Counts> counts = send(client, std::move(upload.request), main_count_);
+    const Result<Counts> counts = send(client, upload, main_count_);
     const Result<> outcome = !counts ? std::unexpected(counts.error()) : upload.then ? upload.then(client) : Result<>();
     lock.lock();
     for (const auto& [name, count] : counts.value_or(Counts())) totals_.counts[name] += count;

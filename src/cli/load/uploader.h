@@ -21,8 +21,9 @@ struct Upload {
   std::string file;  // For messages.
   bool parquet = false;
   HttpRequest request;
-  double share = 0;            // Of the whole load.
-  Fn<Result<>(Client&)> then;  // If set, it runs on the same thread once the request has succeeded.
+  std::string target_if_fenced;  // If set, it is sent there after a refusal with kSourceFenced.
+  double share = 0;              // Of the whole load.
+  Fn<Result<>(Client&)> then;    // If set, it runs on the same thread once the request has succeeded.
 };
 
 struct Totals {
@@ -49,6 +50,8 @@ class Uploader {
   bool add(Upload upload);
   // For rows that need not be sent.
   void count_duplicates(std::uint64_t rows);
+  // For such rows, if this command has stored them in another way.
+  void count_as_inserted(std::uint64_t rows);
   // Waits for all that were added. Of those that failed, gives the one that was added first.
   std::optional<Failure> finish();
   // Safe from any thread.

@@ -44,8 +44,8 @@ std::uint64_t source_id_of(std::int64_t digest, std::uint64_t position) {
     auto bits = static_cast<std::uint64_t>(mixed);
     bits = (bits ^ bits >> 28U ^ bits >> 56U) * kInverse;
     bits = (bits ^ ((bits >> 35U) + sizeof(std::uint64_t))) * kInverse;
-    // 64 rounds of the first step change nothing.
-    for (int round = 1; round < 64; ++round) bits ^= std::rotl(bits, 49) ^ std::rotl(bits, 24);
+    // 64 rounds of the first step change nothing, so 63 undo it. Two rounds are one with twice the rotations.
+    for (int rounds = 1; rounds < 64; rounds *= 2) bits ^= std::rotl(bits, 49 * rounds) ^ std::rotl(bits, 24 * rounds);
     return bits;
   };
   const std::uint64_t seed = unmix(digest_of(0, 0)) - (unmix(digest) ^ std::rotl(position, 32));

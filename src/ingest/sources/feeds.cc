@@ -162,9 +162,7 @@ void Feeds::apply(TableId table, std::optional<std::uint64_t> version, Bytes bod
   const std::shared_ptr<const Catalog> catalog = cluster_.catalog();
   const auto named = std::ranges::find(catalog->tables, table, [](const auto& entry) { return entry.second.id; });
   if (named == catalog->tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
-  if (catalog->is_closing(named->first))
-    return done(fail(Code::unavailable, "table_closing",
-                     "table {} is about to be dropped or to get a shorter retention", named->first));
+  if (catalog->is_closing(named->first)) return done(table_closing(named->first));
   if (version && *version < named->second.version)
     return done(fail(Code::conflict, kTableAltered, "the table has been altered"));
   if (body.size() > kMostChangeBytes)

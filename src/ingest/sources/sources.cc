@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
+#include "ingest/sources/stray_rows.h"
 #include "ingest/write/write.h"
 
 namespace th {
@@ -24,26 +25,37 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   RowHasher hasher(schema, kMaxColumns);
   const std::vector<SoughtRow>& sought = *request.sweep.sought;
   std::vector<EqualRow> equal;
+  const std::optional<std::vector<std::uint64_t>>& known_ids = *request.sweep.known_ids;
+  std::optional<StrayRows> strays;
+  if (known_ids) strays.emplace(*known_ids);
+  const bool has_plain_rows = version.has_plain_rows(request.table);
   for (const Column& column : schema.columns) {
-    if ((run.rows > 0 || !sought.empty()) && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
+    if ((run.rows > 0 || !sought.empty() || strays) && !contains(spec.columns, column.id))
+      spec.columns.push_back(column.id);
   }
   std::vector<std::size_t> positions;
   for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));
   RowBatchBuilder keys(schema);
   std::vector<Value> row(schema.columns.size());
+  std::vector<Value> as_read;
+  const auto hash_of_row = [&, numbers = *numbering] {
+    as_read = row;
+    as_read[numbers.row] = as_read[numbers.digest] = Value();
+    return hasher.hash_of({.numbered = true, .as_read = as_read});
+  };
   std::uint64_t count = 0;
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&, numbers = *numbering](std::span<const Value> key) {
     for (std::size_t at = 0; at < key.size(); ++at) row[positions[at]] = key[at];
     const auto position = static_cast<std::uint64_t>(std::get<std::int64_t>(row[numbers.row]));
     const std::int64_t digest = std::get<std::int64_t>(row[numbers.digest]);
     if (equal.size() < kMostEqualRows && std::ranges::binary_search(sought, position, {}, &SoughtRow::position)) {
-      std::vector<Value> as_read = row;
-      as_read[numbers.row] = as_read[numbers.digest] = Value();
-      const SoughtRow stored{position, hasher.hash_of({.numbered = true, .as_read = as_read})};
+      const SoughtRow stored{position, hash_of_row()};
       const SoughtRow by_digest{position, static_cast<std::uint64_t>(digest)};
       if (std::ranges::binary_search(sought, stored) || std::ranges::binary_search(sought, by_digest))
-        equal.push_back({stored, digest});
+        equal.push_back({stored, digest, has_plain_rows});
     }
+    if (strays && strays->takes(position, digest)) strays->add({{position, hash_of_row()}, digest, has_plain_rows});
+    if (*request.sweep.through != 0 && position > *request.sweep.through) return true;
     if (digest != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;
     if (request.sweep.deletes) keys.append(row);
@@ -55,9 +67,19 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   }));
   found.count = count;
   found.hash.set(this_release().newest, run.hash);  // It is zero unless the request was of that level.
-  found.equal.set(this_release().newest, std::move(equal));
+  found.equal.set(this_release().newest, strays ? strays->rows() : std::move(equal));
   found.primary_keys = std::move(keys).finish();
   return found;
+}
+
+Result<SourceTraces> merge_traces(const std::vector<Result<Bytes>>& outcomes) {
+  std::set<SourceTrace> all;
+  for (const Result<Bytes>& outcome : outcomes) {
+    if (!outcome) return std::unexpected(outcome.error());
+    const SourceTraces some = TH_TRY(TH_TRY(decode<Result<SourceTraces>>(*outcome)));
+    all.insert(some.begin(), some.end());
+  }
+  return SourceTraces(all.begin(), all.end());
 }
 
 }  // namespace
@@ -109,12 +131,30 @@ void Sources::sweep(TableId table, const SweepSource& sweep, Instant deadline, D
   });
 }
 
+void Sources::find_traces(const AskTraces& ask, Instant deadline, Done<SourceTraces> done) {
+  if (env_.level == kFirstLevel)
+    return done(fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade"));
+  std::vector<Proposal> questions;
+  for (PartitionId partition; partition.value < cluster_.catalog()->partitions; partition = partition.next())
+    questions.push_back({group_of(partition), encode(PartitionCommand(ask))});
+  cluster_.proposer().submit(std::move(questions), deadline,
+                             [done = std::move(done)](const auto& outcomes) mutable { done(merge_traces(outcomes)); });
+}
+
+void Sources::find_rows(const FindSourceRows& request, Instant deadline, Done<SourceRows> done) {
+  reads_.ask(request, deadline, std::move(done));
+}
+
 void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> done) {
-  reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
+  find_rows(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
     swept.hash = found->hash;
-    swept.equal = found->equal;
+    std::vector<EqualRow> equal = *found->equal;
+    if (!*table_with(request.table).value_or(TableInfo()).marks_plain_rows) {
+      for (EqualRow& row : equal) row.may_be_plain = true;
+    }
+    swept.equal.set(this_release().newest, std::move(equal));
     const PartitionId next(request.partition().value + (found->more ? 0 : 1));
     if (next.value < cluster_.catalog()->partitions) swept.next = next;
     if (!request.sweep.deletes || swept.rows == 0) return done(swept);
@@ -125,16 +165,26 @@ void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> 
   });
 }
 
-// It needs no id, as no load stores these keys again.
-void Sources::erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done) {
+Result<TableInfo> Sources::table_with(TableId id) const {
   const auto& tables = cluster_.catalog()->tables;
-  const auto table = std::ranges::find(tables, request.table, [](const auto& entry) { return entry.second.id; });
-  if (table == tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
+  const auto table = std::ranges::find(tables, id, [](const auto& entry) { return entry.second.id; });
+  if (table == tables.end()) return fail(Code::not_found, "unknown_table", "the table has been dropped");
+  return table->second;
+}
+
+// It needs no id, as no load stores these keys again.
+Proposal Sources::deletion(const Schema& schema, const FindSourceRows& request, Bytes primary_keys) const {
   DeleteRows command{
-      .table = request.table, .partition_keys = no_keys(table->second.schema), .primary_keys = std::move(primary_keys)};
+      .table = request.table, .partition_keys = no_keys(schema), .primary_keys = std::move(primary_keys)};
   command.keep_us = env_.limits.deleted_version_retention.count();
   command.span = {request.sweep.ticket};
-  cluster_.proposer().submit({{group_of(request.partition()), encode(PartitionCommand(std::move(command)))}}, deadline,
+  return {group_of(request.partition()), encode(PartitionCommand(std::move(command)))};
+}
+
+void Sources::erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done) {
+  const Result<TableInfo> table = table_with(request.table);
+  if (!table) return done(std::unexpected(table.error()));
+  cluster_.proposer().submit({deletion(table->schema, request, std::move(primary_keys))}, deadline,
                              [done = std::move(done)](const auto& outcomes) mutable {
                                const Result<WriteOutcome> outcome = decode_outcome(outcomes.front());
                                done(outcome ? Result<>() : std::unexpected(outcome.error()));

@@ -30,10 +30,13 @@ struct SoughtRow {
 struct EqualRow {
   SoughtRow sought;  // With its hash_of(), however it was found.
   std::int64_t digest = 0;
+  bool may_be_plain = false;  // Otherwise it surely came from a file or a feed, and not from a body.
 
   bool operator==(const EqualRow&) const = default;
 };
-inline constexpr std::size_t kMostSoughtRows = 4096;  // They fit kMostSourceRequestBytes.
+inline constexpr std::size_t kMostSoughtRows = 4096;
+inline constexpr std::size_t kMostSweepBytes = 4_MiB;
+inline constexpr std::size_t kMostKnownIds = 400'000;  // They fit that.
 
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
 struct SweepSource {
@@ -43,6 +46,9 @@ struct SweepSource {
   Since<2, std::uint64_t> hashed_rows;      // Those of the source, if their values are to be hashed too.
   Since<2, bool> hashes_row;                // Whether `_row` counts among those, as the file had it.
   Since<2, std::vector<SoughtRow>> sought;  // Sorted. It also finds the equal rows of any source.
+  // Sorted. If set, it finds the last row of each other id that a file can have. See StrayRows.
+  Since<2, std::optional<std::vector<std::uint64_t>>> known_ids;
+  Since<2, std::uint64_t> through;  // If set, only the source's rows up to this position count.
 };
 struct Swept {
   std::uint64_t rows = 0;
@@ -79,6 +85,13 @@ class Sources {
 
   void use(TableId table, SourceRequest request, const WriteId& write, Instant deadline, Done<SourceRecords> done);
   void sweep(TableId table, const SweepSource& sweep, Instant deadline, Done<Swept> done);
+  // Asks every partition, and gives each distinct trace once.
+  void find_traces(const AskTraces& ask, Instant deadline, Done<SourceTraces> done);
+  // The scan of a sweep, which changes nothing.
+  void find_rows(const FindSourceRows& request, Instant deadline, Done<SourceRows> done);
+  // Also fences the source's loads in that partition.
+  Proposal deletion(const Schema& schema, const FindSourceRows& request, Bytes primary_keys) const;
+  Result<TableInfo> table_with(TableId id) const;
 
  private:
   void find(const FindSourceRows& request, Instant deadline, Done<Swept> done);

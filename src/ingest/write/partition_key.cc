@@ -10,11 +10,6 @@ std::size_t position_of(const Schema& schema, ColumnId column) {
   return static_cast<std::size_t>(schema.find(column) - schema.columns.data());
 }
 
-abi::Values no_keys(const Schema& schema) {
-  if (schema.find(schema.partition_by)->type == ColumnType::string) return std::vector<std::string>();
-  return std::vector<std::int64_t>();
-}
-
 PartitionId partition_of_key(const Value& key, std::uint32_t partitions) {
   const auto* number = std::get_if<std::int64_t>(&key);
   return number != nullptr ? partition_for(*number, partitions)

@@ -7,8 +7,6 @@
 namespace th {
 
 std::size_t position_of(const Schema& schema, ColumnId column);
-// An empty list of values of the partition column.
-abi::Values no_keys(const Schema& schema);
 PartitionId partition_of_key(const Value& key, std::uint32_t partitions);
 
 bool same_key(const Schema& schema, std::span<const Value> row, std::span<const Value> other);

@@ -164,8 +164,9 @@ void Write::choose_numbers() {
 Result<> Write::read(RowSink sink) const { return read_rows(table_->schema, format_, options_, request_.body, sink); }
 
 // Rows that have been erased since must not even reach a log again.
-void Write::note_position(std::uint64_t position) {
-  if (request_.kind == WriteKind::insert) passed_through_ = position;
+void Write::note_record(const SourceRecord& record) {
+  if (request_.kind == WriteKind::insert) passed_through_ = record.position;
+  if (!record.numbers_rows()) trace_ = SourceTrace::of(record);
 }
 
 void Write::start_over() {
@@ -296,6 +297,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                           spans.take(at),
                           /*has_no_source=*/{},
                           turns};
+      std::get<WriteRows>(command).trace.set(level_, trace_);
       std::get<WriteRows>(command).has_no_source.set(level_, !options_.place);
     } else {
       command = DeleteRows{id_,

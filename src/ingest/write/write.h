@@ -50,7 +50,7 @@ class Write {
   Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions, const Limits& limits = {});
   // For a piece of a file. Its source's record must vouch for it before split(), and gives the position.
   const std::optional<SourcePlace>& place() const { return options_.place; }
-  void note_position(std::uint64_t position);
+  void note_record(const SourceRecord& record);
 
   // A body that a release before 0.7.0 took keeps the numbers that it got then. Its key's note shows that, or else its
   // claim, which this asks for. After split().
@@ -132,6 +132,7 @@ class Write {
   Level level_ = kFirstLevel;
   std::uint64_t passed_through_ = 0;  // A position.
   std::uint32_t passed_rows_ = 0;
+  SourceTrace trace_;
   // The claim that the body would have got from an earlier release.
   struct OldClaim {
     PartitionId partition;
@@ -148,6 +149,11 @@ class Write {
   std::vector<PartitionId> targets_;
   std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
 };
+
+inline std::unexpected<Error> table_closing(std::string_view name) {
+  return fail(Code::unavailable, "table_closing", "table {} is about to be dropped or to get a shorter retention",
+              name);
+}
 
 Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome);
 void add(WriteOutcome& total, const WriteOutcome& more);
