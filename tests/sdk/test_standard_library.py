@@ -32,6 +32,12 @@ BEYOND_A_LONG = {
     "strtol": 'return json(std::strtol("3200000000", nullptr, 10));',
     "strtoul": 'return json(std::strtoul("5000000000", nullptr, 10));',
     "huge_strtoul": 'return json(std::strtoul("18446744073709551615", nullptr, 10));',
+    "moved_constant_or": "const int64_t n = 5200000000; return json(optional<long>().value_or(std::move(n)));",
+    "widest_or": "return json(optional<long>().value_or(__uint128_t{5200000000}));",
+    "lroundl": "return json(std::lround((all.n.narrow() + 3200000000) * 1.25L));",
+    "lrintl": "return json(std::lrint((all.n.narrow() + 3200000000) * 1.25L));",
+    "wcstol": 'return json(std::wcstol(L"3200000000", nullptr, 10));',
+    "wcstoul": 'return json(std::wcstoul(L"5000000000", nullptr, 10));',
 }
 STILL_CUT = {
     "cast_to_long": "return json(static_cast<long>(all.n.narrow() + 5000000000));",
@@ -89,11 +95,14 @@ KEPT = {
     "fitting_default": ("return json(optional<int>().value_or(Int<INT_MIN>(INT_MIN)));", -(2**31)),
     "fitting_long": ('return json(optional<long>().value_or(0LL + std::strtol("-2147483648", 0, 10)));', -(2**31)),
     "fitting_unsigned": ('return json(std::strtoul("ffffffff", nullptr, 16));', 2**32 - 1),
+    "fitting_wide_text": ('return json(std::pair(std::stol(L"-7"), std::stoul(L"4294967295")));', [-7, 2**32 - 1]),
+    "fitting_halves": ("return json(std::pair(std::lround(fees[1] - 3.0L), std::lrint(fees[1] - 3.0L)));", [-3, -2]),
     "unused_default": ("return json(optional<int>(3).value_or(Int<0>(5'000'000'000)));", 3),
 }
 PRELUDE = """#include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <cwchar>
 #include <functional>
 #include <numeric>
 #include <random>

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <cstdlib>
+#include <cwchar>
 #include <optional>
 #include <string>
 
@@ -46,6 +47,12 @@ long checked_long(Whole whole) {
   return static_cast<long>(whole);
 }
 
+// A negative number wraps, as all unsigned arithmetic does.
+inline unsigned long checked_unsigned_long(std::int64_t whole) {
+  if (whole > UINT32_MAX || whole < -std::int64_t{UINT32_MAX}) checked_long(whole);
+  return static_cast<unsigned long>(whole);
+}
+
 template <class Long, class Given>
 constexpr Long checked_default(Given given) {
   Long fitted = 0;
@@ -67,13 +74,16 @@ constexpr Long checked_default(Given given) {
 #define TH_CHECK_VALUE_OR_OF(Long, Given) \
   TH_CHECK_VALUE_OR_ON(Long, Given, const&) TH_CHECK_VALUE_OR_ON(Long, Given, &&)
 #define TH_CHECK_VALUE_OR(Long, Wide) \
-  TH_CHECK_VALUE_OR_OF(Long, Wide) TH_CHECK_VALUE_OR_OF(Long, Wide&) TH_CHECK_VALUE_OR_OF(Long, const Wide&)
+  TH_CHECK_VALUE_OR_OF(Long, Wide)    \
+  TH_CHECK_VALUE_OR_OF(Long, const Wide) TH_CHECK_VALUE_OR_OF(Long, Wide&) TH_CHECK_VALUE_OR_OF(Long, const Wide&)
 TH_CHECK_VALUE_OR(long, std::int64_t)
 TH_CHECK_VALUE_OR(long, std::uint64_t)
 TH_CHECK_VALUE_OR(long, __int128_t)
+TH_CHECK_VALUE_OR(long, __uint128_t)
 TH_CHECK_VALUE_OR(unsigned long, std::int64_t)
 TH_CHECK_VALUE_OR(unsigned long, std::uint64_t)
 TH_CHECK_VALUE_OR(unsigned long, __int128_t)
+TH_CHECK_VALUE_OR(unsigned long, __uint128_t)
 #undef TH_CHECK_VALUE_OR
 #undef TH_CHECK_VALUE_OR_OF
 #undef TH_CHECK_VALUE_OR_ON
@@ -116,17 +126,26 @@ extern "C" __attribute__((weak)) long lround(double value) { return tallyhost::d
 extern "C" __attribute__((weak)) long lroundf(float value) { return tallyhost::detail::checked_long(roundf(value)); }
 extern "C" __attribute__((weak)) long lrint(double value) { return tallyhost::detail::checked_long(rint(value)); }
 extern "C" __attribute__((weak)) long lrintf(float value) { return tallyhost::detail::checked_long(rintf(value)); }
+extern "C" __attribute__((weak)) long lroundl(long double value) {
+  return tallyhost::detail::checked_long(roundl(value));
+}
+extern "C" __attribute__((weak)) long lrintl(long double value) {
+  return tallyhost::detail::checked_long(rintl(value));
+}
 extern "C" __attribute__((weak)) long atol(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
 extern "C" __attribute__((weak)) int atoi(const char* text) { return tallyhost::detail::checked_long(atoll(text)); }
-// The library defines these beside strtoll(), so flags.txt has the linker send their callers here.
+// The library defines these beside strtoll() and wcstoll(), so flags.txt has the linker send their callers here.
 extern "C" __attribute__((weak)) long __wrap_strtol(const char* text, char** end, int base) {
   return tallyhost::detail::checked_long(strtoll(text, end, base));
 }
-// A negative number wraps, as all unsigned arithmetic does.
 extern "C" __attribute__((weak)) unsigned long __wrap_strtoul(const char* text, char** end, int base) {
-  const std::int64_t whole = strtoll(text, end, base);
-  if (whole > UINT32_MAX || whole < -std::int64_t{UINT32_MAX}) tallyhost::detail::checked_long(whole);
-  return static_cast<unsigned long>(whole);
+  return tallyhost::detail::checked_unsigned_long(strtoll(text, end, base));
+}
+extern "C" __attribute__((weak)) long __wrap_wcstol(const wchar_t* text, wchar_t** end, int base) {
+  return tallyhost::detail::checked_long(wcstoll(text, end, base));
+}
+extern "C" __attribute__((weak)) unsigned long __wrap_wcstoul(const wchar_t* text, wchar_t** end, int base) {
+  return tallyhost::detail::checked_unsigned_long(wcstoll(text, end, base));
 }
 // NOLINTEND(misc-definitions-in-headers,bugprone-reserved-identifier,readability-identifier-naming)
 
