@@ -81,7 +81,8 @@ void Artifacts::open(const Digest& native, const Result<deploy::Blob>& code, boo
 // One at a time, since programs that start together may leave each other no memory, and would so at every retry.
 void Artifacts::open_next() {
   offload(
-      env_, Pool::request, [code = opening_.front().code] { return Program::load(*code, Tenure::deployed); },
+      env_, Pool::request,
+      [code = opening_.front().code, leaving = leaving()] { return Program::load(*code, Tenure::deployed, leaving); },
       [this](const auto& program) {
         const Opening opened = std::move(opening_.front());
         opening_.pop_front();
@@ -141,11 +142,20 @@ std::vector<Digest> Artifacts::unloadable() const {
   return natives;
 }
 
+std::vector<std::weak_ptr<const Program>> Artifacts::leaving() const {
+  const std::set<Digest> live = live_natives(*cluster_.catalog());
+  std::vector<std::weak_ptr<const Program>> programs;
+  for (const auto& [native, entry] : entries_) {
+    if (entry.program && !live.contains(native)) programs.emplace_back(entry.program);
+  }
+  return programs;
+}
+
 // Room that comes free is for the live services that wait for it, and not for a new one.
 std::optional<Error> Artifacts::lack_of_room() const {
   for (const Digest& native : unloadable()) {
     std::optional<Error> cause = failure(native);
-    if (cause && (cause->reason == kNoMemory || cause->reason == "service_memory")) return cause;
+    if (cause && (cause->reason == kNoMemory || cause->reason == kServiceMemory)) return cause;
   }
   return std::nullopt;
 }

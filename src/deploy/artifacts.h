@@ -33,6 +33,8 @@ class Artifacts {
 
   // The live versions' native code that has failed to load several times, and is still tried.
   std::vector<Digest> unloadable() const;
+  // The loaded programs that are not live, and are unloaded once no call can need them.
+  std::vector<std::weak_ptr<const Program>> leaving() const;
 
   deploy::Blobs& blobs() { return blobs_; }
   deploy::Remakes& remakes() { return remakes_; }

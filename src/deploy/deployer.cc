@@ -197,11 +197,13 @@ bool Deployer::needs_rebuild(const std::string& name) const {
 
 void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
   job->native = std::move(native);
-  const bool is_owed = job->restored || needs_rebuild(job->service);
+  const bool is_owed = job->restored || job->rolls_back_to || needs_rebuild(job->service);
   const Tenure tenure = is_owed ? Tenure::deployed : Tenure::offered;
   offload(
       env_, Pool::storage,
-      [native = job->native, tenure] { return std::pair(sha256(*native), Program::load(*native, tenure)); },
+      [native = job->native, tenure, leaving = artifacts_.leaving()] {
+        return std::pair(sha256(*native), Program::load(*native, tenure, leaving));
+      },
       [job, done = std::move(done)](const auto& loaded) mutable {
         const auto& [hash, program] = loaded;
         if (!program) return done(std::unexpected(program.error()));

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/memory_account.h"
+#include "sandbox/program.h"
 
 namespace th::deploy {
 namespace {
@@ -61,7 +62,8 @@ class Warming : public std::enable_shared_from_this<Warming> {
 
   void on_reply(NodeId node, const Result<Warm::Reply>& reply) {
     if (reply) warm_.push_back(node);
-    if (!reply && (reply.error().code == Code::budget || reply.error().reason == kNoMemory))
+    if (!reply && (reply.error().code == Code::budget || reply.error().reason == kNoMemory ||
+                   reply.error().reason == kServiceMemory))
       refusal_ =
           fail(reply.error().code, reply.error().reason, "node {} cannot load it: {}", node, reply.error().detail)
               .error();

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -73,18 +74,28 @@ class Registry {
   }
 
   Result<> add(const Digest& hash, const std::shared_ptr<const Program>& program, std::uint64_t size_bytes,
-               Tenure tenure) {
+               Tenure tenure, std::span<const std::weak_ptr<const Program>> leaving) {
     const std::lock_guard lock(mutex_);
     std::erase_if(programs_, [](const auto& entry) { return entry.second.program.expired(); });
     std::uint64_t others_bytes = 0;
-    for (const auto& [other, loaded] : programs_) others_bytes += other == hash ? 0 : loaded.size_bytes;
+    std::uint64_t leaving_bytes = 0;
+    const std::set<std::weak_ptr<const Program>, std::owner_less<>> leavers(leaving.begin(), leaving.end());
+    for (const auto& [other, loaded] : programs_) {
+      if (other != hash) (leavers.contains(loaded.program) ? leaving_bytes : others_bytes) += loaded.size_bytes;
+    }
     const bool deployed = tenure == Tenure::deployed;
     const std::uint64_t most_bytes = MemoryAccount::of_process().bound_bytes() / (deployed ? 2 : 4);
     if (others_bytes + size_bytes > most_bytes) {
-      return fail(Code::budget, "service_memory",
-                  "the service's code and initial memory take {} bytes, other services take {}, and all may take {}, "
+      return fail(Code::budget, kServiceMemory,
+                  "the service's code and initial memory take {} bytes, live versions take {}, and all may take {}, "
                   "{} of the node's memory; remove a service, or give the nodes more",
                   size_bytes, others_bytes, most_bytes, deployed ? "half" : "a quarter");
+    }
+    if (others_bytes + leaving_bytes + size_bytes > most_bytes) {
+      return fail(Code::unavailable, kServiceMemory,
+                  "versions that are not live still take {} bytes of the memory for services; they are unloaded once "
+                  "no call can need them, so try again in about a minute",
+                  leaving_bytes);
     }
     programs_[hash] = {program, size_bytes};
     return {};
@@ -292,7 +303,8 @@ bool deserves_more(const Error& error) {
   return (error.code == Code::budget && error.reason == "cpu") || error.reason == kNoMemory;
 }
 
-Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Tenure tenure) {
+Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Tenure tenure,
+                                                     std::span<const std::weak_ptr<const Program>> leaving) {
   static auto* const registry = new Registry;  // Never destroyed: threads may load during exit.
   const Digest hash = sha256(native);
   if (auto loaded = registry->find(hash)) return loaded;
@@ -304,7 +316,7 @@ Result<std::shared_ptr<const Program>> Program::load(std::string_view native, Te
   for (const Image::Piece& piece : parts->image.pieces) size_bytes += piece.bytes.size();
   MemoryAccount::Lease& resident = parts->resident;
   std::shared_ptr<const Program> program = std::make_shared<Guest>(std::move(parts));
-  TH_TRY(registry->add(hash, program, size_bytes, tenure));
+  TH_TRY(registry->add(hash, program, size_bytes, tenure, leaving));
   TH_TRY(resident.adopt(size_bytes));
   return program;
 }

@@ -14,6 +14,8 @@ namespace th {
 
 // The reason why Program::load() refuses native code that must be compiled again from its module.
 inline constexpr const char* kOtherNativeFormat = "other_native_format";
+// The reason why it refuses a program for which the loaded ones leave no room.
+inline constexpr const char* kServiceMemory = "service_memory";
 
 // Feeds th_partition. An error ends the invocation and is returned from it unchanged.
 class RowSource {
@@ -60,8 +62,9 @@ class Program {
   // `native` is what Compiler::compile() made. Reads and checks the manifest. A fault of the service gives
   // Code::bad_request. Loads of the same bytes in one process share one Program. The code and initial memory of all
   // that are loaded may take a quarter of the process's memory, or half for one that is deployed. One more gives
-  // Code::budget.
-  static Result<std::shared_ptr<const Program>> load(std::string_view native, Tenure tenure = Tenure::offered);
+  // Code::budget, or Code::unavailable if it will fit once the programs of `leaving` are unloaded.
+  static Result<std::shared_ptr<const Program>> load(std::string_view native, Tenure tenure = Tenure::offered,
+                                                     std::span<const std::weak_ptr<const Program>> leaving = {});
   virtual ~Program() = default;
 
   virtual const abi::Manifest& manifest() const = 0;
