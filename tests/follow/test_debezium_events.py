@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from exports import table_rows
 from feeds import MOVING, as_object, stored
-from harness import Cluster
+from harness import Cluster, eventually
 from servers import Kafka, catches_up, following, rejects_in, report_of
 from small_tables import create
 from test_follow_kafka import FULL, UNCHANGED, server
@@ -40,6 +40,19 @@ def test_a_filler_is_no_version_of_a_delete(cluster: Cluster, server: Kafka) -> 
     server.send(table, 0, {"op": "d", "before": as_object((1, 7, 1))}, KEY)
     follow_to_the_end(cluster, server, table, url)
     assert stored(cluster, table) == [LAST]
+
+
+@pytest.mark.xfail(reason="no event tells a true version from a filler", raises=AssertionError, strict=False)
+def test_a_repeated_delete_spares_a_newer_row_under_an_unstated_identity(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    url = server.create(table, 1)
+    for step in (1, 2):
+        server.send(table, 0, {"op": "c", "after": as_object((1, 7, step))}, KEY)
+        server.send(table, 0, {"op": "d", "before": as_object((1, 7, 1))}, KEY)
+    server.send(table, 0, {"op": "c", "after": as_object(LAST)}, {"id": 9, "account": 7})
+    with following(cluster, table, url) as follower:
+        eventually(lambda: follower.process.poll() is not None or LAST in stored(cluster, table))
+        assert follower.process.poll() is not None or stored(cluster, table) == [(1, 7, 2), LAST]
 
 
 def test_a_filler_is_no_part_of_a_key(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
