@@ -1,6 +1,6 @@
 # A round float of Parquet gains digits in an integer column
 
-**Status:** Fixed.
+**Status:** Open. A fix was undone.
 
 **Found by:** the fix of [short fractions](small-parquet-misreadings.md), which left it.
 
@@ -8,8 +8,6 @@
 
 **Cause:** A coarse float passes only because it stands for a short decimal. But `to_chars` spells a whole float without an exponent by its binary value.
 
-**Fix:** That short decimal is stored. A power of two, and any float in a `float64` column, keeps its exact value.
+**Test:** `test_a_round_float_gains_no_digits` is expected to fail.
 
-**Test:** `test_parquet_values_keep_their_meaning`.
-
-**Cost:** Such a file now reads otherwise than in 0.7.0. Without a key it is refused until `--if-changed=edited`. If the float is part of a key, its rows must be deleted before it is loaded again.
+**What failed:** 1ad7352c stored the short decimal. Where the float is part of a key, that [doubled the rows that 0.7.0 had loaded](float-key-is-doubled-after-an-upgrade.md), which is worse than storing the float's exact value.

@@ -9,7 +9,7 @@
 **Cause:** Paths were taken as typed. A float that passed for its short spelling was stored by its binary value.
 
 **Fix:** The link is refused, a folder that the path leaves does not count, and a short fraction is stored as it is spelled.
-For whole floats, see [their own entry](round-float-gains-digits.md).
+A whole float keeps its exact value: see [its own entry](round-float-gains-digits.md).
 
 **Test:** `tests/loading/test_parquet_paths.py` and `test_parquet_values_keep_their_meaning`
 

@@ -242,3 +242,27 @@ def test_a_loaded_file_that_a_checkpoint_lacks_was_removed(
     checkpoint(tmp_path, "single", {}, *({"add": {"path": path}} for path in live))
     cluster.cli("load", table, new, "--live-files", check=False)
     assert count(cluster, table) == (3 if is_named_whole else 2)
+
+
+def load_without_the_logged_zone(cluster: Cluster, root: Path) -> str:
+    """Gives a table with the time in its key, loaded as by release 0.7.0, which took no time from the log."""
+    columns = [{"name": "k", "type": "int64"}, {"name": "v", "type": "timestamp"}]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k", "v"]})
+    name = f"v={TIME}/a.parquet"
+    (root / name).parent.mkdir(parents=True)
+    pq.write_table(pa.table({"k": [1]}), root / name)
+    cluster.cli("load", table, root, *IN_BERLIN)
+    commit(root, add={"path": name, "partitionValues": {"v": "2026-01-02T03:04:05Z"}})
+    return table
+
+
+def test_a_loaded_file_does_not_get_other_keys(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = load_without_the_logged_zone(cluster, tmp_path), tmp_path / f"v={TIME}/a.parquet"
+    assert "other keys" in refusal(cluster, table, file, *IN_BERLIN)
+    assert "other keys" in cluster.cli("table", "delete", table, "--rows", file, *IN_BERLIN, check=False).stderr
+    stored = tmp_path / "stored.csv"
+    stored.write_text("k,v\n1,2026-01-02T02:04:05Z\n")
+    cluster.cli("table", "delete", table, "--rows", stored)
+    for _ in range(2):
+        cluster.cli("load", table, file, *IN_BERLIN)
+    assert count(cluster, table) == 1

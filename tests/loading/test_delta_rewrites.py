@@ -93,3 +93,41 @@ def test_a_rewritten_file_may_replace_a_source_with_another_name(cluster: Cluste
     load(cluster, table, *rewritten, "--source=first", EDITED)
     load(cluster, table, *change(tmp_path, {"c": [3]}))
     assert count(cluster, table) == 2
+
+
+def test_rows_are_not_doubled_in_the_partition_to_which_they_moved(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    load(cluster, table, *change(tmp_path, {"day=1/a": [1, 2]}), "--folders=ignore")
+    change(tmp_path, {"day=2/b": [1, 2]}, "day=1/a")
+    change(tmp_path, {}, "day=2/b")
+    assert "day=1/a" in refusal(cluster, table, *change(tmp_path, {"day=2/c": [3, 1, 2]}), "--folders=ignore")
+    load(cluster, table, *change(tmp_path, {"day=3/d": [4]}), "--folders=ignore")
+    assert count(cluster, table) == 3
+
+
+def test_a_compaction_of_named_sources_does_not_pass_for_growth(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    load(cluster, table, *change(tmp_path, {"a": [1, 2]}), "--source=monday")
+    load(cluster, table, *change(tmp_path, {"b": [3, 4]}), "--source=tuesday")
+    compacted = change(tmp_path, {"c": [3, 4, 1, 2]}, "a", "b", operation="OPTIMIZE")
+    for flags in ([], [EDITED]):
+        assert "--source=monday" in refusal(cluster, table, *compacted, "--source=tuesday", *flags)
+    cluster.cli("table", "delete", table, "--source=monday")
+    load(cluster, table, *compacted, "--source=tuesday")
+    assert count(cluster, table) == 4
+
+
+@pytest.mark.parametrize("operation", ["OPTIMIZE", "UPDATE"])
+def test_only_a_compaction_keeps_partitions_apart(cluster: Cluster, table: str, tmp_path: Path, operation: str) -> None:
+    load(cluster, table, *change(tmp_path, {"day=1/a": [1, 2]}), "--folders=ignore")
+    change(tmp_path, {"day=2/b": [3]})
+    old, new = change(tmp_path, {"day=1/c": [2, 1], "day=2/d": [3]}, "day=1/a", "day=2/b", operation=operation)
+    assert "day=1/a" in refusal(cluster, table, old, "--folders=ignore")
+    cluster.cli("load", table, new, "--folders=ignore", check=False)
+    assert count(cluster, table) == (3 if operation == "OPTIMIZE" else 2)
+
+
+def test_a_compaction_may_spell_a_partition_otherwise(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    load(cluster, table, *change(tmp_path, {"rate=1/a": [1, 2]}), "--folders=ignore")
+    compacted = change(tmp_path, {"rate=1.0/b": [2, 1]}, "rate=1/a", operation="OPTIMIZE")
+    assert "rate=1/a" in refusal(cluster, table, *compacted, "--folders=ignore")

@@ -8,8 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import StartCluster
 from harness import Cluster
-from small_tables import create, create_with
-from test_delta_logs import commit
+from small_tables import create, create_with, values
+from test_delta_logs import IN_BERLIN, commit, load_without_the_logged_zone
 from test_late_pieces import FIRST, run_through
 from test_loads_after_a_rescue import rescue_without_loss
 from test_racing_loads import before
@@ -82,3 +82,16 @@ def test_a_new_delta_file_loads_after_an_old_one_has_expired(cluster: Cluster, t
     commit(tmp_path, remove={"path": "monday.parquet"})
     cluster.cli("load", table, append("tuesday.parquet", 2), "--live-files", check=False)
     assert count(cluster, table) == 2
+
+
+def test_a_round_float_gains_no_digits(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster, v="int64"), tmp_path / "a.parquet"
+    pq.write_table(pa.table({"k": [1], "v": pa.array([3e10], pa.float32())}), file)
+    cluster.cli("load", table, file)
+    assert values(cluster, table) == [3 * 10**10]
+
+
+def test_a_moved_file_does_not_get_other_keys(cluster: Cluster, tmp_path: Path) -> None:
+    table = load_without_the_logged_zone(cluster, tmp_path / "old")
+    cluster.cli("load", table, (tmp_path / "old").rename(tmp_path / "new"), *IN_BERLIN, check=False)
+    assert count(cluster, table) == 1

@@ -87,30 +87,18 @@ bool is_too_coarse(Float value, Precision precision, int scale) {
   return !is_short(value, precision);
 }
 
-// Without an exponent. For the 32-bit float of 3e10, to_chars would give the digits of its binary value, 30000001024.
-template <class Float>
-std::string spell_plain(Float value, Precision precision) {
-  if (value != std::trunc(value) || !is_short(value, precision)) return spell(value, std::chars_format::fixed);
-  std::string digits = spell(std::abs(value), std::chars_format::scientific);
-  const std::size_t exponent = std::stoul(digits.substr(digits.find('e') + 1));
-  digits.erase(digits.find('e'));
-  std::erase(digits, '.');
-  digits.resize(exponent + 1, '0');
-  return std::signbit(value) ? '-' + digits : digits;
-}
-
-// The float's exact value if `scale` decimals hold it, and it is no short number such as 99999.9. Otherwise it stands
+// The float's exact value if `scale` decimals hold it, and it is no short fraction such as 99999.9. Otherwise it stands
 // for a decimal, as the float nearest to 0.1 does, but only if no other decimal of the column is as likely.
 template <class Float>
 const char* append_scaled(std::string& out, Float value, Precision precision, int scale) {
   if (is_too_coarse(value, precision, scale)) return kTooCoarse;
   // A multiple of 2^-n has at most n decimals.
   const double shifted = std::ldexp(static_cast<double>(value), scale);
-  if (shifted == std::trunc(shifted) && !is_short(value, precision)) {
+  if (shifted == std::trunc(shifted) && (value == std::trunc(value) || !is_short(value, precision))) {
     out += spell(value, std::chars_format::fixed, value == std::trunc(value) ? 0 : scale);
     return nullptr;
   }
-  out += spell_plain(value, precision);
+  out += spell(value, std::chars_format::fixed);
   return nullptr;
 }
 
@@ -126,7 +114,7 @@ Speller spell_floats(std::shared_ptr<Array> values, Precision precision, Target 
     const bool plain = std::abs(value) >= kLeastPlain && std::abs(value) < kLeastScientific;
     if (target.kind == Kind::text) {
       if (plain && is_too_coarse(value, precision, 0)) return kTooCoarse;
-      return append_number(out, plain ? spell_plain(value, precision) : spell(value), target);
+      return append_number(out, plain ? spell(value, std::chars_format::fixed) : spell(value), target);
     }
     if (target.kind == Kind::scaled) return append_scaled(out, value, precision, target.scale);
     const auto wide = static_cast<double>(value);

@@ -125,6 +125,7 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
           "{}: it was loaded under other options ({}), which gave its rows other keys. Give those. Nothing was deleted",
           title_of(path), spell_options(named.earlier->options));
     }
+    if (named.earlier) TH_TRY(check_keys_unchanged(named, *named.earlier));
     std::erase_if(related, [&](const SourceRecord& other) { return !named.file.begins_with(other).value_or(false); });
     sending.turns = TH_TRY(rewind_keyed(client, table, related));
   }

@@ -49,6 +49,30 @@ Result<Names> find_removed(const TableFiles& files) {
   return removed;
 }
 
+bool may_lie_in(const FolderValues& partition, const std::string& name) {
+  return std::ranges::all_of(folder_values(name), [&](const auto& value) {
+    return !partition.contains(value.first) || partition.at(value.first) == value.second;
+  });
+}
+
+bool may_hold_any(const FolderValues& partition, const Names& names) {
+  return std::ranges::any_of(names, [&](const std::string& name) { return may_lie_in(partition, name); });
+}
+
+// The partitions that a commit has compacted into other files than the sought ones. A compaction moves no row between
+// partitions, but a folder to which it adds nothing may be another writer's spelling of any of them.
+std::set<FolderValues> compacted_apart(const DeltaCommit& commit, const Names& sought) {
+  std::set<FolderValues> partitions;
+  Names made;
+  for (const auto& [name, changes_rows] : commit.added) {
+    if (changes_rows) return {};
+    partitions.insert(folder_values(name));
+    if (sought.contains(name)) made.insert(name);
+  }
+  std::erase_if(partitions, [&](const FolderValues& partition) { return may_hold_any(partition, made); });
+  return partitions;
+}
+
 // The files whose rows may have moved into the fresh ones: those that the same commits removed, and so on back to
 // appends. Nothing if the log does not tell.
 Result<std::optional<Names>> find_ancestors(const TableFiles& files) {
@@ -61,10 +85,12 @@ Result<std::optional<Names>> find_ancestors(const TableFiles& files) {
     if (!commit) return std::nullopt;
     if (std::ranges::none_of(commit->added, [&](const auto& file) { return sought.contains(file.first); })) continue;
     if (commit->restores) return std::nullopt;
+    const std::set<FolderValues> apart = compacted_apart(*commit, sought);
     for (const auto& [name, changes_rows] : commit->added) {
       if (changes_rows || !commit->removed.empty()) sought.erase(name);  // Otherwise it only got new statistics.
     }
     for (const auto& [name, changes_rows] : commit->removed) {
+      if (!changes_rows && apart.contains(folder_values(name))) continue;
       sought.insert(name);
       ancestors.insert(name);
     }
@@ -72,23 +98,31 @@ Result<std::optional<Names>> find_ancestors(const TableFiles& files) {
   return ancestors;
 }
 
-bool may_lie_in(const FolderValues& partition, const std::string& name) {
-  return std::ranges::all_of(folder_values(name), [&](const auto& value) {
-    return !partition.contains(value.first) || partition.at(value.first) == value.second;
-  });
+bool adds_outside(const DeltaCommit& commit, const FolderValues& partition) {
+  return std::ranges::any_of(commit.added, [&](const auto& file) { return !may_lie_in(partition, file.first); });
 }
 
 // A writer may also delete rows in one commit and append them again in another. This gives a removed file in whose
 // partition that may have happened since a loaded file was added there. That file's load has checked the time before.
+// Rows that an update has moved to another partition may have been deleted and appended there.
 Result<std::optional<std::string>> find_refilled(const TableFiles& files, const Names& removed) {
   std::map<FolderValues, std::string> open;
   for (const std::string& name : removed) open.try_emplace(folder_values(name), name);
-  std::erase_if(open, [&](const auto& partition) {
-    return std::ranges::none_of(files.fresh, [&](const auto& name) { return may_lie_in(partition.first, name); });
-  });
+  std::set<FolderValues> refillable;
+  for (const auto& [partition, first] : open) {
+    if (may_hold_any(partition, files.fresh)) refillable.insert(partition);
+  }
+  bool follows_deletion = false;  // A commit seen so far has deleted rows in a fresh file's partition.
   for (History history(files); !open.empty();) {
     const std::optional<DeltaCommit> commit = TH_TRY(history.earlier());
-    if (!commit) return open.begin()->second;
+    if (!commit) {
+      for (const auto& [partition, first] : open) {
+        if (follows_deletion || refillable.contains(partition)) return first;
+      }
+      break;
+    }
+    for (const auto& [name, changes_rows] : commit->removed)
+      follows_deletion = follows_deletion || (changes_rows && may_hold_any(folder_values(name), files.fresh));
     for (const auto& file : commit->added) {
       if (file.second && !commit->restores && !commit->removed.contains(file.first) &&
           files.loaded.contains(file.first))
@@ -96,7 +130,9 @@ Result<std::optional<std::string>> find_refilled(const TableFiles& files, const 
     }
     for (const auto& [name, changes_rows] : commit->removed) {
       for (const auto& [partition, first] : open) {
-        if (changes_rows && may_lie_in(partition, name)) return removed.contains(name) ? name : first;
+        if (!changes_rows || !may_lie_in(partition, name)) continue;
+        if (refillable.contains(partition) || (follows_deletion && adds_outside(*commit, partition)))
+          return removed.contains(name) ? name : first;
       }
     }
   }
@@ -146,11 +182,14 @@ std::unexpected<Error> rewritten(const RemoteTable& table, const SourceRecord& s
 Result<> check_none_rewritten(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
                               const Choices& choices) {
   std::map<std::string, TableFiles> by_folder;
-  std::set<std::string> replaced;  // Sources whose rows this load deletes first.
+  std::set<std::string> replaced;  // Sources whose rows this load deletes first, or passes over.
   for (const NamedFile& named : files) {
     const std::optional<DeltaFile>& place = named.file.in_delta();
-    if (!place || (named.earlier && !TH_TRY(is_new_under_its_name(named)))) continue;
-    if (choices.if_changed == IfChanged::edited && named.file.numbered()) replaced.insert(named.name);
+    if (!place) continue;
+    const bool goes_on = named.earlier && !TH_TRY(is_new_under_its_name(named));
+    // Under a --source name, a compaction that begins with the source's rows looks like growth.
+    if (goes_on && (named.file.rows() <= named.earlier->rows || path_of(*named.earlier) == place->path())) continue;
+    if ((goes_on || choices.if_changed == IfChanged::edited) && named.file.numbered()) replaced.insert(named.name);
     if (!by_folder.contains(place->folder)) by_folder[place->folder] = {place->folder, TH_TRY(place->log())};
     by_folder[place->folder].fresh.insert(place->name);
   }

@@ -65,6 +65,20 @@ Result<bool> is_new_under_its_name(const NamedFile& named) {
   return named.file.rows() > 0 && !(named.earlier && TH_TRY(named.file.begins_with(*named.earlier)));
 }
 
+Result<> check_keys_unchanged(const NamedFile& named, const SourceRecord& before) {
+  const CheckedFile& file = named.file;
+  if (!file.parquet() || before.numbers_rows() || before.rows != file.rows() || before.options != file.options() ||
+      sum_of(before.bytes) != sum_of(file.bytes()) || TH_TRY(file.begins_with(before)))
+    return {};
+  // Under a --source name, equal bytes may be another partition's file.
+  if (name_of({}, file.path()) != named.name) return {};
+  return fail(Code::conflict, "ambiguous_source",
+              "{}: it has the bytes that were loaded, but its {} rows now get other keys, as when an earlier release "
+              "read a folder's time in another zone. Delete the stored rows as `tallyhost table rows` prints them, and "
+              "run `tallyhost source forget` for {} if it is still listed. Nothing was changed",
+              title_of(file.path()), before.rows, shell_word(before.name));
+}
+
 SourceTicket new_ticket() { return {strong_hash(make_secret()) | 1U, 1}; }
 
 std::string spell_options(const Query& options) {
@@ -151,6 +165,7 @@ Result<> SourcePlan::add_keyed(const NamedFile& named) {
                   "time. If they are gone or may stay, run `tallyhost source forget` for {}",
                   before.rows, spell_options(before.options), shell_word(before.name));
   }
+  TH_TRY(check_keys_unchanged(named, before));
   if (before.bytes.ends_in_a_row && record.rows >= before.rows && !TH_TRY(named.file.begins_with(before)) &&
       TH_TRY(named.file.has_bytes_of(before))) {
     return refuse(named,

@@ -48,7 +48,7 @@ inline constexpr const char* kNeedsAllRows = "needs_all_rows";
 //
 // rotations.cc has the rule for logs that open with the same rows. All that is for
 // rows without a key. A file whose rows have one is refused only if its loaded rows would get other keys, by new
-// options or as the last one was unfinished.
+// options, by a new way to read it, or as the last one was unfinished.
 class SourcePlan {
  public:
   // Takes what find_related() gave. The ends outlive it.
@@ -176,6 +176,8 @@ std::unexpected<Error> refuse(const NamedFile& named, fmt::format_string<Argumen
 
 // Whether it does not begin with the rows that its name last had.
 Result<bool> is_new_under_its_name(const NamedFile& named);
+// Refuses a Parquet file with keys whose path, bytes and options are those of its record, but whose keys are not.
+Result<> check_keys_unchanged(const NamedFile& named, const SourceRecord& before);
 // The first ticket of a source whose rows have no key.
 SourceTicket new_ticket();
 // The turn that ends this one.
