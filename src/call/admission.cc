@@ -73,12 +73,15 @@ Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left)
   const Instant now = env_.loop.now();
   flow.window.advance(now);
   const bool calm = flow.line.empty() && !is_lately(flow.refused_at);
+  // Refusals alone prove no overload: a window that one has shut refuses most of each batch on an idle cluster too.
+  const bool recovered = flow.line.empty() && flow.window.has_recovered(flow.held_back_at);
   if (calm) flow.window.trust();
+  if (recovered) flow.window.trust_warily();
   if (flow.line.empty() && may_start(flow)) {
     start(flow, number);
     return Verdict::start;
   }
-  if (calm) {
+  if (calm || recovered) {
     flow.line_since = now;
     flow.reviewed = false;
     flow.latecomers = 0;
@@ -147,6 +150,7 @@ void Admission::move_line(Flow& flow) {
     const auto [number, deadline] = *flow.line.begin();
     flow.line.erase(number);
     --waiting_;
+    flow.held_back_at = env_.loop.now();
     const bool has_time = deadline - env_.loop.now() > flow.window.likely_time();
     has_time ? start(flow, number) : refuse(flow);
     decided_(number, has_time ? Verdict::start : Verdict::refuse);
@@ -188,7 +192,9 @@ void Admission::refuse(Flow& flow) {
   note_refusal(flow);
 }
 
-void Admission::note_refusal(Flow& flow) { refused_at_[flow.principal] = flow.refused_at = env_.loop.now(); }
+void Admission::note_refusal(Flow& flow) {
+  refused_at_[flow.principal] = flow.refused_at = flow.held_back_at = env_.loop.now();
+}
 
 void Admission::note_refusal(Key key) { note_refusal(flows_.at(key)); }
 

@@ -67,7 +67,8 @@ class Admission {
     unsigned starts_since_review = 0;
     Instant line_since;
     bool reviewed = true;
-    std::size_t latecomers = 0;  // They joined the line in the second half of its youth, or later.
+    std::size_t latecomers = 0;             // They joined the line in the second half of its youth, or later.
+    Instant held_back_at = Instant::min();  // When a call last left the line or was refused.
     Instant refused_at = Instant::min();
     Instant retried_early_at = Instant::min();
   };

@@ -38,6 +38,17 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     return tallies_[PrincipalId(1)];
   }
 
+  // As a dashboard's panels do, beside `rate` single calls a second.
+  Tally run_batches(int calls, Duration every, Duration length, double rate = 0) {
+    tallies_.clear();
+    if (rate > 0) offer(rate, length);
+    for (Duration at{}; at < length; at += every) {
+      for (int call = 0; call < calls; ++call) arrive(PrincipalId(1));
+      world_.run_for(every);
+    }
+    return tallies_[PrincipalId(1)];
+  }
+
   void stall(Duration length) { free_at_ = std::max(free_at_, world_.elapsed()) + length; }
 
   fake::World world_{GetParam()};
@@ -160,6 +171,42 @@ TEST_P(AdmissionTest, AnOverloadKeepsTheGoodputAndIsRefusedQuicklyUntilItEnds) {
     EXPECT_LT(storm.refused_late, storm.refused / 100);
     run(capacity_ / 3, 500ms);
     EXPECT_EQ(run(capacity_ / 3, 1s).refused, 0);
+  }
+}
+
+TEST_P(AdmissionTest, BatchesAreServedAgainAfterAnOutage) {
+  for (const auto& [calls, every] : {std::pair(20, 100ms), {20, 250ms}, {20, 500ms}, {60, 500ms}, {150, 900ms}}) {
+    for (const double rate : {0, 20}) {
+      SCOPED_TRACE(fmt::format("{} each {} ms, and {} a second", calls, every / 1ms, rate));
+      world_.run_for(3s);
+      ASSERT_EQ(run_batches(calls, every, 2s, rate).refused, 0);
+      stall(20s);
+      ASSERT_GT(run_batches(calls, every, 22s, rate).refused, 0);
+      EXPECT_EQ(run_batches(calls, every, 3s, rate).refused, 0);
+    }
+  }
+}
+
+TEST_P(AdmissionTest, BatchesAreServedAgainAfterAStorm) {
+  ASSERT_GT(run_batches(20, 500ms, 20s, 1.5 * capacity_).refused, 0);
+  run_batches(20, 500ms, 2s);
+  EXPECT_EQ(run_batches(20, 500ms, 3s).refused, 0);
+}
+
+TEST_P(AdmissionTest, AThinSteadyFlowIsServedAgainAfterAnOutage) {
+  retries_early_ = true;
+  stall(15s);
+  ASSERT_GT(run(60, 16s).refused, 0);
+  EXPECT_EQ(run(60, 10s).refused, 0);
+}
+
+TEST_P(AdmissionTest, AStormInBatchesStartsNoCallTooLate) {
+  for (const Duration every : {200ms, 500ms, 900ms}) {
+    SCOPED_TRACE(every / 1ms);
+    run_batches(static_cast<int>(3 * capacity_ * every / 1s), every, 5s);
+    world_.run_for(2s);
+    const Tally storm = tallies_[PrincipalId(1)];
+    EXPECT_GT(storm.on_time, 0.99 * (storm.offered - storm.refused));
   }
 }
 

@@ -29,6 +29,15 @@ void Window::trust() {
   if (running_ == 0 || is_quick()) least_size_ = kBurst;
 }
 
+bool Window::has_recovered(Instant held_back_at) const {
+  return is_quick() && held_back_at < now_ - target_ / 2 - work_;
+}
+
+void Window::trust_warily() {
+  const auto calls = static_cast<std::size_t>(target_ / std::max<Duration>(work_, 1us));
+  least_size_ = std::clamp(calls, least_size_, kBurst);
+}
+
 // The root is the places' own random spread. It also favours the small among flows that share a queue.
 double Window::size(double places) const {
   return std::max(places + std::sqrt(places) + 1, static_cast<double>(least_size_));

@@ -45,6 +45,11 @@ class Window {
   // The flow is in no trouble. If its calls are also quick, or none runs, it gets room for a burst, of which each
   // slow call takes back one place.
   void trust();
+  // Whether calls are quick, and none has been held back for half of the target and a call's work. Batches that come
+  // more often than that find the places of the one before, so the window grows by itself.
+  bool has_recovered(Instant held_back_at) const;
+  // Like trust(), but only for as many calls as would end within the target if their work were done in turn.
+  void trust_warily();
 
   std::size_t running() const { return running_; }
   bool has_room() const { return static_cast<double>(running_) < size(places_); }

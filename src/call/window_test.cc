@@ -89,6 +89,19 @@ TEST_F(WindowTest, ClosesToOneCallWhenAllTimeOutAndOpensOnceTrusted) {
   EXPECT_EQ(room(), 64);
 }
 
+TEST_F(WindowTest, RecoversOnlyAfterAQuickCallAndGivesDearCallsLittleRoom) {
+  for (const auto& [work, calls] : {std::pair(1ms, 64), {20ms, 10}, {300ms, 3}}) {
+    run(2s, 800ms, {Kind::timed_out});
+    EXPECT_FALSE(window_.has_recovered(now_ - 900ms));
+    window_.start();
+    window_.end(work + 2ms, {Kind::finished, work}, Window::Manner::giving_way);
+    EXPECT_FALSE(window_.has_recovered(now_ - work - 99ms));
+    EXPECT_TRUE(window_.has_recovered(now_ - work - 101ms));
+    window_.trust_warily();
+    EXPECT_EQ(room(), calls);
+  }
+}
+
 TEST_F(WindowTest, CallsThatTimeOutBesideQuickOnesTakeNoneOfTheirRoom) {
   for (int turn = 0; turn < 1000; ++turn) {
     run(1ms, 20ms, {Kind::finished});
