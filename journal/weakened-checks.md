@@ -47,6 +47,18 @@ back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for
 | `test_racing_loads.py` | As strict. A trace of both programs shows one more listing before the record is changed, so each test holds back the same request |
 | `test_every_row_comes_once_though_rows_move` | It failed once with a whole export: it had paused a stand-in, after the partition had gone back to its own node. It now waits for that return. Its assertions are unchanged |
 | `test_sources.py` | It is 0.7.0's again. The refusal that it expected in between turned away a log that the user had called rotated |
+| `test_node_by_node.py` | As strict. The next level is counted from the records, and every assertion names it |
+| `test_unfinished_files.py`, `test_load_advice.py` | As strict on rows. That an old or closed file loads without `--last-line` [was a bug](bugs/load-stores-half-a-value.md), and the refusal is now asserted |
+| `test_bodies.py` | As strict. The old answers are checked under `?source=`. Without it, the old `200` [lost a sale](bugs/equal-bodies-lose-a-sale.md), so the refusal is checked, and now the stored count too |
+| `test_rescue_with_an_early_copy.py` | As strict. The request gives the formation token, which it now needs. The faults and assertions are unchanged |
+| `test_follow_kafka.py` | As strict. Events with whole old rows [need an option](bugs/debezium-filler-is-taken-for-a-version.md), and expect the same rows. The test of 32 partitions, which allowed two rejects, became one of 512 that allows none. A gap after a raised setting [now stops](bugs/raised-compaction-lag-hides-a-gap.md), and a later one must still pass |
+| `lose_rows` | As strict. The fault is the same, with 64 tables for 16, so that some record is nearly sure to be lost |
+| `test_a_job_may_run_just_after_a_rotation` | **Restored.** For logs that are copied and cut, it only answered when asked. The job that always gives its answers passes again. The one that gives none is an expected failure, since [the load must ask](alike-logs.md) |
+| `test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair` | Weaker on refusals, stricter on rows. The last four of 64 loads may resume, since a rescue can undo the end of a load, and their values are checked. A crash passed for resuming; **restored** by asking for status 0 |
+| Two purges of `test_archive_upkeep.py`; `test_a_rescue_says_that_it_has_left_no_archive` | As strict. The first era's name is read, and it must be the only one. The set-up moved unchanged |
+| `test_a_new_reading_keeps_a_reborn_row_that_a_client_updated` | Stricter. It checks the version, in the old case and seven more |
+| `test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new` | **Restored.** The stop was checked only while no message waited. It is now checked both ways, and must store nothing |
+| `test_an_unread_repeat_of_the_stored_version_revives_no_row` | **Restored.** With the new helper, a follower that stopped passed for the expected failure. Only the revived row does now |
 
 ## Contradictions
 

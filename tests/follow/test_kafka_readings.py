@@ -124,10 +124,12 @@ def test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new(
     cluster.cli("table", "purge", table)  # It waits for every replica.
     cluster.kill(2, 3)
     eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
-    for _ in range(2):
+    for step in (1, 2):
         with following(cluster, table, url) as follower:
             assert not catches_up(cluster, table, follower)
             assert "declared lost" in follower.said()
+        assert stored(cluster, table) == [(1, 1, 1)]
+        broker.topics["rescued"][0].add(as_object((2, 2, step)))
     for number, (into, *arguments) in enumerate(
         [(table, url, "--skip-lost"), (table, url), (empty, url), (table, whole)]
     ):

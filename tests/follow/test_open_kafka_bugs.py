@@ -48,12 +48,13 @@ def test_a_repeat_after_a_compaction_of_unread_messages_is_stale(cluster: Cluste
     assert stored(cluster, table) == [(1, 7, 3)]
 
 
-@pytest.mark.xfail(reason="that message seems to have given the stored row", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="that message seems to have given the stored row", raises=pytest.fail.Exception, strict=True)
 def test_an_unread_repeat_of_the_stored_version_revives_no_row(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster, broker)
     topic.write_as_client(5)
     topic.send(None, 5)
-    assert not topic.read()
+    if topic.read():  # Its own assertions, as that the follower runs, are not expected to fail.
+        pytest.fail("the row is back")
 
 
 @pytest.mark.xfail(reason="the table is like one that was never followed", raises=AssertionError, strict=False)

@@ -135,7 +135,7 @@ def test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair(start_cluster:
     loads = {table: cluster.cli("load", table, file, check=False) for table in tables}
     # The rescue may also undo the very end of the last load, which then goes on by itself.
     resumed = [table for table in tables if loads[table].returncode != 1]
-    assert set(resumed) <= set(tables[-4:])
+    assert set(resumed) <= set(tables[-4:]) and all(loads[table].returncode == 0 for table in resumed)
     resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in loads[table].stderr)
     load(cluster, resent, file, "--resend")
     cluster.cli("table", "delete", deleted, f"--source={file}")

@@ -13,6 +13,7 @@ from small_tables import create, refusal
 from tills import COPY, OTHER, ROTATED, items, load, schema, write
 
 OPENING = "k,item\n1,open\n"
+ASKS = pytest.mark.xfail(reason="a log that was copied and cut looks edited", raises=pytest.fail.Exception, strict=True)
 
 
 def load_new_logs(cluster: Cluster, table: str, *job: object) -> None:
@@ -43,8 +44,13 @@ def test_a_new_log_may_begin_with_all_rows_of_the_last(cluster: Cluster, tmp_pat
 
 
 @pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize("copies", [False, True])
-def test_a_job_may_run_just_after_a_rotation(cluster: Cluster, tmp_path: Path, order: int, copies: bool) -> None:
+@pytest.mark.parametrize(
+    ("copies", "answered"),
+    [(False, "never"), (True, "when asked"), (True, "always"), pytest.param(True, "never", marks=ASKS)],
+)
+def test_a_job_may_run_just_after_a_rotation(
+    cluster: Cluster, tmp_path: Path, order: int, copies: bool, answered: str
+) -> None:
     table, logs = create(cluster, schema()), [tmp_path / f"a.csv.{age}" for age in range(4)]
     answers = [f"--new-log={logs[0]}", f"--same-log={logs[1]}"] if copies else []
     for day in range(4):
@@ -52,8 +58,11 @@ def test_a_job_may_run_just_after_a_rotation(cluster: Cluster, tmp_path: Path, o
             (shutil.copy if copies and age == 1 else shutil.move)(logs[age - 1], logs[age])
         write(logs[0], OPENING)
         job, before = (*logs[: day + 1][::order], ROTATED, COPY), items(cluster, table)
-        if (done := cluster.cli("load", table, *job, check=False)).returncode != 0:
+        done = cluster.cli("load", table, *job, *(answers if answered == "always" else []), check=False)
+        if done.returncode != 0:
             assert copies and "--new-log=" in done.stderr and items(cluster, table) == before
+            if answered != "when asked":
+                pytest.fail(done.stderr)
             load(cluster, table, *job, *answers)
         assert items(cluster, table) == ["open"] * (day + 1) + [f"sale{n}" for n in range(day)]
         write(logs[0], f"{OPENING}1,sale{day}\n")
