@@ -1,6 +1,6 @@
 # A followed truncation erased the rows of other clients
 
-**Status:** Fixed from level 2 on.
+**Status:** Fixed from level 2 on, but for a [late repeat of the watch](late-watch-erases-a-loaded-file.md).
 
 **Found by:** the known-issues tester, at 3032c238.
 

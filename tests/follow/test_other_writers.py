@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import pytest
 from broker import Broker
@@ -154,3 +155,46 @@ def test_a_follower_that_knows_only_level_1_erases_no_row_of_a_client(cluster: C
         assert not catches_up(cluster, pair.name, follower)
         assert "other clients wrote" in follower.failure()
     assert len(stored(cluster, pair.name)) == 3
+
+
+def load_other_row(pair: Pair, folder: Path) -> None:
+    (file := folder / "a.csv").write_text("id,account,step,note\n9,9,1,\n")
+    pair.cluster.cli("load", pair.name, file, "--source=late")
+
+
+def test_no_restart_within_a_truncation_erases_a_loaded_file(
+    cluster: Cluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "truncate $")
+    assert "another source wrote" in refusal_after(pair, lambda: load_other_row(pair, tmp_path), requests=2)
+    for _ in range(3):
+        with pair.follow() as follower:
+            assert not catches_up(cluster, pair.name, follower)
+            assert "the rows of late" in follower.failure()
+        assert OTHER in stored(cluster, pair.name)
+    cluster.cli("source", "forget", pair.name, "late")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.xfail(reason="a partition cannot tell a repeated watch from a new one", raises=AssertionError, strict=True)
+def test_a_late_repeat_of_the_watch_erases_no_loaded_file(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "truncate $")
+    bodies = [b"", b""]
+
+    def admit(_method: str, path: str, body: bytes) -> bool:
+        if bodies[-2] == LIST_SOURCES and path.endswith("/changes"):
+            load_other_row(pair, tmp_path)
+            headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/octet-stream"}
+            urlopen(Request(cluster.url(1) + path, bodies[-3], headers)).close()
+        bodies.append(body)
+        return True
+
+    with (
+        relay(cluster, admit, tells_level=True) as url,
+        pair.follow("--url", url, "--token", cluster.token) as follower,
+    ):
+        catches_up(cluster, pair.name, follower)
+    if "late" not in sources(cluster, pair.name):
+        pytest.fail("the file was not loaded")
+    assert OTHER in stored(cluster, pair.name)

@@ -232,6 +232,11 @@ Result<> Follower::prepare_clear() {
 Result<bool> Follower::finish_clear(ChangeBatch clear) {
   TH_TRY(learn_level());
   if (level() == kFirstLevel) return false;  // No partition would spare the rows of others.
+  // The watch may be from a try whose listing refused or never came. The partitions know of clients' rows themselves.
+  if (const Result<> sole = check_sole_source(); !sole && sole.error().reason != kOtherWriters) {
+    if (sole.error().code == Code::bad_request) return false;
+    return std::unexpected(sole.error());
+  }
   const Result<ChangesOutcome> outcome = send(std::move(clear), state_);
   if (!outcome && outcome.error().reason != kOtherWriters) return std::unexpected(outcome.error());
   return outcome.has_value();
