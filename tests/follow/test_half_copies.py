@@ -219,3 +219,14 @@ def test_no_call_takes_labels_from_half_a_copy(cluster: Cluster, server: Postgre
     with pair.follow() as follower:
         assert pair.catches_up(follower)
     assert cluster.call("app/spend", {}).ok() == [{"label": 1, "sum": 20}]
+
+
+def test_an_ended_source_with_a_name_of_its_own_needs_a_new_copy(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ values (1, 1, 1), (2, 2, 1)")
+    with pair.follow("--source=shop") as follower:
+        follower.await_following()
+    cluster.cli("follow", pair.name, server.url, "--source=shop", "--end")
+    pair.run("delete from $ where id = 1")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "ended:shop")

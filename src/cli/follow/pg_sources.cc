@@ -10,6 +10,9 @@
 namespace th::follow {
 namespace {
 
+// An entry in the mark of an ended database, whose name need not show what it was.
+constexpr const char* kOfDatabase = "database";
+
 struct Source {
   std::string name;
   std::uint32_t table = 0;  // Zero if that is not known.
@@ -85,14 +88,16 @@ Result<> end_source(const Options& options, PgConnection& connection) {
   Follower follower = TH_TRY(Follower::open(options, found[0].name));
   TH_TRY(follower.take_over());
   TH_TRY(TH_TRY(PgSlot::claim(follower, connection)).drop());
-  return follower.forget(/*leaves_mark=*/!follower.state().note.empty());
+  if (follower.state().note.empty()) return follower.forget();
+  return follower.forget(/*leaves_mark=*/true, {{kOfDatabase, "true"}});
 }
 
 Result<std::vector<std::string>> find_ended_marks(Follower& follower) {
   const bool is_new = follower.state().note.empty();
   std::vector<std::string> marks;
   for (const SourceRecord& record : TH_TRY(follower.table().use(follower.client(), ListSources()))) {
-    const bool is_mark = record.name.starts_with(ended_mark("postgres:")) || is_forgotten_mark(record);
+    const bool is_mark = record.name.starts_with(ended_mark("postgres:")) || record.options.contains(kOfDatabase) ||
+                         is_forgotten_mark(record);
     if (record.name == ended_mark(follower.name()) || (is_new && is_mark)) marks.push_back(record.name);
   }
   return marks;
