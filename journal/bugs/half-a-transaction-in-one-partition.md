@@ -15,7 +15,11 @@ Only a row that ends the batch in another partition leaves early.
 
 **Test:** `tests/follow/test_whole_transactions.py`, and `Moves.*` in `ingest/sources/moves_test.cc`.
 
-**Cost:** None was measured. A transaction of over 2 MiB or 25,000 changes may still come in parts, as a log entry has a bound. So does one
+**Cost:** The rounds described below limit transactions that each move a row to about 500 to 1,000 a second. The tester of the followers'
+fixes measured a backlog of 10,000 at 20.3 s, against 0.45 s at 192fa76c, and after 10 s at 3,000 a second a lag of 19.6 s, against none
+(3 nodes, 6 partitions, loopback, four shared cores).
+
+A transaction of over 2 MiB or 25,000 changes may still come in parts, as a log entry has a bound. So does one
 that truncates the table or makes the follower read stored rows, which needs all earlier changes stored.
 
 A row that moved to another partition still left its old one before the transaction's other changes arrived there. From level 2 on, the node

@@ -309,3 +309,21 @@ def test_a_moved_row_takes_no_wrong_text(cluster: Cluster, server: Postgres, nam
         follower.until(lambda: (3, 1, 1) in stored(cluster, pair.name))
         follower.stop()
     assert [row for row in table_rows(cluster, pair.name) if row[1] == 2] in ([], [(1, 2, 2, text * 1000)])
+
+
+@pytest.mark.xfail(reason="the filter of rows that were read ahead is full", raises=AssertionError, strict=True)
+def test_a_restart_passes_a_bad_row_that_was_never_read_ahead(cluster: Cluster, server: Postgres) -> None:
+    rows = "insert into $ select n, 1, 1, repeat('old', 1000) from generate_series(0, 6000) n"
+    pair = Pair(cluster, server, definition=f"{LONG}; {rows}")
+    with pair.follow("--rejects=/dev/null") as follower:
+        follower.await_following()
+        pair.run("update $ set step = null, note = '' where id = 0")
+        catches_up(cluster, pair.name, follower)
+    pair.run("""update $ set account = 2 where id > 1; update $ set account = 2 where id = 1;
+        update $ set step = null where id = 1""")
+    pair.refusal()
+    server.stop()
+    server.start()
+    pair.run("update $ set step = 1 where id = 1")
+    with pair.follow("--rejects=/dev/null") as follower:
+        assert catches_up(cluster, pair.name, follower), follower.said()
