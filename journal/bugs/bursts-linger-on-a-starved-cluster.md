@@ -24,4 +24,4 @@ The rows that are checked, the verdicts and the allowance are as before. Nothing
 
 **Since:** Tests named here were removed in 018066d2, when the audits were deleted.
 
-[The door that stayed shut](door-stays-shut-for-batches.md) is unlikely to be the cause of the rest. It needs batches with gaps of about 0.2 s, and `bench/bursts` offers a steady 300 calls a second to five nodes. `AdmissionTest.AThinSteadyFlowIsServedAgainAfterAnOutage` has one node's share of that, and passes with and without that fix. The benchmark was not run again. The second cause is still untried, and has no expected failure.
+[The door that stayed shut](door-stays-shut-for-batches.md) is unlikely to be the cause of the rest. It needs batches with gaps of over 0.1 s, and `bench/bursts` offers a steady 300 calls a second to five nodes. `AdmissionTest.AThinSteadyFlowIsServedAgainAfterAnOutage` has one node's share of that, and passes with and without that fix. The benchmark was not run again. The second cause is still untried, and has no expected failure.

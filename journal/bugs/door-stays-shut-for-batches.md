@@ -1,6 +1,6 @@
 # After an overload or an outage, an idle cluster refused most calls of each batch
 
-**Status:** Fixed
+**Status:** Fixed in part. In the unit tests' model, batches of 20 every 120 ms still meet refusals 2 to 5 s after an outage, on 12 seeds of 20. Gaps of 100 ms and eight from 140 to 900 ms meet none. That rest has no fix and no expected failure.
 
 **Found by:** the services tester. Release 0.7.0 has it too.
 
@@ -8,7 +8,7 @@
 
 **Cause:** Slow calls take away a window's room for a burst. That room came back, and a line counted as new, only after a second without refusals. Places lapsed between the batches, so each met a window of one call and a line that seemed minutes old. Its refusals kept that state up.
 
-**Fix:** A flow has recovered if its calls are quick and none has waited or been refused for half of the target and a call's work. Its next line is then new, and it gets room for as many calls as have work for one target, up to 64. So dear calls gain no room. Batches that come more often find the places of the one before. Pacing and giving way still last for a second after a refusal.
+**Fix:** A flow has recovered if its calls are quick and none has waited or been refused for half of the target and a call's work. Its next line is then new, and it gets room for as many calls as have work for one target, up to 64. So dear calls gain no room. Pacing and giving way still last for a second after a refusal.
 
 **Test:** `AdmissionTest.BatchesAreServedAgainAfterAnOutage` and `BatchesAreServedAgainAfterAStorm`, which fail on all 20 seeds without the fix. `AStormInBatchesStartsNoCallTooLate` guards the other side.
 

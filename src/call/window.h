@@ -45,8 +45,7 @@ class Window {
   // The flow is in no trouble. If its calls are also quick, or none runs, it gets room for a burst, of which each
   // slow call takes back one place.
   void trust();
-  // Whether calls are quick, and none has been held back for half of the target and a call's work. Batches that come
-  // more often than that find the places of the one before, so the window grows by itself.
+  // Whether calls are quick, and none has been held back for half of the target and a call's work.
   bool has_recovered(Instant held_back_at) const;
   // Like trust(), but only for as many calls as would end within the target if their work were done in turn.
   void trust_warily();
