@@ -28,4 +28,18 @@ Later fixes lease large copies of partials, and keep large blocks out of the thr
 
 The medians of CPU are 2 to 3% higher, which is less than the runs of one commit differ. Memory is 6 to 8% lower.
 
-The goodput, larger tables, loads and followers were not timed. Each bug's file has what its fix costs in availability.
+49e72414 has the last change to the path of calls and writes. It ran in turn with 3032c238 on a machine whose host was busy, so the latencies say little. Every call was on time, and no answer was wrong:
+
+| Mix | Commit | p50, ms | p99, ms | Hosts' CPU a call, µs | Hosts' memory, MiB |
+|---|---|---|---|---|---|
+| `recent` | 3032c238 | 150.3, 46.6, 33.7 | 409.5, 162.0, 76.5 | 6,113; 5,970; 6,132 | 7,157; 6,312; 6,240 |
+| | 49e72414 | 25.6, 85.6, 32.9 | 301.3, 197.2, 85.2 | 5,923; 5,750; 6,260 | 5,606; 5,462; 5,888 |
+| `history` | 3032c238 | 207.1, 114.3, 41.9 | 378.9, 485.6, 121.1 | 5,906; 5,902; 6,448 | 6,203; 6,162; 5,792 |
+| | 49e72414 | 116.4, 40.0, 48.0 | 273.7, 112.9, 200.2 | 5,886; 6,620; 6,574 | 5,422; 4,923; 5,323 |
+
+The median of CPU is 3% lower for `recent` and 11% higher for `history`, whose runs of one commit differ by as much. Memory is 11 to 14% lower.
+
+Two fixes have a cost that testers measured on shared cores: [ordered moves](bugs/half-a-transaction-in-one-partition.md) slow a follower, and
+[early joins](bugs/windows-wait-for-their-own-memory.md) make a call with very large windows take two to three times as long.
+
+The goodput, larger tables, and other loads and followers were not timed. Each bug's file has what its fix costs in availability.
