@@ -1,313 +1,322 @@
 # The promises during the fixes of 0.8.0
 
-The core tester, a model that wrote none of the product, checked the promises of 0.7.0's manual at 48845386. It recorded clients in eight runs of 120 to 150 s, on seeds 7701 to 7708, under kills, pauses, cut links,
-moves, power cuts, full disks and rescues, and added directed cases. "Held" means only that no check saw a violation, and a check may cover a part of a promise.
+At 192fa76c, of 303 promises, 241 held, 11 were broken and 51 were not checked. A model that had not written the code checked them in one hour, on four cores, with unchanged programs as separate processes.
+"Held" means that the checks named here met no violation. Many promises have several clauses, and a small number of checks covers only some of them.
 
-The records broke no promise. One flagged loads and followers that stop after a rescue has lost rows, which they are meant to do. **Each broken promise came from reading the code and aiming a script at it.**
-The worst was a regression: a node that caught up could lose a published result. [The bugs](bugs/README.md) have each find and its state.
+| How | Means. The number after it counts its checks |
+|---|---|
+| Record | Every request and answer of many clients on five nodes, judged against a model. Nodes were killed, paused, cut off, rebooted, drained, robbed of unsynced bytes and given empty, old or damaged disks. Backups and archives were restored. The judge also had to catch doctored records |
+| Medley | Random mixes of tallies, rankings, labels and windows in all three shapes of stage, under small caps, corrections and kills, compared with a model |
+| Directed | Requests that were written for that promise |
+| Earlier bugs' scripts | 121 scripts of the bugs of 0.7.0. Of them 101 were right, 15 showed a fault and 5 failed in their set-up. Most of those 20 are known issues or meet a documented change of 0.8.0; not each was examined |
 
-| Id | Promise | Verdict |
-|---|---|---|
-| D1 | A write that got `200` is still in effect after any minority of each of its partitions' replicas has failed, for a while or for good. | held |
-| D2 | A write that got `200` is still in effect after all nodes lose power or reboot at once. | held |
-| D3 | A node that returns on an empty folder, an old copy of its folder, or its original folder after a copy has run elsewhere, takes back no acknowledged write, result or change. | held |
-| D4 | Damaged bytes on a disk never reach a function, a read or the decision of a write, and are repaired from a peer without an operator. | held in one case |
-| D5 | Adding, draining and replacing nodes loses nothing, whatever single fault strikes during the move. | held |
-| D6 | On another node's folder, or on its own at another machine or path, a node changes nothing and exits with status 2. | held |
-| D7 | `folder release` and `folder adopt` move a node with its data, and the released original starts no more. | held |
-| D8 | After a reboot, a cluster's only disk serves nothing until `folder vouch`, unless its node is `standalone`, which serves unasked and takes no other node. | held in one case |
-| D9 | After a lost majority, one `declare-lost` that names all lost nodes lets the groups go on with all that the surviving disk holds, and loses nothing if half of the voters are left. | held |
-| D10 | `declare-lost` is refused if any node can reach a disk that it names, and a node that returns on a disk without which a group has gone on exits with status 2. | held in one case |
-| D11 | A node gives up a file that it cannot read only once the others show a leader and a sound majority for every group without it. | held in one case |
-| D12 | A replica whose committed entries a leader contradicts takes no further part, keeps its files and is named in `status`, and a fork of a minority sets no sound replica aside. | not checked |
-| F1 | A call counts every write that was acknowledged before the call's key was first sent. | held |
-| F2 | A read of one key's rows shows every write, and every column, that was acknowledged before it was sent, and says `more` if it left rows out. | held |
-| F3 | What one answer has shown is never missing from an answer that is first asked for later. | held |
-| F4 | An answer shows no row that no client has sent, and none before it was sent. | held |
-| O1 | Every answer under one idempotency key has the same status, content type, body, call id and artifact, through any node, and after any deploy, failover or restart. | **broken** |
-| O2 | A call id names at most one result, and is never used for another call. | **broken** |
-| O3 | Another method, path, query or body under a used key gets `422`. | held |
-| O4 | A result is kept for at least `result_retention`; after that its key gets the result or `410` for at least `tombstone_retention`, and never runs again. | **broken** |
-| O5 | A key is scoped to its service and principal, and only that principal and admins can read or erase its result. | held |
-| O6 | A retry of a call that still runs waits for that result, a replay is marked `Idempotent-Replayed`, and each request without a key is a new call. | held in one case |
-| K1 | A published result counts each partition that the plan touches exactly once, read by its current, fenced leader. | held |
-| K2 | A receipt lists each touched partition once, with the node that led it in that epoch. | held |
-| K3 | A call that cannot be complete gets a typed refusal (`deadline`, `budget` or `unavailable`) and never a partial answer. | held |
-| K4 | A top-K list is exact for the rows that the call counted, with negative values, and ties go to the smaller key. | held |
-| K5 | Answers from slices, sheets, kept sums, pages and key files equal those of a plain scan, after late rows, replaces, updates, deletes and expiry of any age. | held |
-| K6 | Sums are exact (floats are rounded once) or refused, merging does not depend on order, and a partial that passes a cap ends the call with `budget` and is never trimmed. | held |
-| K7 | The handler, partition functions and reducer of a call all come from the artifact in `Tallyhost-Artifact`. | held |
-| K8 | All tables of a stage are read from one snapshot of each partition, and `Group` and `Groups` give each key's rows in `order_by` order. | held |
-| K10 | An answer above 1 MiB is stored and replayed whole, with no piece of another run. | held |
-| K11 | A call that passes a cap only because of a failover, an absent node or a forecast runs again in a way that fits, or gets `503`, and never `budget`. | held |
-| S1 | When a leader changes in the middle of a call, a stale leader's partial is never counted beside or in place of the new leader's, with or without relays. | held |
-| S2 | Cold starts, deploys and retry storms do not multiply load: the excess waits or is refused with `503 overloaded`, what is answered is exact, and service returns when the storm ends. | held |
-| S3 | Partials from many partitions under skewed data neither collide on keys nor overflow silently: the answer is exact or the refusal is `budget`. | held |
-| S4 | For a call, only partials and the labels of reference tables cross the network, within the caps, and never the rows that were scanned for them. | flagged, and not explained |
-| S5 | The brief's load, 2,000 calls a second over 50 to 1,200 partitions, is answered within 800 ms. | not checked |
-| W1 | A write is atomic within each partition. | held |
-| W2 | A write or delete that is repeated under its key, through any node, to the same table and within `result_retention` of the key's last use, changes nothing and gives its first counts. | held |
-| W3 | Another body or other options under a write's key get `422` and store nothing. | held |
-| W4 | The counts of a write (`inserted`, `duplicates`, `replaced`, `skipped`, `updated`, `stale`, `deleted`, `missing`) are the true ones. | held |
-| W5 | A body with a bad row stores nothing; a conflict or a missing row stores nothing in its partition, and the other partitions store their share. | held |
-| W6 | An update changes only the columns that it has, in one step, so racing updates of different columns both take effect. | held |
-| W7 | While a row exists in a table with `version_by`, every write that changes it raises that column, and an older one is counted as `stale`. | held |
-| W8 | Setting, changing or removing `version_by`, or adding a column, holds for every write sent after the `200`, through any node. | held |
-| W9 | A row that was deleted, replaced or updated is hidden from every later read and never comes back by itself. | held |
-| W10 | A write that has waited past its deadline is not applied: what the first call or read after that deadline lacks never appears. | held |
-| W11 | A loaded value is stored exactly or refused, and loading the same file again stores no row twice. | held |
-| W12 | A write or change without a key gets `504` if it may have lain unread for over a second, and an unread request other than a `GET` is not served once its client has hung up. | held in one case |
-| W13 | After a drop and a create, a repeated keyed insert is a new request, and a repeated delete, replace or update gets `422 earlier_table`. | held |
-| W14 | A body's rows apply in their order, a replace makes the columns that it leaves out null, and an update inserts a missing row only if it has every column that is not nullable. | held in one case |
-| W15 | A write that is too large gets `413`, and stores nothing at all or, for `updated_bytes`, nothing in that partition. | held in one case |
-| T1 | No row expires before it is `retention_s` old by most nodes' clocks, nor by an earlier value after the `200` of a change. | held |
-| T2 | While most nodes answer, rows older than `retention_s` are dropped within `expire_rows_interval`, and stay dropped. | held |
-| T3 | The time by which rows expire never advances faster than the nodes' monotonic clocks, but by `accept-time`, and `status` names a clock that is over 30 s off. | held in one case |
-| C1 | A call first sent after the `200` of a deploy or rollback runs that version or a later one, through any node; after the `200` of a removal it runs none. | held |
-| C2 | A change of tables, services, access or nodes that is repeated under its key changes nothing and gets its first answer. | held |
-| C3 | A change is not recorded later than 20 s after its arrival, or `compile_timeout` more for a deploy, so one that a later look has shown absent never appears. | held |
-| C4 | A `GET` of tables, services or principals shows every acknowledged change, or is a `503`. | held |
-| C5 | After the `200` of a drop, no call or read sees the table's rows, and a table made again under the name starts empty and keeps what is written to it. | held |
-| C6 | A service reads only the tables that it declared, and its code has no clock, randomness, files or network, nor any trace of an earlier invocation. | held |
-| C7 | Once a call has run a version of a service, no later call runs an earlier one. | held |
-| C8 | A drop erases no row that was acknowledged after the drop's deadline, and a table that cannot be dropped or altered for want of a leader stays open. | held in one case |
-| C9 | The same schema again succeeds, one that appends nullable columns or changes retention, `version_by` or `indexes` alters the table, and any other gets `409`. | held |
-| C10 | A rollback makes any of a service's last 10 versions live again, as a new version. | held in one case |
-| C11 | No principal's changes push another's keys out of the cluster's memory. | not checked |
-| X1 | After the `200` of a revocation, a removal of a principal or a loss of a right, no node honours it, but for L7. | held |
-| X2 | A revocation that was recorded but not acknowledged holds everywhere within 46 s. | not checked |
-| X3 | A token whose creation was acknowledged is accepted by every node until it is revoked; faults never turn it into a `401` or `403`. | **broken** |
-| X4 | A request without the right is refused, and row counts are shown only to those who may read the tables. | held |
-| X5 | No change leaves the cluster without an admin's token; logs hold no token; only a token's hash is stored. | held |
-| X6 | Off loopback, nothing runs without TLS unless asked, and a peer without the secret or of another cluster is refused. | held |
-| X7 | Reading a key's rows, exporting, querying and deploying a service that reads a table each need `read` on it, while a service's callers need only `call`. | held in one case |
-| X8 | Loading, following and changing the records of sources need `write` on the table, and backups, the archive, restores, purges and changes of nodes need `admin`. | held in one case |
-| X9 | The cluster's state and metrics hold no rows or results, and the rows, sizes and loads of partitions are null without `read` on `*`. | held in one case |
-| X10 | Each change, and each request that lacks a token or a right, is logged by the node that took it, with who asked and how it ended, and without its query. | held in one case |
-| X11 | `principal put` replaces all of a principal's rights, and its keys and results carry over to its new tokens. | held in one case |
-| X12 | Calls go on for `token_lease` without a leader of the catalog, and after it a node answers `503` to all but the state, the metrics and `declare-lost`. | state and metrics now get `503` too |
-| X13 | Commands and the Python client send no token over `http://` off loopback unless asked, and a node refuses a key or secret that every user can read. | not checked |
-| X14 | Certificates and their authority can be renewed by restarts in turn, `certs` replaces no authority or secret, and `status` warns 30 days before an end. | not checked |
-| R1 | After the `200` of an erasure, the result's id and key get `410` through every node, and the call never runs again. | **broken** |
-| R2 | When `table purge` returns, no node's files hold a row that was deleted, replaced or expired before it began, nor a dropped table or erased result. | **broken** |
-| R3 | A running node drops such bytes unasked within three `scrub_interval`s, or two passes of the scrub if those take longer, and a drained node within seconds. | **broken** |
-| R4 | A backup holds no row that was deleted before it began. | held |
-| R5 | A purge also clears key files, indexes, stored slices, the values that calls filtered by, and what a node had set aside as damaged. | held |
-| R6 | After a purge the running archive holds no erased byte and no earlier time, but still restores the present; the purge fails while the archive is out of reach. | held |
-| R7 | A purge does not succeed while a node is down, a backup runs or a replica is on the move, and names what it waits for; calls and writes go on meanwhile. | held in one case |
-| R8 | A node with a full disk gives up deleted rows too, but deletes no files unless a majority is sound and has room; otherwise the purge fails and names it. | **broken** |
-| R9 | Erasing a result also removes the pieces of unfinished attempts at it, and an admin's erasure takes an expired one out of the files. | not checked |
-| R10 | A source's record holds no value of a row, and `source forget` with a purge removes its name and hashes. | not checked |
-| B1 | A backup that ends well holds every table, service version, principal, row, source's record, write key and result that was acknowledged before it began, even if nodes fail meanwhile. | held |
-| B2 | In the restored cluster, a call or write key that was answered before the restored time gets the same answer, and new calls get ids that no restored call has. | held |
-| B3 | A backup goes on if a node fails or its disk is full, a restore that is cut short goes on when run again, and until it ends the cluster answers `503 restoring`. | held |
-| B4 | A damaged or unfinished backup or archive is refused before anything changes, and its tokens do not work unless `--keep-tokens` is given. | held |
-| B5 | A backup is one consistent cut of the whole cluster, at the moment that `restore --check` prints. | held |
-| B6 | The cluster keeps serving while several backups run at once, and only its owner can read the folder of a backup or an archive. | not checked |
-| E1 | Failing nodes cause only `503`, `504` or no answer, each marked `retryable`; a valid request never gets a final refusal because of a fault. | **broken** |
-| E2 | A call is answered or refused by its deadline, and a write by its own. | held |
-| V1 | When the faults end, every node serves again and every group has all its replicas, without an operator, but for the two reboots of A5. | held |
-| V2 | While only a minority of each group is away, for a while or for good, the cluster serves; a dead node's replicas are made again after `replace_absent_after` without an operator. | **broken** |
-| V3 | While a single link is cut, both its ends still serve. | not checked |
-| V4 | `drain` ends, also for a node that is dead, and only when the cluster needs nothing of the nodes, services' files included; a new node takes its share by itself. | held |
-| V5 | No request, fault of a peer or wrong byte in a file ends a node's process, and `SIGTERM` has it hand over, answer what it has taken and exit with status 0, giving up after 20 s. | held |
-| V6 | `status` tells the truth: "ready, with no replica behind" means that another disk may now be lost. | held in one case |
-| V7 | Nodes may get new addresses, all at once, if they share a right seed. | held |
-| V8 | Full disks refuse with `503 disk_full`, lose nothing acknowledged and still replay answered keys, and service resumes by itself once there is room. | held |
-| V9 | Data, stored results, backups and deployed services of every earlier release open in this one after the changelog's steps, and a node stops rather than read a level that it does not know. | not checked |
-| V10 | One full node refuses nothing while the other replicas have room, and gets no new replicas. | **broken** |
-| V11 | `cluster init`, run again after it was cut short, finishes the same cluster and prints the same token, which it no longer gives once the cluster is in use and no other cluster takes. | held in one case |
-| V12 | A node whose id a running node has stops with an error, and a drain that would leave fewer data nodes than replicas drains none. | held in one case |
-| M1 | A node keeps its resident memory within `memory`, but for L15. | held |
-| M2 | No promise depends on a limit that it does not name, and none but retention and `restore --to` on the time of day. | held in one case |
-| M3 | One flow (a principal's calls to one route) that asks too much is refused while the others are not. | held |
-| P1 | The Python client and the commands give each call, write and change one key and retry it across the nodes, and the client raises `Unknown`, with the key and rows, when its patience ends. | held |
-| P2 | Once an attempt may have reached a node, the Python client raises `Refused` only for a node's verdict on the request itself. | not checked |
-| P3 | The Python client needs only the standard library, may be shared by threads and forked processes, and sends a `Decimal` exactly. | not checked |
-| P4 | The commands and the Python client take no proxy's own answer for a change that was made, and get `400 path_changed` if a proxy decodes a call's path. | not checked |
-| P5 | A command moves on from a node that fails, is frozen or is cut off, and one that fails prints one line and exits with 1, or 2 for wrong usage such as an empty flag. | not checked |
-| P6 | Everything works behind the documented nginx set-up, and every answer has `Cache-Control: no-store`. | not checked |
-| FN1 | The answer of a `row` stage counts each selected row once, and does not depend on the order or grouping of rows, partitions, hosts and merges. | not checked |
-| FN2 | A `row` or `key` function that reads `out`, or writes to anything that outlives its row or key, never gets an answer published. | not checked |
-| FN3 | `key` counts once for each partition key with a selected row, and gets all of that key's selected rows in `order_by` order, late arrivals included. | held |
-| FN4 | `distinct()` gives each different row of a key once, so distinct counts of partition keys are exact; a second loop, or a second row under `only()`, ends the call. | held |
-| FN5 | A `key` with a `Group` for each of several tables runs for every key that has a row in any of them, and a `row` for each table counts each table's rows once. | held |
-| FN6 | `partition` counts once for each partition of the plan, even an empty one, and a `Lookup` of another partition's key ends the call. | not checked |
-| FN7 | `scan` selects exactly the rows that pass all its filters: `between` leaves out its end, an absent argument passes every row, and a null passes only `is_null()`. | held |
-| FN8 | `.keys(list)` selects only those partition keys in every table of the route, a second list narrows the first, an absent `Keys` means all and an empty one none. | held |
-| FN9 | `Count`, `Sum`, `Min`, `Max`, `Histogram` and `List` are exact and skip nulls, and a tally lists its keys in ascending order. | held |
-| FN10 | `ApproxDistinct` has a standard error of 1.6%, an `ApproxQuantiles` quantile is within 0.8% of the true value, and its `bracket` holds that value. | not checked |
-| FN11 | A deploy fails unless each column that is used exists with its type, and a call on a table that was made again differently fails and names the column. | not checked |
-| FN12 | `tallyhost test` gives the answers and caps of a cluster for `row` and `key` stages, and neither it nor `build` uses stale code after a source or header has changed. | not checked |
-| FN13 | A trap, a stack overflow or a null pointer ends only its call, with `500 function_trapped`; `fail` publishes nothing; a service's own errors are stored and replayed. | held in one case |
-| FN14 | A module with another import, a forbidden feature or too much of anything is refused at its deploy with a `400` or `413` that names the cause. | not checked |
-| FN15 | Of two routes that match a path, the first serves it, unless the other is a special case of it. | not checked |
-| AG1 | A missing, repeated, unknown, ill-typed or ambiguous argument gets a `400` that names it. | held in one case |
-| AG2 | A filter or comparison by an `Instant` is exact to the nanosecond, a `Time` refuses finer digits than a microsecond, and both refuse a leap second. | not checked |
-| AG3 | A value that enters a key, measure, filter, list or answer stays exact, or the service does not compile, or the call ends with `budget` and `overflow`, as it does for signed overflow in the service's own code. | not checked |
-| AG4 | A reducer's plan that filters by an empty optional ends the call, unless it is wrapped in `if_given`. | not checked |
-| SL1 | A call that slices, ladders, sheets or kept sums serve is as exact and as fresh as a scan, for any window and threshold. | held |
-| SL2 | Calls that differ in their `row` code, its arguments, their table or their filters never get each other's slices. | held |
-| SL3 | The slices of a standing family are stored on every replica, and a restart, a failover or a deploy that leaves `row` unchanged finds them there. | not checked |
-| SL4 | A file of slices that is old, damaged, cut short or removed at any time changes no answer, and is made again. | not checked |
-| SL5 | A deploy that changes `row` has the leaders make its slices before it goes live, and waits for that no longer than three `slicing_patience`s. | not checked |
-| SL6 | A call that lacks slices waits or gets `deadline`, and its retry goes on from what was made, so retries end in an answer. | not checked |
-| SL7 | A receipt and `--explain` give each partition's true `rows`, its `read_rows` and how it was `served`. | held |
-| SL8 | Slices keep within `partial_cache_bytes`, their files take about as much as the table's blocks at most, and none is written unless twice `disk_reserve_bytes` stays free. | not checked |
-| SL9 | New questions, a deploy or followed partitions do not push out the slices that repeated calls use, and in full memory the principal that holds the most loses some. | not checked |
-| SL10 | With `partial_cache_bytes` at 0, or if making slices meets a cap or an error, a call has the outcome of a scan. | not checked |
-| SL11 | With `compare_reuse_one_in` set, reused partials are compared with plain runs, and none differs. | held |
-| SL12 | A family is forgotten, with its files, after two hours without a call. | not checked |
-| RK1 | A ranking by any one-number measure, highest or lowest first, is exact, and ties go to the smaller key either way. | held |
-| RK2 | A ranking by a difference or a fraction of two counts or sums goes by the exact value. | held |
-| RK3 | `having` leaves out exactly the keys whose total over all partitions fails it, and an absent argument passes every key. | held |
-| RK4 | `per_group` gives each group its own exact ranking, with the groups in ascending order. | held |
-| RK5 | `skip(n).keep(k)` lists exactly the `k` keys after the best `n` in each group, so the pages of unchanged data neither overlap nor leave a gap. | held |
-| RK6 | A key without a score (a `Min` or `Max` of nothing, or a denominator of zero) comes last in either direction, and a `Sum` of nothing is 0. | held |
-| RK7 | A `LocalTop` is exact for partition keys, and any other key ends the call. | held |
-| RK8 | A ranking that fits its caps keeps fitting as the cluster grows, unless it names a `Sum<double>` or an `ApproxDistinct`, and a large tally counts once against `call_bytes`. | not checked |
-| RK9 | A whole tally that a host keeps and moves with its window stays exact as rows enter, leave or change, also when a key loses its minimum or maximum or a host is lost between rounds. | held |
-| RK10 | The first scan of such a ranking goes on for ten seconds after its calls' deadlines, so that a retry finds the tally. | not checked |
-| RK11 | `LatestRows` gives exactly the `k` rows with the greatest first column, with ties in the order of the others. | held |
-| WN1 | Each of up to 16 `windows`, overlapping or not, has the partial that its filter alone would give. | held |
-| WN2 | All windows of a call read one snapshot of each partition. | held |
-| WN3 | A tally lists the same keys in all windows, with empty measures where a key has no rows, and a top has one exact order for all, also by `in_window`. | held |
-| CA1 | A `CalendarTally` lists each local day, week (from Monday), month, quarter or year that has rows under its first local date, with exactly its rows. | held |
-| CA2 | A local midnight that lies between two quarters of an hour ends the call. | not checked |
-| CA3 | `NamedZone::exists` is true for `UTC` and the names in `tzdata`, `start_of(first_day(…))` is when the local period began, and only handlers and reducers can use a zone. | not checked |
-| IX1 | An index changes no answer: not before it is ready, nor after replaces, updates, deletes or expiry. | held |
-| IX2 | A plan without keys that has `==` or a list on an indexed column reads only those rows, with no change of the service. | held |
-| IX3 | Up to 8 indexes, none on a `float64`, can be added to or dropped from a full table while it serves. | held |
-| IX4 | A damaged or missing key file changes no answer and is made again, so `*.keys.derived` can be removed at any time. | not checked |
-| IX5 | Key files and locators are removed before any write is refused for want of room. | not checked |
-| RF1 | A `TallyVia` equals the model's sums by label, with null for the keys whose label is null or that the table lacks. | held |
-| RF2 | A call has every label that was acknowledged before it, and a key that changes its label takes its past rows along at once. | held |
-| RF3 | A partition's labels and rows come from one snapshot. | held |
-| RF4 | A key with two different labels, or two columns beyond three quarters of `call_bytes`, ends the call. | not checked |
-| Q1 | A query is a call: it sees every acknowledged write, is exact or refused, is replayed under its key, and takes a deadline and a receipt. | held |
-| Q2 | A statement of the documented subset has PostgreSQL's grammar and DuckDB's meaning. | not checked |
-| Q3 | Anything else, such as a join, a subquery or a list of plain rows, gets a `400` that names it. | held in one case |
-| Q4 | Integers and decimals are exact with sums beyond 64 bits, a sum of floats is rounded once, and arithmetic on one row beyond 64 bits gets `budget`. | not checked |
-| Q5 | `/` and `avg` give floats, and a division by zero prints as `null`. | not checked |
-| Q6 | Nulls sort last in both directions, strings by their bytes, and ties by the columns of `GROUP BY`, with or without `LIMIT` and `OFFSET`. | held |
-| Q7 | Times are in UTC unless a constant has an offset, and weeks begin on Monday. | held |
-| Q8 | A query needs the right to read its table, and no service, deploy or toolchain. | held in one case |
-| Q9 | A query whose groups or distinct pairs pass a cap ends with `budget`, and is never cut short. | not checked |
-| Q10 | A statement may have 8 KiB without its constants, so a list after `IN` may be as long as the body allows. | not checked |
-| Q11 | Queries reuse slices as `row` functions do, with the same answers as a scan. | held |
-| LD1 | A bad row or a damaged file among the files of a `load` stores nothing, and the refusal names the file, line, column and cause. | not checked |
-| LD2 | However a load of files, or of a pipe with a `--source`, ends, the same command can be run again, and no row is stored twice. | held |
-| LD3 | Where a file is cut into pieces changes no value and no refusal, and the command's memory does not grow with the file. | not checked |
-| LD4 | A folder or `s3://` prefix stands for its files with the listed endings, in the order of their names, and `load` says how many it leaves out. | not checked |
-| LD5 | `--propose-schema` prints a table that holds every row unchanged, keeps possible codes as strings, and proposes no key that repeats. | not checked |
-| LD6 | Under `--on-conflict`, rows apply in their order: `skip` keeps the first of a key, `replace` the last, and `update` changes only the file's columns. | not checked |
-| LD7 | In a table without a key, equal lines are separate rows, and a grown file adds exactly its new rows. | held |
-| LD8 | A source's record outlives its rows, so no later load brings back those that were deleted, corrected or have expired. | held |
-| LD9 | A file that could be two things stores nothing of any file, and the choices are named; its format, compression and line ends do not matter. | not checked |
-| LD10 | `rotated` and `other` add all of a file's rows, `copy` only those that it has more, and the options do nothing to other files, so a job that always gives them loses and doubles no row of a rotated log. | held |
-| LD11 | `--if-changed=edited` leaves exactly the edited file's rows, and is refused if some of the old ones were deleted or have expired. | held |
-| LD12 | `--resend` brings back a file's missing rows under their old numbers, and doubles none. | held |
-| LD13 | `table delete --rows` and `--source` delete exactly that file's rows at any size, can be run again after a failure, stop a running load of it, and end by forgetting it. | held |
-| LD14 | `source list` shows a position that every partition has acknowledged, and `source forget` removes the record and keeps the rows. | not checked |
-| LD15 | A table from before 0.7.0 takes no file until `source adopt`, which refuses a keyed file unless each row is stored under the key that it gets now. | not checked |
-| LD16 | A grown file is refused if new options would give its loaded rows other keys, or if its last row was loaded with half of its key. | not checked |
-| LD17 | Each listed form of a number, time, boolean, null and layout is read without an option, each doubtful one is refused with the name of its option, and each listed bad one is refused. | not checked |
-| LD18 | A Parquet value is stored exactly, by the documented rule for its type, or is refused. | not checked |
-| LD19 | In a table without a key, an HTTP body is known by its bytes and its key or `source`: a retry adds nothing, other bodies share no row with it, and the same bytes to `/deletions` delete its rows. | held |
-| LD20 | A load, or a write with `Tallyhost-Table-Id`, gets `404` once its table is dropped, and stores nothing in a new table of that name. | held |
-| VD1 | For at least `deleted_version_retention` after a row's latest delete, only a greater version makes it again, under any `on_conflict`. | held |
-| VD2 | A deletion with a version deletes unless the stored version is greater, when it counts as `stale`, and keeps its version even if the row has not yet come. | held |
-| VD3 | A deletion without a version, or by partition key, keeps the stored row's version, and a row that expires leaves none. | held |
-| VD4 | The versions of deletes outlast restarts, copies of replicas, purges, backups and restores. | held |
-| VD5 | A replace or update without a value for `version_by` gets `400`, a stale update is dropped whole, and a stored null is lower than every version. | held |
-| FO1 | Each change of a source applies exactly once and in its order, and the same command goes on from the table's position on any machine, whether it, the source or a node has failed. | held |
-| FO2 | A running follower waits by itself while the source or the cluster is away. | held |
-| FO3 | A second follower of a source takes over, and the first exits. | not checked |
-| FO4 | Each partition applies a batch of changes at once. | not checked |
-| FO5 | A record that the table cannot hold stops the command with its position and cause; with `--rejects` it is appended to that file, its row keeps its old values, and the rest go on. | not checked |
-| FO6 | A column that is added here before the source has values in it is carried over without a restart of the follower. | not checked |
-| FO7 | The lag in `status` and the metrics is the age of the oldest change that the table may lack, grows while no follower runs, and is warned of after a minute. | not checked |
-| FO8 | `--end` gives the source up, with PostgreSQL's hold on its log, and keeps the rows. | not checked |
-| PG1 | The first copy and the inserts, updates, deletes and truncations after it leave the table equal to PostgreSQL's, also if the copy is cut short, and `status` says *is copying* until it is whole. | not checked |
-| PG2 | A table whose keys or replica identity do not fit is refused, with the statement that mends it. | not checked |
-| PG3 | An update of the partition key moves the row, which ends under its new key alone with all its values, long texts included. | not checked |
-| PG4 | Columns are matched by name, and the order of the log decides, also in a table with `version_by`. | not checked |
-| PG5 | `TRUNCATE` empties the table whoever wrote its rows, or is a bad record if the table has another source. | not checked |
-| PG6 | If changes may be missing, as after a lost slot or a restore to an earlier time, the command refuses to go on, and `--copy-again` makes the table equal again. | not checked |
-| PG7 | With an archive, the slot holds what the archive still lacks, so a cluster that is restored from it loses no change. | not checked |
-| KF1 | Every committed message of every partition of a topic, up to 512, is read from the oldest on: an object inserts or replaces its row, and a message without a value deletes it. | not checked |
-| KF2 | In a table without a key, each message is exactly one row. | not checked |
-| KF3 | Debezium's envelope in JSON, with or without `schema`, inserts, updates, moves or deletes its row, and a log that is repeated ends in the right state. | not checked |
-| KF4 | With `version_by`, changes of a row that lie in several partitions or come twice end at the highest version, and a delete without a version that the topic gives no order is a bad record. | not checked |
-| KF5 | If messages were dropped unread, or compaction may have removed a delete, the command stops and names the offsets, and goes on only with `--skip-lost`. | not checked |
-| FD1 | A folder's files are loaded as they appear, the oldest first, with the new rows of those that grow, each once; a later row replaces an earlier one with its key. | held |
-| FD2 | A row or a packed file that its writer has not finished is waited for. | held |
-| FD3 | The follower goes on where a `load` has ended, and removing a file removes no rows. | not checked |
-| FD4 | A file that could be two things, or a fault of a whole file, stops the follower, even with `--rejects`. | not checked |
-| EX1 | An export has every row that was acknowledged before it began and not changed meanwhile, exactly once, even if nodes fail, and the cluster keeps serving. | held |
-| EX2 | Until it is whole, its folder has an `UNFINISHED` file that no reader accepts; a whole one has `_export.json` with the schema, the condition and each file's true rows and size. | held |
-| EX3 | `load` refuses an export that is unfinished or lacks a file. | not checked |
-| EX4 | `--where` selects exactly the rows that SQL would, and any other condition, or a constant that its column cannot hold, is refused by name. | held |
-| EX5 | In Parquet, CSV and NDJSON, every value has its documented form, and `load` gives the same rows back. | not checked |
-| EX6 | In CSV, text that a spreadsheet would run gets an apostrophe, which `load` takes away, unless `--verbatim` is given. | not checked |
-| EX7 | An export needs the right to read the table, goes only into a new or empty place, and only its owner can read its files. | not checked |
-| AV1 | `archive start` returns once the first base is whole, and a repeat of it, or `archive stop`, once the archive has all that was acknowledged before. | held |
-| AV2 | The cluster keeps the archive current through restarts and failovers, so a lost cluster loses no more than the lag that it showed. | held |
-| AV3 | No write or call waits for the archive. | not checked |
-| AV4 | `status` and the metric show the true lag, and warn with the cause beyond ten seconds. | not checked |
-| AV5 | After an outage the archive catches up from the logs or takes a new base, without an operator, and the times of a break are refused. | held |
-| AV6 | A missing or damaged file of a running archive is found, is reported for a day, and leads to a new base if the latest state needs it. | not checked |
-| AV7 | A new base for logs that have grown makes no break in the times that can be restored. | not checked |
-| AV8 | `s3://` serves wherever a folder does for an archive, a backup, a restore, an export and a load, and no credential reaches the cluster's status, logs or copies. | not checked |
-| AV9 | With a key, every file of an archive or a backup is encrypted, and a wrong or missing key or an altered file is refused before anything changes. | not checked |
-| AV10 | `archive start` is refused while the running nodes' keys differ, and `status` says whether the archive is encrypted. | not checked |
-| PT1 | `restore --to T` gives all that was acknowledged a second or more before `T`, and nothing that was sent a second or more after it, while most clocks were right. | held |
-| PT2 | What is restored is a state that the cluster could have had: no result without the rows that it counted, and, within A9, no request without those of the same client that were answered before it. | held |
-| PT3 | A write that the restored state has in some partitions only is completed by its retry. | held |
-| PT4 | Without `--to` the latest state is restored, and a time that the archive lacks gets a list of those that it has. | held |
-| PT5 | `restore --check` needs no cluster, reads all that the time needs, and prints the time and the number of partitions. | held |
-| PT6 | A table, service or principal that was dropped after `T` is back, a key first used after `T` runs anew, and `load` goes on from each file's position at `T`. | held |
-| PT7 | A restore fills only an unused cluster, whose nodes, replicas and zones may differ. | not checked |
-| PT8 | Restored rows expire by the new cluster's time, without `accept-time`, and results and write keys last at least as long as they would have. | not checked |
-| RP1 | Into more or fewer partitions, every row and result carries over, and reads of keys, `row` and `key` stages and queries answer as before. | held |
-| RP2 | The versions of deletes and the records of sources carry over, so stale rows stay out, and `load` and `follow` go on without losing or doubling a row. | held |
-| RP3 | A repeated keyed write gets its first counts, one that was stored in part stores the rest, and one that had met a conflict gets `409`. | held |
-| RP4 | A state with rows beyond a source's saved position, a backup from before 0.7.0, or keys from before 0.3.0 are refused before anything changes. | not checked |
-| UP1 | From 0.7.0 on, neighbouring releases run side by side, and the cluster serves with all its guarantees while its nodes are upgraded in turn. | not checked |
-| UP2 | Until `upgrade finish`, the old program can be put back on any node, and nothing is lost. | not checked |
-| UP3 | `upgrade finish` needs an admin, and is refused while a node that is not dead runs the old program or does not answer. | not checked |
-| UP4 | Only `upgrade finish` raises the level, and a program that is too old or too new for a folder or a cluster exits with status 2 and says which. | not checked |
-| UP5 | `status` shows each node's release and names those still on the old one, and a new cluster starts at the newest level that all its nodes know. | not checked |
-| UP6 | During an upgrade, services answer and deploys work, but for one that needs a newer guest ABI, which is refused. | not checked |
-| UP7 | During an upgrade, either release's command takes and restores a backup, and the archive goes on without a break or a new base. | not checked |
-| UP8 | A backup or an archive of an earlier level is restored, and one of a later level than the program's or the cluster's is refused before anything changes. | not checked |
-| UP9 | `status` names each live service of an earlier SDK, which goes on answering, or gets `needs_rebuild` where a node can tell that it would be wrong. | not checked |
-| SB1 | When a host stops or fails, its partitions go to planned successors, which differ among them, and the host of a very hot partition inherits nothing. | not checked |
-| SB2 | From five hosts on, a partition with more than a host's share of the work has a follower that leads nothing and takes it over, unless that would add over 15% to the busiest host. | not checked |
-| SB3 | The node of a very hot partition leads nothing else, and measured load moves leaders only under the listed conditions, without copying rows. | not checked |
-| SB4 | A successor rehearses a sample of its leader's orders, drops the results, and stops while it is over 75% busy. | not checked |
-| SB5 | A returning node leads again only once it has caught up, loaded the services and, unless it was stopped on request, been steady for `steady_after`; one on an empty disk only once it has all its groups. | not checked |
-| SB6 | Planned changes of leader, and stalls shorter than `suspect_after`, cause no election. | not checked |
-| SB7 | A node that lags or keeps being stopped hands over its leaderships, and a lagging one is named in `status` and leads again after 30 s of keeping up. | not checked |
-| SB8 | No zone holds more of a group than it must, and nodes end up within one replica of each other, zones permitting. | not checked |
-| RD1 | `/readyz` gives `503` while a node joins, catches up, leaves or has no lease on its tokens, and during a restore; `/healthz` answers while it is alive; neither needs a token. | held |
-| RD2 | `/readyz` gives `503` within two seconds of a node's being cut off, and `200` again once it is not. | held |
-| RD3 | Warming up keeps a node unready for `slicing_patience` at most. | held |
-| RD4 | Once a restarted node's `/readyz` gives `200`, it has caught up, and the next node may be stopped. | held |
-| RD5 | `status` says "All is well" only if every group has all its replicas, sound and current, names anything less with its remedy, and exits with 1 if a group has no leader that can serve. | **broken** |
-| RD6 | Each documented metric exists and counts what it is said to, and each shipped alert rule fires on its condition. | not checked |
-| RD7 | The console changes nothing, loads nothing from elsewhere, and dims and dates its figures when its node stops answering. | not checked |
-| OV1 | A short spike waits its turn, and calls that cannot finish by their deadlines are refused at once with `503 overloaded` and `Retry-After`. | not checked |
-| OV2 | Under an overload by clients that heed `Retry-After`, the cluster keeps its goodput, and writes and consensus go on. | not checked |
-| OV3 | A retry before its `Retry-After` gives way to new calls, and is held no longer than a second or its deadline. | not checked |
-| OV4 | A function that loops or takes much memory, a long scan, a large answer or many reads of results do not make cheap calls miss. | not checked |
-| OV5 | Calls that wait for a cold host or a lost partition do not get their route's quick calls, or its calls with long lists of keys, refused. | not checked |
-| OV6 | Too many writes are refused at once with `503 overloaded`, and writes that wait for a partition that is down do not shut out those to others. | not checked |
-| OV7 | Large bodies of one flow do not shut out writes, nor do loads shut out calls. | not checked |
-| OV8 | Beyond `http_connections`, further connections get one answer each, so health checks and writes pass a storm, and idle ones are closed after `slow_client_grace`. | not checked |
-| OV9 | A scan that finds no memory by its deadline gets `503 no_memory`, and a function that could never fit gets `budget`. | not checked |
-| OV10 | A request beyond a limit on clients gets that limit's documented status and reason. | not checked |
-| PK1 | The bundle runs from any folder of a plain Debian 12, and the tarball for nodes serves without `toolchain/` and `parquet/`. | not checked |
-| PK2 | The commands and routes of the README, the tutorial and the recipes work as written, and print what is shown. | not checked |
-| PK3 | The shipped settings and unit run a node that keeps its boot memory, and is restarted after any exit but status 2. | not checked |
-| PK4 | An unknown setting or a bad value stops a node with the file and line, flags override the file, and `--show-config` prints every limit as it would apply. | not checked |
+| Id | Promise | Verdict | How |
+|---|---|---|---|
+| D1 | Acknowledged writes survive a minority's failure | held | Record, 22,114 |
+| D2 | Writes survive the loss of all power | held | Record: D1 held across losses of unsynced bytes on all nodes, and a reboot of all |
+| D3 | Empty or old disks take nothing back | held | Record: D1, O1 and C1 held across empty and old disks |
+| D4 | Damaged bytes are hidden and repaired | held | Record: exact answers and recovery after flipped bits |
+| D5 | Adding and draining lose nothing | held | Record: D1 held across drains and faults aimed at promotions |
+| D6 | A node refuses a wrong folder | held | Record, 2; Directed, 4 |
+| D7 | Release and adopt move a node | held | Record, 6 |
+| D8 | An only disk waits for a vouch | held | Directed, 3. Without `standalone` |
+| D9 | Rescue after a lost majority | held | Record: two rescues, 6 checks. In that run the checker's loads and its follower stopped and asked for `--resend`, as 0.8.0 documents |
+| D10 | Guards of `declare-lost` | not checked | No time |
+| D11 | Unreadable files go only beside sound peers | not checked | No time |
+| D12 | A forked replica is set aside | not checked | No time |
+| F1 | Calls count all acknowledged writes | held | Record, 16,761 |
+| F2 | Reads of a key are fresh | held | Record, 24,904 |
+| F3 | Answers never go back | held | Record, 35,552 |
+| F4 | No row that nobody sent | held | Record, 14,453 |
+| O1 | One answer for each key | held | Record, 5,406 |
+| O2 | One result for each call id | held | Record, 16,014 |
+| O3 | A reused key gets 422 | held | Record, 444; Directed, 120 |
+| O4 | Results last, then give 410 | held | Record, 1,099 |
+| O5 | Keys are scoped | held | Directed, 183 |
+| O6 | Racing retries share a result | held | Directed, 36 |
+| K1 | Each partition counts once | held | Record, 16,761 |
+| K2 | Receipts are true | held | Record, 72,392 |
+| K3 | Typed refusals, no partial answers | held | Record, 53,797; Medley, 481 |
+| K4 | Top-K is exact | held | Record, 3,901; Medley, 13,662 |
+| K5 | Reuse equals a scan | held | Record, 15,475 |
+| K6 | Sums are exact or refused | held | Record, 2,308; Directed, 276 |
+| K7 | One artifact for a call | held | Record, 13,617; Directed, 12 |
+| K8 | One snapshot, and ordered groups | held | Record, 2,630 |
+| K10 | Large answers replay whole | held | Record, 3 |
+| K11 | A fault never causes `budget` | **broken** | New: a ranking over 16 windows gets `422 memory` once a dead node is given up. It held for the four caps of a budget |
+| S1 | No stale leader's partial | held | Record: K1, K2 and F1 held while leaders were paused, cut off and killed |
+| S2 | Service returns after a storm | **broken** | New: after an overload or an outage, an idle cluster goes on refusing 95% of a light load that comes in batches |
+| S3 | Skew gives an exact answer or `budget` | held | Record, 3,901; Directed, 225; Medley, 13,662 |
+| S4 | Only capped partials cross the network | **broken** | Known: in a test with kills, `bytes` reached 21,346 under a cap of 20,000. A plain sum also at times passed the test's own bound of 8,000, which was not examined |
+| S5 | 2,000 calls a second | not checked | A benchmark; the documents say that it is missed |
+| W1 | Atomic in a partition | held | Record, 23,508 |
+| W2 | A keyed repeat changes nothing | held | Record, 19,619 |
+| W3 | Another body under a key gets 422 | held | Record, 424 |
+| W4 | Counts are true | held | Record, 38,567 |
+| W5 | Bad rows and conflicts | held | Record, 669 |
+| W6 | Updates lose nothing | held | Record, 47,148 |
+| W7 | Versions only rise | held | Record, 16,912 |
+| W8 | Alterations hold at once | held | Record, 246 |
+| W9 | Old rows never return | held | Record, 24,282 |
+| W10 | Nothing applies late | held | Record, 1,437 |
+| W11 | Loaded values are exact | held | Record, 191; Directed, 180,006 |
+| W12 | Unread writes are refused | held | Directed, 2. Only the 504 |
+| W13 | Repeats across a drop | held | Record, 67 |
+| W14 | Order and nulls within a body | held | Record, indirectly: the model applies replaces and updates in order |
+| W15 | Oversized writes get 413 | held | Directed, 3. Only `body_bytes` |
+| T1 | Expiry is never early | held | Record, 40 |
+| T2 | Old rows do expire | held | Record, 152 |
+| T3 | Expiry resists wrong clocks | not checked | No time |
+| C1 | Deploys take effect | held | Record, 13,402; Directed, 84 |
+| C2 | Changes apply once | held | Record, 1,203; Directed, 42 |
+| C3 | No change is recorded late | held | Record, 36 |
+| C4 | Listings are fresh | held | Record, 246 |
+| C5 | A drop takes effect | held | Record, 829 |
+| C6 | The sandbox is closed | held | Directed, 29 |
+| C7 | Versions never go back | held | Record, 13,154 |
+| C8 | A refused drop erases nothing | held | Directed, 2. One drop without a leader of the catalog |
+| C9 | Which schemas alter a table | held | Record, 82 |
+| C10 | Rollback to the last ten versions | **broken** | New: a final 422 for a minute after several deploys of a large service. Rollbacks under kills held |
+| C11 | No principal evicts another's keys | held | Directed, 2 |
+| X1 | Revocations hold everywhere | held | Record, 7,468 |
+| X2 | Unacknowledged ones hold within the lease | held | Record, 6 |
+| X3 | New tokens work everywhere | held | Record, 828 |
+| X4 | Rights are enforced | held | Directed, 132 |
+| X5 | An admin remains; no token in files | held | Directed, 58 |
+| X6 | TLS and the secret | not checked | No TLS was run |
+| X7 | Reading needs `read` | held | Directed, 24 |
+| X8 | Loading needs `write`; upkeep needs `admin` | held | Directed, 36 |
+| X9 | The status hides row counts | held | Directed, 12 |
+| X10 | The audit log | held | Directed, 3 |
+| X11 | Rights are replaced; keys carry over | held | Directed, 6 |
+| X12 | The lease on tokens | held | Directed, 2. Only the refusal after the lease |
+| X13 | No token in the clear | not checked | Needs an address off loopback |
+| X14 | Renewing certificates | not checked | No TLS was run |
+| R1 | An erased result gives 410 | held | Record, 8,074 |
+| R2 | A purge clears the files | held | Record, 6 |
+| R3 | Erasure without a purge | held | Directed, 4 |
+| R4 | Backups lack deleted rows | held | Record, 11 |
+| R5 | A purge clears derived files | held | Record, 6 |
+| R6 | A purge clears the archive | not checked | No time |
+| R7 | A purge waits for absent nodes | held | Directed, 4. Only a node that is down |
+| R8 | Erasure on a full disk | held | Earlier bugs' scripts only: erasure after a full disk |
+| R9 | Unfinished pieces are erased | not checked | No time |
+| R10 | Sources' records hold no values | not checked | No time |
+| B1 | A backup holds everything | held | Record, 503 |
+| B2 | Keys and ids after a restore | held | Record, 1,653 |
+| B3 | Backups and restores survive faults | held | Record, 9 |
+| B4 | Damaged backups are refused | held | Record, 9; Directed, 47 |
+| B5 | A backup is one cut | held | Record, 9 |
+| B6 | Several backups at once | held | Directed, 3 |
+| E1 | Faults give only retryable refusals | held | Record, 100,126; Medley, 15,020 |
+| E2 | Answers come by the deadline | held | Record, 17,262; Directed, 30 |
+| V1 | Service returns when faults end | **broken** | New, find 1. Replicas and single calls did recover in the record |
+| V2 | A majority serves; dead nodes are replaced | **broken** | Known: a death beside a reboot, or two nodes of the catalog down, stops service. Single deaths held in the record |
+| V3 | One cut link | held | Record, 3 |
+| V4 | Drains end safely | held | Record, 6; Directed, 1 |
+| V5 | No crashes; a clean stop | held | Record, 128; Directed, 12; Medley, 97 |
+| V6 | "Ready" allows the next loss | held | Record, 4 |
+| V7 | New addresses | held | Directed, 48 |
+| V8 | Full disks lose nothing, and recover | held | Earlier bugs' scripts only: full disks and quotas, by failing system calls |
+| V9 | Earlier releases' data opens | held | Directed, 163. Only 0.7.0 |
+| V10 | One full node refuses nothing | not checked | No time |
+| V11 | Repeating `cluster init` | held | Directed, 4 |
+| V12 | Guards of ids and drains | held | Directed, 2. Only the drain |
+| M1 | Memory keeps to its bound | **broken** | Known: with many tables a node held 402 MiB of 384. It held in the record |
+| M2 | Promises do not depend on limits | held | Record with small limits, and directed checks with default ones |
+| M3 | One greedy flow is refused alone | held | Directed, 2 |
+| P1 | Clients retry under one key | held | Record, 17,055; Directed, 60 |
+| P2 | `Refused` is only a node's verdict | not checked | No time |
+| P3 | The Python client: threads, decimals | held | Directed, 2. No forks |
+| P4 | No proxy's answer is trusted | not checked | The known case, of other clients behind a decoding proxy, still shows |
+| P5 | Commands move on; exit statuses | held | Directed, 3 |
+| P6 | Behind nginx; `no-store` | held | Directed, 3. Only `no-store`, without nginx |
+| FN1 | `row` counts each row once | held | Medley, 9,493 |
+| FN2 | No state outlives a row or key | held | Directed, 9 |
+| FN3 | `key` gets all rows in order | held | Record, 163; Directed, 3 |
+| FN4 | `distinct()` and `only()` | held | Record, 163; Directed, 9 |
+| FN5 | Joins | held | Record, 1,353. A join by another column is still published, which is known |
+| FN6 | `partition` runs once for each | held | Directed, 6 |
+| FN7 | Filters | held | Record, 2,308 |
+| FN8 | Lists of keys | held | Record, 2,308 |
+| FN9 | Exact measures | held | Record, 2,308 |
+| FN10 | Sketches keep their bounds | held | Directed, 12 |
+| FN11 | Columns are checked | held | Directed, 6 |
+| FN12 | `tallyhost test` equals a cluster | held | Directed, 3. Not its cache |
+| FN13 | A trap ends only its call | held | Directed, 27 |
+| FN14 | Bad modules are refused | held | Directed, 9 |
+| FN15 | Precedence of routes | held | Directed, 3 |
+| AG1 | Bad arguments are named | held | Directed, 18 |
+| AG2 | Times are exact | held | Directed, 78 |
+| AG3 | Numbers are never cut in silence | **broken** | New: `lround` of a `long double` publishes -294967296 for 4000000000 |
+| AG4 | Empty optionals in a reducer | held | Directed, 6 |
+| SL1 | Slices are exact and fresh | held | Record, 627; Directed, 30; Medley, 9,493 |
+| SL2 | Families never mix | held | Record, 2,308; Directed, 12; Medley, 9,493 |
+| SL3 | Slices outlast failovers and deploys | held | Directed, 12 |
+| SL4 | Spoilt slice files change nothing | held | Directed, 72 |
+| SL5 | A deploy warms its slices | held | Directed, 9 |
+| SL6 | Retries of cold calls end | held | Directed, 3 |
+| SL7 | Receipts tell how it was served | held | Record, 1,257 |
+| SL8 | Slices keep to their room | held | Directed, 3. Only memory |
+| SL9 | Used slices are not evicted | not checked | No time |
+| SL10 | Failed slicing gives a scan's outcome | held | Directed, 12. Only a trap outside the window |
+| SL11 | Comparisons find no difference | held | Record, 7,483; Medley, 97 |
+| SL12 | Idle families are forgotten | not checked | Takes two hours |
+| RK1 | Rankings by any measure | held | Record, 656; Medley, 13,662 |
+| RK2 | By differences and fractions | held | Record, 404; Medley, 13,662 |
+| RK3 | `having` | held | Record, 716; Medley, 13,662 |
+| RK4 | `per_group` | held | Record, 426; Medley, 13,662 |
+| RK5 | Pages | held | Record, 502; Medley, 13,662 |
+| RK6 | Keys without a score | held | Record, 81 |
+| RK7 | `LocalTop` | held | Record, 165; Medley, 13,662 |
+| RK8 | Rankings fit as the cluster grows | held | Directed, 2,261. From 3-5 nodes to 5-7 |
+| RK9 | Moving tallies stay exact | held | Record, 1,668 |
+| RK10 | A first scan outlives its call | not checked | No time |
+| RK11 | `LatestRows` | held | Record, 734; Medley, 1,358 |
+| WN1 | Each window is exact | held | Record, 199; Medley, 3,849 |
+| WN2 | Windows share a snapshot | held | Record, 199 |
+| WN3 | One order for all windows | held | Record, 586; Medley, 3,849 |
+| CA1 | Local calendars | held | Record, 420 |
+| CA2 | Odd midnights end the call | held | Directed, 3 |
+| CA3 | Named zones | held | Directed, 27 |
+| IX1 | Indexes change no answer | held | Record, 4,092 |
+| IX2 | Indexes are used | held | Record, 206 |
+| IX3 | Indexes change while serving | held | Record, 25 |
+| IX4 | Spoilt key files change nothing | held | Directed, 12 |
+| IX5 | Key files go before writes are refused | not checked | No time |
+| RF1 | `TallyVia` is exact | held | Record, 674; Medley, 5,320 |
+| RF2 | Labels are fresh | held | Record, 674; Medley, 5,320 |
+| RF3 | Labels and rows share a snapshot | held | Record, 2,439 |
+| RF4 | Conflicting labels end the call | held | Directed, 6. Not the size |
+| Q1 | A query is a call | held | Record, 8,692 |
+| Q2 | DuckDB's meaning | held | Directed, 180 |
+| Q3 | Other statements get 400 | held | Directed, 9 |
+| Q4 | Exact arithmetic | held | Directed, 6 |
+| Q5 | Division | held | Directed, 3 |
+| Q6 | Order of nulls and ties | held | Record, 695 |
+| Q7 | Times and weeks | held | Record, 83 |
+| Q8 | A query needs only `read` | held | Directed, 12 |
+| Q9 | Too many groups give `budget` | held | Directed, 2 |
+| Q10 | Long lists | held | Directed, 3 |
+| Q11 | Queries reuse slices | held | Record, 2,454 |
+| LD1 | A bad row stores nothing | held | Directed, 3 |
+| LD2 | Loads can be repeated | held | Record, 869 |
+| LD3 | Pieces change no value | not checked | No time |
+| LD4 | Folders and prefixes | held | Directed, 6. Only a folder |
+| LD5 | Proposed schemas | held | Directed, 2 |
+| LD6 | Order under `--on-conflict` | held | Directed, 6 |
+| LD7 | Grown files add only new rows | held | Record, 753 |
+| LD8 | Records outlive rows | held | Record, 969 |
+| LD9 | Doubtful files are refused | held | Directed, 2. One changed file |
+| LD10 | Rotated logs | held | Record, 191. The README lists open cases that were not run |
+| LD11 | Edited files | held | Record, 116. Calls still count a half-corrected file, which is known |
+| LD12 | `--resend` | held | Record, 116 |
+| LD13 | Deleting a file's rows | held | Record, 116 |
+| LD14 | Listing and forgetting sources | held | Directed, 2. Only the list |
+| LD15 | Adopting old tables | not checked | No time |
+| LD16 | Changed options are refused | held | Earlier bugs' scripts only: a copy under other options, and half a value |
+| LD17 | Forms of values | not checked | No time |
+| LD18 | Parquet is exact | held | Directed, 3. Only the product's own export |
+| LD19 | Bodies without a key | held | Record, 116 |
+| LD20 | A dropped table ends a load | held | Record, 67 |
+| VD1 | Deletes keep their versions | held | Record, 30,024 |
+| VD2 | Versioned deletions | held | Record, 30,024 |
+| VD3 | Deletions without a version | held | Record, 1,052 |
+| VD4 | Those versions are durable | held | Record, 535 |
+| VD5 | Missing and stale versions | held | Record, 82 |
+| FO1 | Each change applies once | held | Record, 66 |
+| FO2 | A follower waits out faults | held | Record, 292 |
+| FO3 | A second follower takes over | held | Directed, 2 |
+| FO4 | Batches are atomic in a partition | not checked | No time |
+| FO5 | Bad records | held | Earlier bugs' scripts only: rejected and mended rows |
+| FO6 | New columns | held | Earlier bugs' scripts only: new and late columns |
+| FO7 | The lag is true | held | Earlier bugs' scripts only: a backlog, and an open transaction |
+| FO8 | `--end` | held | Directed, 2. Only a folder |
+| PG1 | The table equals PostgreSQL's | held | Earlier bugs' scripts only: migrations and partitions, on PostgreSQL 15. The README lists open cases that were not run |
+| PG2 | Unfit tables are refused | not checked | No time |
+| PG3 | Moved rows | held | Earlier bugs' scripts only: moved rows and long texts. The README lists open cases that were not run |
+| PG4 | Names and the log's order | not checked | No time |
+| PG5 | Truncation | held | Earlier bugs' scripts only: other writers' rows |
+| PG6 | Gaps stop the follower | held | Earlier bugs' scripts only: a restored database, and a changed publication |
+| PG7 | The slot waits for the archive | not checked | No time |
+| KF1 | Every message is read | not checked | The earlier script for wide topics is now asked for `--replica-identity`; that for tombstones failed in its set-up |
+| KF2 | One row for each message | not checked | No time |
+| KF3 | Debezium's envelope | held | Earlier bugs' scripts only: fillers and placeholders, with a mock broker |
+| KF4 | Versions across partitions | not checked | The earlier script lacks the `--replica-identity` that 0.8.0 needs, and fails without it |
+| KF5 | Lost messages stop the follower | held | Earlier bugs' scripts only: compacted and remade topics, with a mock broker |
+| FD1 | A folder's files load once | held | Record, 66 |
+| FD2 | Unfinished rows are waited for | held | Record, 66 |
+| FD3 | Following after a load | held | Directed, 2 |
+| FD4 | Doubtful files stop the follower | not checked | No time |
+| EX1 | An export has each row once | held | Record, 104. A row that moves meanwhile, which this promise leaves out, is still missed or doubled |
+| EX2 | Unfinished exports are marked | held | Record, 104 |
+| EX3 | `load` refuses a broken export | held | Directed, 9 |
+| EX4 | `--where` | held | Record, 91 |
+| EX5 | Values survive a round trip | held | Directed, 9 |
+| EX6 | Spreadsheet formulas are defused | held | Directed, 3 |
+| EX7 | Rights, place and modes | held | Directed, 21 |
+| AV1 | Start and stop wait for the writes | held | Record, 600 |
+| AV2 | The archive stays current | held | Record, 507 |
+| AV3 | Nothing waits for the archive | not checked | No time |
+| AV4 | The archive's lag is true | held | Earlier bugs' scripts only: the lag across failovers |
+| AV5 | It catches up after an outage | held | Record, 3 |
+| AV6 | Its damage is found | held | Earlier bugs' scripts only: a damaged head, and a lost module |
+| AV7 | A new base makes no break | not checked | No time |
+| AV8 | S3 serves as a folder does | held | Earlier bugs' scripts only: backups, loads and purges with a local S3 server |
+| AV9 | Encryption | not checked | No time |
+| AV10 | Differing keys are refused | not checked | No time |
+| PT1 | Restoring to a time | held | Record, 507 |
+| PT2 | The restored state is consistent | held | Record, 69 |
+| PT3 | Partial writes are completed | held | Record, 1,425 |
+| PT4 | The latest state; missing times | held | Record, 626 |
+| PT5 | `restore --check` | held | Record, 32 |
+| PT6 | Later drops are undone | held | Record, 68 |
+| PT7 | Only into an unused cluster | held | Directed, 3 |
+| PT8 | Expiry after a restore | held | Earlier bugs' scripts only: restored rows do not expire unasked. In 0.8.0 their expiry waits for a confirmation |
+| RP1 | Another number of partitions | held | Record, 541 |
+| RP2 | Versions and records carry over | held | Record, 5 |
+| RP3 | Keyed writes carry over | held | Record, 159 |
+| RP4 | Unfit states are refused | not checked | The earlier script of a cut pipe still meets a refusal; whether anything had changed was not judged |
+| UP1 | Releases run side by side | held | Directed, 326 |
+| UP2 | Going back before the finish | held | Directed, 165 |
+| UP3 | An early finish is refused | held | Directed, 2. Only with an old node |
+| UP4 | Levels | held | Directed, 4 |
+| UP5 | `status` shows releases | held | Directed, 2 |
+| UP6 | Deploys during an upgrade | held | Directed, 4 |
+| UP7 | Backups during an upgrade | not checked | No time |
+| UP8 | Backups of other levels | not checked | No time |
+| UP9 | Services of earlier SDKs | held | Directed, 2 |
+| SB1 | Planned successors | not checked | No time |
+| SB2 | Standbys of hot partitions | not checked | No time |
+| SB3 | A hot partition's node | not checked | No time |
+| SB4 | Rehearsals | not checked | No time |
+| SB5 | When a returning node leads | not checked | No time |
+| SB6 | Planned changes need no election | not checked | No time |
+| SB7 | Slow nodes hand over | not checked | No time |
+| SB8 | Zones and balance | held | Directed, 2. Only at forming |
+| RD1 | When `/readyz` gives 503 | held | Record, 1; Directed, 4 |
+| RD2 | A cut-off node is unready | held | Record, 2; Directed, 4 |
+| RD3 | Warming is bounded | held | Record, 5; Directed, 12 |
+| RD4 | Ready means caught up | held | Record, 5; Directed, 24 |
+| RD5 | "All is well" is true | held | Directed, 6 |
+| RD6 | Metrics and alerts | not checked | No time |
+| RD7 | The console | not checked | No time |
+| OV1 | Spikes wait; only the excess is refused | **broken** | New, find 1. A spike on a calm flow did wait its turn |
+| OV2 | Writes and calls go on in an overload | held | Directed, 150. Goodput was not measured |
+| OV3 | Early retries are held briefly | held | Directed, 209. Only the time |
+| OV4 | Dear calls spare cheap ones | held | Directed, 2. Only a looping function |
+| OV5 | Stragglers spare quick calls | not checked | No time |
+| OV6 | A lost partition spares other writes | **broken** | Known: 9 of 30 keyed writes to a sound partition were refused while another was down |
+| OV7 | Large bodies spare writes | not checked | No time |
+| OV8 | Too many connections | not checked | No time |
+| OV9 | What can never fit gets `budget` | **broken** | New: a call with 16 windows waits for its own memory, and gets a retryable 503 each time |
+| OV10 | Limits on clients | held | Directed, 2. Only a long header |
+| PK1 | The bundle runs | not checked | No time |
+| PK2 | The tutorial works | not checked | No time |
+| PK3 | The shipped unit | not checked | No time |
+| PK4 | Bad settings are named | held | Directed, 1. Only an unknown setting |
+
+An earlier check, at 48845386, also broke no promise by its records. **Each broken promise came from reading the code and aiming a script at it.** The worst was a regression: a node that caught up could lose a published result.
+[The bugs](bugs/README.md) have each find and its state today.
+
+The differential test ran clean on 61 fresh seeds, at 192fa76c and 49e72414: 700,939 answers in 5.4 hours of CPU.

@@ -5,57 +5,59 @@ models, and none had written the code that it tested. A tester is named by the p
 
 ## Open
 
-- [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
-- [A Delta table's partition time in UTC is read in the zone of `--timezone`](delta-folder-in-utc-takes-the-timezone.md)
+- [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
-- [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [A function that joins by another column than the partition key is published](key-function-joins-by-another-column.md)
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A topic that lags behind the table erases rows that were made again](lagging-mirror-loses-reborn-rows.md)
-- [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
-- [`--live-files` loses a partition value where S3 forbids listing the log](live-files-skip-an-unlisted-log.md)
+- [A late repeat of the watch lets a truncation erase a new source's rows](late-watch-erases-a-loaded-file.md)
+- [After a rescue, a file with keys counts as already there though its replaced values were lost](lost-correction-is-already-there.md)
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
 - [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
-- [A topic that is read anew erases a row that was made again and then updated by a client](new-reading-erases-an-updated-row.md)
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
-- [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [Logs that are only renamed lose opening rows](renamed-logs-lose-their-openings.md)
-- [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
+- [A restart of PostgreSQL asks for a new copy because of an old reject](restart-stops-for-an-old-reject.md)
+- [A round float of Parquet gains digits in an integer column](round-float-gains-digits.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
-- [A follower without a proof rejects good changes of stored keys](takeover-rejects-a-good-delete.md)
+- [Two restarted nodes date the archive by the slower clock](two-restarted-clocks-misdate-the-archive.md)
 - [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
+- [Under an unstated identity, a repeated delete of Debezium erases a newer row](unstated-identity-drops-a-deletes-version.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed in part
 
 - [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
+- [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
+- [Once a node is dead, a call with many windows gets `422`](dead-node-puts-windows-over-memory.md)
+- [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
+- [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
+- [After an upgrade, a load doubles a Delta file whose log gives its partition time with a zone](logged-zone-doubles-after-an-upgrade.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
+- [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
 - [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
 - [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 - [A stale message brought back a row that a tombstone had deleted](tombstone-forgets-the-stored-version.md)
-- [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
-- [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 
 ## Fixed
 
@@ -139,6 +141,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Commands stay with a node that is cut off, frozen or not trusted](commands-stay-with-a-bad-node.md)
 - [A commit can rest on a new voter that still takes itself for a learner](commit-rests-on-unaware-voter.md)
 - [A short stop on a compacted topic left rows that the source did not have](compaction-leaves-old-values.md)
+- [A compaction of a whole Delta table stops the first load of a partition](compaction-of-a-new-day-is-refused.md)
+- [A compacted Delta file that begins with one named source doubles the others](compaction-passes-for-growth.md)
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [Three figures of the console did not say what they left out](console-hides-what-it-leaves-out.md)
@@ -149,7 +153,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
+- [A truncated log loses its opening if its copy takes the name of another quiet log](copy-under-a-quiet-logs-name.md)
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
+- [After a crash, the Kafka follower rejected good updates of a row that had come whole](crash-keeps-a-rejects-mark.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
 - [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
@@ -164,6 +170,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A damaged head stopped the archive for good](damaged-head-stops-the-archive.md)
 - [Damage in a block that only a backup held took an only replica out of service](damaged-held-block-stops-a-partition.md)
 - [A damaged label stops an archive for good](damaged-label-ends-the-archive.md)
+- [`status` says that no replica can read its files when only the leader is damaged](damaged-leader-is-taken-for-the-last-replica.md)
 - [A damaged result store that could not be set aside was deleted](damaged-store-is-deleted.md)
 - [Migrations and changes of partitions left a followed table wrong](ddl-changes-rows-behind-a-follower.md)
 - [A removed file of a Delta table was loaded if a live one had its name](dead-delta-file-passes-for-its-namesake.md)
@@ -189,6 +196,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`table delete --rows` took half a line for a key](deletion-takes-half-a-line.md)
 - [A large file's deletion times out under three options at once](deletion-under-three-options-times-out.md)
 - [`load` of a Delta table stored the wrong column, or null for a partition value](delta-column-mapping.md)
+- [A Delta table's partition time in UTC is read in the zone of `--timezone`](delta-folder-in-utc-takes-the-timezone.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [A division by `-0.0` gave the infinity of the other sign](division-by-a-negative-zero.md)
@@ -220,6 +228,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
 - [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
+- [A named database that was ended and followed under another name kept its deleted rows](ended-named-source-keeps-deleted-rows.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
 - [Debezium's times ignore `--timezone` in envelopes without a schema](epoch-ignores-the-zone.md)
 - [Two equal sales without a key got `200`, and one was stored](equal-bodies-lose-a-sale.md)
@@ -246,6 +255,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The fault run could not catch several things that it claimed to check](fault-run-misses-what-it-claims.md)
 - [A fence counts only seven voters](fence-counts-seven-voters.md)
 - [A paused follower dropped its successor's slot](fenced-follower-drops-its-successors-slot.md)
+- [The end of a feed could miss a partition after a rescue](fenced-partition-hides-a-failure.md)
 - [A field whose name fits two columns was left out as unknown](field-that-fits-two-columns-is-dropped.md)
 - [`TH_FIELDS` could miss a member if the struct or its base had a constructor](fields-miss-a-member-beside-a-constructor.md)
 - [`TH_FIELDS` that names a member of the base may miss one of its own](fields-of-a-base-hide-a-missed-member.md)
@@ -258,6 +268,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [A float that a query had printed did not find its row](float-constant-misses-its-row.md)
+- [After an upgrade, a load doubles rows whose key has a round float](float-key-is-doubled-after-an-upgrade.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [After one failed flush, later ones did not wait, so results were lost and erased ones stayed](flush-stops-waiting-after-a-full-disk.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
@@ -291,6 +302,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Replicas with different histories are merged in silence](forks-go-unnoticed.md)
 - [A stored file with millions of rows in one partition could be neither sent again nor deleted](found-rows-outgrow-a-message.md)
 - [On a machine with many cores, freed pages took a small node past its `memory`](freed-pages-take-a-node-past-memory.md)
+- [A keeper that froze within a removal deleted the first base of a new archive](frozen-removal-takes-a-new-archives-base.md)
 - [A full node kept an erased result, and failed every purge](full-disk-keeps-erased-results.md)
 - [Expiry freed no room on a full disk, and key files filled the reserve](full-disk-keeps-expired-rows-and-key-files.md)
 - [On full disks the versions of deleted rows never expired](full-disk-stops-the-write-clock.md)
@@ -302,6 +314,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Gateways in one or two zones put every result group's majority in one zone](gateways-crowd-one-zone.md)
 - [The clients took a gateway's own 500 or 52x for a final refusal](gateways-failure-counts-as-a-refusal.md)
 - [`token create` and `table show` took a gateway's JSON for a node's](gateways-json-passes-for-a-token.md)
+- [Going back before `upgrade finish` doubles the rows of a source that the new follower began](going-back-doubles-a-new-topic.md)
+- [Going back to 0.7.0's follower lost rows that had been read ahead](going-back-loses-moved-rows.md)
 - [Addresses over two lines and exact exponents were refused](good-files-are-refused.md)
 - [A query got a final 403 through a node that had missed its grant](granted-query-gets-403.md)
 - [A grown file hides that its old rows lack a gained column](grown-file-hides-a-gained-column.md)
@@ -310,6 +324,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
+- [A half-open connection to PostgreSQL hangs the follower](half-open-postgres-hangs-the-follower.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
 - [Three harmless migrations stop a follower of PostgreSQL](harmless-migrations-stop-a-follower.md)
 - [Behind a decoding proxy, a `#` in a route got the answer for another key](hash-sign-in-a-route.md)
@@ -321,6 +336,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A key with millions of rows could not be read, even with `limit=1`](hot-key-cannot-be-read.md)
 - [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
 - [After its folder has hung, a node cannot start an archive anywhere](hung-folder-blocks-later-archives.md)
+- [A node whose archive folder hung took 20 s to stop](hung-folder-delays-a-stop.md)
 - [A node whose reads of the disk hung kept leading](hung-reads-keep-the-lead.md)
 - [A node kept leading while reads of its results, or opens of its blocks, hung](hung-results-keep-the-lead.md)
 - [`status` hid that the archive hung on the nodes next in line](hung-share-of-a-successor-is-not-shown.md)
@@ -380,6 +396,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
+- [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
 - [`LIMIT` changed which of two nearly equal averages came first](limit-changes-the-order-of-averages.md)
 - [A link below a `name=value` folder loses the values that it skips](link-below-a-folder-loses-a-value.md)
 - [A link at the old path of a moved local cluster ended its archive](link-passes-for-an-original.md)
@@ -387,6 +404,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--key 101,102,103` deletes account 101102103](listed-keys-read-as-one-number.md)
 - [A literal route was shadowed by an earlier `{name}`](literal-route-is-shadowed.md)
 - [`--live-files` stores null for a partition value that only the Delta log has](live-files-lose-a-partition-value.md)
+- [`--live-files` loses a partition value where S3 forbids listing the log](live-files-skip-an-unlisted-log.md)
 - [A `load` that waited through a restore reported success and lacked rows](load-across-a-restore-loses-rows.md)
 - [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
@@ -416,12 +434,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
 - [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
+- [`lround` and `lrint` of a `long double` were cut to 32 bits](lround-cuts-a-long-double.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [The members of a struct that derived from a measure were added to another measure](members-beside-an-inherited-measure.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
+- [The token for Prometheus gave the admin's first token](metrics-token-gives-the-admins.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
 - [A `rank` with another signature was ignored in a stage of `partition`, and in any final stage](misdeclared-rank-is-ignored.md)
 - [An archive that could not finish a missed purge copied the cluster again and again](missed-purge-copies-for-ever.md)
@@ -450,6 +470,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
+- [A topic that is read anew erases a row that was made again and then updated by a client](new-reading-erases-an-updated-row.md)
 - [A node took a new service while it had no room for live ones](new-service-takes-the-room-of-live-ones.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)
 - [A new token got a final `401` if its body was over 16 KiB](new-token-with-a-large-body.md)
@@ -457,6 +478,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A partition cannot be rescued from a newcomer that missed its promotion, and the voter that it replaced has deleted its copy](newcomer-cannot-rescue-what-its-predecessor-deleted.md)
 - [The next day's Parquet file from Spark was refused as an old reading](next-spark-file-is-taken-for-an-old-reading.md)
 - [`TallyhostNoLeader` could not fire for a group with no running replica](no-alert-without-a-running-replica.md)
+- [With most nodes down, no critical alert fired](no-critical-alert-without-a-majority.md)
 - [A group that a rescue had left with half of its nodes or fewer was never repaired](no-repair-after-declare-lost.md)
 - [A node ruins a backup, or other people's files, that it is given as its data folder](node-erases-foreign-folder.md)
 - [Nodes with other zone rules store one local time as two instants](nodes-read-local-times-differently.md)
@@ -474,6 +496,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
 - [A Debezium command of 0.7.0 silently lost the versions of its deletes](old-feed-drops-the-versions-of-deletes.md)
 - [An old file was sent again over newer ones](old-file-sent-again.md)
+- [After the finish, one start of 0.7.0's follower dropped the slot](old-follower-drops-the-slot.md)
 - [The repeat of a key of b4b186c under a header such as `"note", "code"` stored rows again](old-key-under-a-padded-header-doubles-rows.md)
 - [A write that an earlier release took is not guarded when it is repeated after a change of its table](old-keys-have-no-note.md)
 - [Lost native code of an earlier release was missed for ever](old-native-code-is-missed.md)
@@ -554,6 +577,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
 - [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [A table keeps values that a crash of PostgreSQL has undone](read-ahead-survives-a-crash.md)
+- [A table keeps values that a restore of PostgreSQL has undone](read-ahead-survives-a-restore.md)
 - [A follower's read of a row deadlocks a migration](read-of-a-row-deadlocks-a-migration.md)
 - [A burst of reads of one result took nodes past `memory`](reads-of-a-result-pass-memory.md)
 - [One principal's reads of stored results kept every other's waiting](reads-of-results-share-one-line.md)
@@ -566,6 +590,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A receipt named the largest partition as the slowest](receipt-names-the-largest-partition.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
+- [Rows that an update moved to another Delta partition are doubled when that is filled again](refill-in-another-partition.md)
 - [The Python client reports a stored write as refused if a gateway turns its repeat away](refusal-hides-an-open-attempt.md)
 - [A drop or a shorter retention that could not be made stopped all writes to its table](refused-change-closes-table.md)
 - [A `declare-lost` that was refused under a key could apply when repeated](refused-declaration-is-forgotten.md)
@@ -598,12 +623,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
+- [Replaced versions stopped a rollback with a final refusal](replaced-versions-stop-a-rollback.md)
 - [A rescue said that tokens had ended when none had](rescue-claims-that-tokens-ended.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
-- [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
@@ -622,6 +647,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Right after a rescue, a read gets a final `404` and a call a final `500` for a table that the last disk had missed](rescued-partition-denies-a-table-to-reads.md)
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
 - [`--resend` gave a lost record's id to another file](resend-gives-a-lost-id-to-another-file.md)
+- [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)
 - [An insert that is sent again after a restore is lost if the retention was lengthened before it](resent-insert-is-lost-after-a-longer-retention.md)
@@ -634,6 +660,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
+- [Two restarts within a truncation erased another source's rows](restart-in-a-truncation-erases-a-loaded-file.md)
 - [A restart beside a stopped node made a fast clock the agreed one](restart-tips-the-archive-to-a-fast-clock.md)
 - [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [A restore of PostgreSQL between two tries of a copy leaves rows that it has lost](restore-between-two-tries-keeps-lost-rows.md)
@@ -676,6 +703,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A rollback to a version from before an upgrade fails through a node without the toolchain](rollback-needs-the-toolchain.md)
 - [A rollback that raced a removal brought the service back](rollback-revives-a-removed-service.md)
 - [The rotation job lost a packed file's last row](rotated-file-loses-last-row.md)
+- [A rotation of packed logs stops a follower with "the compressed file is damaged"](rotated-packed-log-is-called-damaged.md)
 - [The job for rotated logs stops if logs open with the same row](rotation-stops-at-an-equal-first-row.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
 - [A top that fits its cap on keys got a final `422` from its rounds while a node was away](rounds-of-a-top-pass-its-cap-on-keys.md)
@@ -765,6 +793,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)
+- [A follower without a proof rejects good changes of stored keys](takeover-rejects-a-good-delete.md)
 - [Tallies of calls that had ended shut out other tops until their deadlines](tallies-of-ended-calls-stay.md)
 - [A `TallyVia` that fitted was refused after a restart, a changed label or added nodes](tally-via-counts-once-for-each-host.md)
 - [The test runner could move a step before it had its cores](test-step-is-moved-before-it-has-its-cores.md)
@@ -803,6 +832,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
 - [A truncation and a new default stopped a follower of PostgreSQL](truncation-and-a-default-stop-a-follower.md)
 - [A followed truncation erased the rows of an ended topic](truncation-erases-an-ended-topics-rows.md)
+- [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
 - [A followed truncation erased rows that `on_conflict=update` had added](truncation-erases-rows-that-an-update-added.md)
 - [A second process under a node's id went unnoticed, threw out the rightful one, or cut its links](twins-of-a-node.md)
 - [A backup ended well and could not be restored, because a second one shared its folder](two-backups-into-one-folder.md)
@@ -828,9 +858,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
+- [A row whose move 0.7.0's follower had half done was doubled](upgrade-doubles-a-half-moved-row.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [An upgrade step doubled rotated logs](upgrade-note-doubles-rotated-logs.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
+- [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)
 - [`value_or` still cut integers, and its check breaks a header that comes first](value-or-checks-few-types.md)
 - [Well-defined C++ gave a wrong sum, since clang miscompiled a vector shift](vectoriser-miscompiles-shifts.md)
@@ -840,6 +872,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
 - [Wide rows that were sent again in another order held their partition for minutes](wide-rows-sent-again.md)
 - [A few calls with several windows take a node to three times its `memory`](windows-flood-memory.md)
+- [A call with many windows waits for memory that it holds itself](windows-wait-for-their-own-memory.md)
 - [A function went on running after its call had failed](withdrawn-function-runs-on.md)
 - [Witnesses pass a leader whose folder has run elsewhere](witnesses-pass-outdated-leader.md)
 - [After a burst of writes the cluster stored and answered nothing](write-burst-collapses-the-cluster.md)
