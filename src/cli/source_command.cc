@@ -50,6 +50,13 @@ Result<> forget(const SourceOptions& options) {
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
   SourceRecords sources;
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
+  for (const SourceRecord& source : sources) {
+    if (!source.is_correcting() || source.deleting) continue;
+    return fail(Code::conflict, "ambiguous_source",
+                "the correction of {0} has not ended, and only its record can find the old rows. First load the file "
+                "again, or delete both versions with `tallyhost table delete {1} --source={0}`. Nothing was forgotten",
+                load::shell_word(source.name), table.name());
+  }
   for (SourceRecord& source : sources) {
     if (source.feed) TH_TRY(table.fence_feed(client, source));
     if (source.feed && table.may_be_copying(*source.feed))

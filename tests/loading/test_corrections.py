@@ -68,6 +68,40 @@ def test_a_deletion_takes_both_versions(cluster: Cluster, tmp_path: Path, flag: 
     assert count(cluster, table) == 0 and not sources(cluster, table)
 
 
+def test_a_source_is_not_forgotten_during_its_correction(cluster: Cluster, tmp_path: Path) -> None:
+    load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
+    correct_until(cluster, table, write(file, NEW), "before")
+    assert "has not ended" in cluster.cli("source", "forget", table, file, check=False).stderr
+    load(cluster, table, file)
+    cluster.cli("source", "forget", table, file)
+    assert by_item(cluster, table) == {"bun": 7}
+
+
+def test_a_copy_of_the_old_version_is_known_until_that_has_gone(cluster: Cluster, tmp_path: Path) -> None:
+    load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
+    correct_until(cluster, table, write(file, NEW), "before")
+    assert "has not ended" in cluster.cli("load", table, copy := write(tmp_path / "old.csv", OLD), check=False).stderr
+    load(cluster, table, write(tmp_path / "unlike.csv", "k,item\n0,jam\n"))
+    load(cluster, table, file)
+    load(cluster, table, copy)
+    assert by_item(cluster, table) == {"bun": 7, "jam": 1, "tea": 60}
+
+
+@pytest.mark.parametrize("answer", ["--if-alike=other", "--new-log={}"])
+def test_a_file_may_only_look_like_the_old_version(cluster: Cluster, tmp_path: Path, answer: str) -> None:
+    load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
+    correct_until(cluster, table, write(file, NEW), "before")
+    other = write(tmp_path / "b.csv", OLD)
+    assert load(cluster, table, other, answer.format(other)) == (60, 0)
+
+
+def test_a_correction_needs_no_larger_body_than_a_load(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=1, partitions=3, limits={"body_bytes": "9MiB"})
+    load(cluster, table := create(cluster, schema(partition_by="_digest")), file := long_file(tmp_path / "a.csv", 3000))
+    assert load(cluster, table, long_file(file, 3000, other_from=2), EDITED) == (3000, 0)
+    assert by_item(cluster, table) == {"xxx": 1, "yyy": 2999} and sources(cluster, table) == {"a.csv": (3000, 3000)}
+
+
 def test_a_resend_finishes_a_correction(cluster: Cluster, tmp_path: Path) -> None:
     load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
     correct_until(cluster, table, write(file, NEW), "before")

@@ -60,6 +60,15 @@ def test_pipes_with_the_same_first_key_do_not_stop_each_other(cluster: Cluster) 
     assert (done.returncode, values(cluster, table)) == (0, [1, 3])
 
 
+@pytest.mark.xfail(reason="the counts of a fenced try are dropped", raises=AssertionError, strict=True)
+def test_a_pipe_counts_the_rows_of_a_piece_that_it_sent_again(cluster: Cluster) -> None:
+    words = "load", create_with(cluster, v="int64"), "-", "--format=csv", "--on-conflict=replace"
+    rival = before("/rows?", 0, lambda: tallyhost(*words, "--dir", cluster.dir, input=SECOND))
+    rows = FIRST + "".join(f"{key},1,1\n" for key in range(2, 61))
+    done = run_through(cluster, lambda _method, path, _body: rival(path), *words, piped=rows)
+    assert "59 inserted, 0 already there, 1 replaced" in done.stdout
+
+
 def test_a_load_that_starts_during_a_deletion_ends_it(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", FIRST)
     load(cluster, table, file)

@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import Cluster
 from servers import catches_up, following
@@ -98,6 +99,15 @@ def test_files_with_keys_may_overlap_after_a_rescue(start_cluster: StartCluster,
     assert load(cluster, table, file) == (1, 2)
     cluster.cli("table", "delete", table, "--rows", file)
     assert load(cluster, table, file) == (3, 0)
+
+
+@pytest.mark.xfail(reason="a deletion leaves the file's traces", raises=AssertionError, strict=True)
+def test_a_file_that_was_deleted_before_a_rescue_is_new(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = create_with(cluster := start_cluster())
+    load(cluster, table, file := write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n"))
+    cluster.cli("table", "delete", table, "--rows", file)
+    rescue_without_loss(cluster, table)
+    assert cluster.cli("load", table, file, check=False).returncode == 0
 
 
 def test_no_body_passes_for_a_lost_file(start_cluster: StartCluster, tmp_path: Path) -> None:

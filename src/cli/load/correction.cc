@@ -1,5 +1,7 @@
 #include "cli/load/correction.h"
 
+#include <ranges>
+
 #include "cli/cluster_view.h"
 #include "ingest/write/partition_key.h"
 
@@ -36,10 +38,8 @@ class Rounds {
     return {};
   }
 
-  Result<Correction> finish() && {
-    if (!request_.is_last) TH_TRY(send(/*is_last=*/true));
-    return total_;
-  }
+  Result<> finish() { return request_.is_last ? Result<>() : send(/*is_last=*/true); }
+  const Correction& total() const { return total_; }
 
  private:
   struct Share {
@@ -109,10 +109,46 @@ Result<Correction> correct(Client& client, const RemoteTable& table, const Check
     if (sent) sent = rounds.add(values);
   });
   if (sent) TH_TRY(read);
-  const Result<Correction> total = sent ? std::move(rounds).finish() : std::unexpected(sent.error());
-  if (!total) return file.explain(total.error());
-  TH_TRY(table.advance(client, source, total->position));
-  return total;
+  if (sent) sent = rounds.finish();
+  if (!sent && sent.error().reason == "body_bytes") {
+    TH_TRY(table.delete_earlier_versions(client, source));
+    return Correction{.inserted = rounds.total().inserted};
+  }
+  if (!sent) return file.explain(sent.error());
+  TH_TRY(table.advance(client, source, rounds.total().position));
+  return rounds.total();
+}
+
+Result<> check_old_versions(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
+                            const Choices& choices, const SourceRecords& records, const SourcePlan& plan) {
+  std::map<std::uint64_t, std::string> names;  // By the old version's id, unless this load will remove that.
+  for (const SourceRecord& record : records) {
+    if (record.is_correcting() && std::ranges::count(files, record.name, &NamedFile::name) == 0)
+      names[record.facts->replaced.back().id] = record.name;
+  }
+  if (names.empty() || choices.if_alike == IfAlike::other) return {};
+  const std::vector<std::optional<SourceRecord>> sources = plan.sources();
+  std::map<SoughtRow, const NamedFile*> by_first_row;
+  RowHasher hasher(table.schema(), kMaxColumns);
+  for (std::size_t at = 0; at < files.size(); ++at) {
+    const std::optional<SourceRecord>& source = sources[at];
+    if (!source || source->is_correcting() || !plan.new_ids().contains(source->ticket.id) ||
+        choices.answer_for(files[at].name) == Answer::new_log)
+      continue;
+    TH_TRY(
+        files[at].file.visit(0, 1, [&](const ReadRow& row) { by_first_row[{1, hasher.hash_of(row)}] = &files[at]; }));
+  }
+  if (by_first_row.empty()) return {};
+  const auto sought = std::views::keys(by_first_row);
+  for (const EqualRow& row : TH_TRY(table.find_equal_rows(client, {sought.begin(), sought.end()}))) {
+    const auto name = names.find(source_id_of(row.digest, row.sought.position));
+    if (name == names.end() || !by_first_row.contains(row.sought)) continue;
+    return refuse(*by_first_row.at(row.sought),
+                  "it has the first row of the old version of {}, whose correction has not ended. Load that file "
+                  "first. If this one's rows are others that look the same, give --if-alike=other",
+                  shell_word(name->second));
+  }
+  return {};
 }
 
 }  // namespace th::load

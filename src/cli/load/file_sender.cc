@@ -54,7 +54,7 @@ Result<Correction> end_last_version(const RemoteTable& table, const Sending& sen
     return {};
   }
   const Correction done = TH_TRY(correct(client, table, file, source));
-  print_note(fmt::format("{}: {} earlier rows deleted", source.name, done.deleted));
+  if (done.position > 0) print_note(fmt::format("{}: {} earlier rows deleted", source.name, done.deleted));
   return done;
 }
 

@@ -1,5 +1,6 @@
 #include "cli/load/open_sources.h"
 
+#include "cli/load/correction.h"
 #include "cli/load/delta_rewrites.h"
 #include "cli/load/lost_records.h"
 #include "cli/load/lost_rows.h"
@@ -74,7 +75,7 @@ Result<SourceRecords> find_records(Client& client, const RemoteTable& table, std
   });
   records.insert(records.begin(), copies.begin(), copies.end());
   std::erase_if(others, [options = files.front().file.options()](const auto& other) {
-    return other.feed || other.options == options;
+    return other.feed || (other.options == options && !other.is_correcting());
   });
   read_otherwise.emplace();
   for (const SourceRecord& other : others) {
@@ -93,7 +94,8 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
   const ProgressBar bar([] { return Progress(); });
   TH_TRY(check_none_rewritten(client, table, files, choices));
   for (int tries = 1;; ++tries) {
-    SourcePlan plan(TH_TRY(find_records(client, table, files, choices, read_otherwise)), choices, table, ends);
+    const SourceRecords records = TH_TRY(find_records(client, table, files, choices, read_otherwise));
+    SourcePlan plan(records, choices, table, ends);
     if (const Result<> planned = plan.add_all(files); !planned) {
       const std::optional<SourceChange>& question = plan.open_question();
       const Result<> kept = question ? table.change_sources(client, std::vector{*question}) : Result<>();
@@ -102,6 +104,7 @@ Result<std::vector<std::optional<SourceRecord>>> open_sources(Client& client, co
     }
     if (!choices.resend && !choices.some_gone) TH_TRY(check_lost_rows(client, table, files, choices, plan));
     TH_TRY(check_lost_records(client, table, files, choices, plan));
+    TH_TRY(check_old_versions(client, table, files, choices, records, plan));
     TH_TRY(delete_replaced(client, table, plan));
     for (const SourceRecord& source : plan.from_before_a_rescue())
       TH_TRY(table.delete_earlier_versions(client, source));
