@@ -8,7 +8,7 @@
 
 **Cause:** The old tombstone keeps version 3, so 2 is stale. The topic and table look as they do when [a stale message follows a true delete](tombstone-forgets-the-stored-version.md).
 
-**Fix:** The difference lies in what the table has read. A new source takes from the topic's other records and marks the time up to which they had read it.
+**Fix:** The difference lies in what the table has read. A new source takes from the topic's other records and marks the offsets up to which they had read it.
 A tombstone from before then spares a row that is newer than all later messages, if one of those makes the row again with a version that the key has not had.
 
 **Test:** `test_a_new_reading_keeps_a_reborn_row_that_a_client_updated`, `test_a_reading_that_is_given_up_passes_on_what_was_read_before`.
@@ -19,5 +19,5 @@ A tombstone from before then spares a row that is newer than all later messages,
 **Limits:** A reading that never caught up, or whose record or mark was forgotten, does not count. A tombstone that is its key's last message deletes again, also a row that a client has made since.
 If a rescue has lost a delete, all earlier messages of its key have expired, and a stale one follows it, the row stays.
 
-**What failed:** The rule that always dropped the stored version brought deleted rows back. Offsets in place of times were weighed: they prove nothing in a topic that has been made again.
+**What failed:** The rule that always dropped the stored version brought deleted rows back. To go by the messages' times [lost deletes](unread-tombstone-counts-as-read.md).
 To pass over every tombstone that was read would keep the rows whose deletes a rescue has lost.

@@ -9,7 +9,7 @@
 **Cause:** A source without a record counted as new.
 
 **Fix:** In a cluster that has been rescued, such a source stops if the table may have rows, until `--copy-again` or `--skip-lost` is given.
-A topic stops only if it has dropped its first messages, since the rows that the rescue lost would then stay missing in silence.
+A topic stops only if it has dropped messages, [also by compaction](rescue-and-a-compacted-topic.md), since the rows that the rescue lost would then stay missing in silence.
 
 **Test:** `test_a_source_whose_record_a_rescue_has_lost_is_not_taken_for_new`, `test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new`. Both imitate the loss of the record.
 

@@ -10,6 +10,8 @@ from feeds import MOVING, as_object, stored
 from harness import Cluster, eventually
 from servers import catches_up, following
 from small_tables import create
+from test_debezium_events import KEY, noted, with_columns
+from test_follow_kafka import UNCHANGED
 from test_kafka_history import broker
 
 __all__ = ["broker"]
@@ -137,3 +139,66 @@ def test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new(
         broker.topics[arguments[0].rpartition("/")[2]][0].add(as_object(row))
         with following(cluster, into, *arguments) as follower:
             follower.until(lambda into=into, row=row: row in stored(cluster, into))
+
+
+def test_a_new_source_stops_after_a_rescue_if_compaction_has_dropped_a_message(
+    start_cluster: StartCluster, broker: Broker
+) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table = create(cluster, MOVING)
+    cluster.insert(table, [as_object((1, 1, 1))])
+    cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    cut, whole = (broker.create(name, policy="compact") for name in ("cut", "whole"))
+    for number in range(2, 8):
+        broker.topics["cut" if number < 5 else "whole"][0].add(as_object((number, 7, 1)), {"id": number, "account": 7})
+    del broker.topics["cut"][0].messages[0]
+    with following(cluster, table, cut) as follower:
+        assert not catches_up(cluster, table, follower)
+        assert "declared lost" in follower.said()
+    for last, *arguments in [(4, cut, "--skip-lost"), (7, whole)]:
+        with following(cluster, table, *arguments) as follower:
+            follower.until(lambda last=last: (last, 7, 1) in stored(cluster, table))
+
+
+@pytest.mark.parametrize("made_again", [False, True])
+def test_an_unread_tombstone_with_an_early_time_erases_a_clients_row(
+    cluster: Cluster, broker: Broker, made_again: bool
+) -> None:
+    topic = Topic(cluster, broker)
+    topic.send(2, 3)
+    topic.read()
+    topic.write_as_client(5)
+    topic.end()
+    if made_again:
+        topic.log.messages.clear()
+        topic.log.end = 0
+    topic.log.add(None, {"id": 1, "account": 7}, ahead_ms=-3_600_000)
+    topic.send(4)
+    assert not topic.read()
+
+
+@pytest.mark.parametrize("anew", [False, True])
+def test_a_reject_that_is_read_twice_holds_up_no_later_update(cluster: Cluster, broker: Broker, anew: bool) -> None:
+    table = create(cluster, {**with_columns(note="string"), "version_by": "step"})
+    url = broker.create(table)
+
+    def read(*messages: tuple) -> None:
+        for step, note in messages:
+            event = noted(1, step, note)
+            if note == "bad":
+                event["after"]["unknown"] = 1
+            broker.topics[table][0].add(event, KEY)
+        with following(cluster, table, url, "--rejects=/dev/null") as follower:
+            assert catches_up(cluster, table, follower)
+
+    read((1, "old"), (2, "bad"), (3, UNCHANGED))
+    assert stored(cluster, table) == [(1, 7, 1)]
+    read((4, "whole"))
+    if anew:
+        cluster.cli("follow", table, url, "--end")
+    else:
+        read((2, "bad"), (3, UNCHANGED), (4, "whole"))
+    read((5, UNCHANGED))
+    assert stored(cluster, table) == [(1, 7, 5)]

@@ -119,6 +119,11 @@ std::optional<std::string> JsonEvents::primary_key() {
   return spelled;
 }
 
+std::vector<Value> JsonEvents::key_and_version() {
+  if (row_ == nullptr || numbered_) return {};
+  return read_key(new_keys_, *row_, value_.schema, Version::counts).value_or(std::vector<Value>());
+}
+
 // A row may have an `op` and a nested `source` too, which --unknown-columns=ignore leaves out.
 Result<bool> JsonEvents::is_envelope() const {
   const auto has = [this](const char* name) { return value_.find(name, Json::nested) != nullptr; };

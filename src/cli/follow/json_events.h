@@ -31,6 +31,8 @@ class JsonEvents {
   std::span<Change> salvage();
   // That of the last message's new row as a text, if it can be read, as it often can in a bad record.
   std::optional<std::string> primary_key();
+  // That row with only its primary key and version, or no values if they cannot be read. They last until the next call.
+  std::vector<Value> key_and_version();
   bool has_seen_envelopes() const { return envelopes_; }
   // Whether a delete of the last message's row would leave no version behind.
   bool deletes_drop_versions() const { return (envelopes_ || has_mark_) && identity_ != ReplicaIdentity::full; }

@@ -55,7 +55,7 @@ constexpr std::size_t kMostMarksAtFirstLevel = 32;  // There they share 4,096 by
 
 Note note_of(const FeedState& state) { return decode<Note>(state.note).value_or(Note()); }
 
-std::int64_t newest_ms_of(const FeedState& state) { return note_of(state).history->newest_ms; }
+History::State history_of(const FeedState& state) { return *note_of(state).history; }
 
 Bytes encode_note(Note note, Level level, History::State history) {
   note.history.set(level, std::move(history));
@@ -125,14 +125,24 @@ Result<bool> may_have_rows(Follower& follower) {
 
 // A rescue may have lost a source's record with some of its changes. Only a topic that has all messages makes that
 // good.
-Result<> check_new_source(Follower& follower, std::span<const std::uint64_t> firsts) {
-  const auto cut = std::ranges::find_if(firsts, [](std::uint64_t first) { return first > 0; });
-  if (follower.table().rescues() == 0 || cut == firsts.end() || !TH_TRY(may_have_rows(follower))) return {};
-  return fail(Code::conflict, "source_gap",
-              "nodes have been declared lost, so the table may lack changes that it had from this topic, and partition "
-              "{} has dropped the offsets before {}. If the source is new, or to go on without them, give --skip-lost "
-              "once",
-              cut - firsts.begin(), *cut);
+Result<> check_new_source(Follower& follower, Topic& topic, std::span<const std::uint64_t> firsts,
+                          std::span<const std::uint64_t> ends) {
+  if (follower.table().rescues() == 0 || !TH_TRY(may_have_rows(follower))) return {};
+  const bool may_be_compacted = topic.gaps.is_compacted().value_or(true);
+  for (std::uint32_t lane = 0; lane < std::min(firsts.size(), ends.size()); ++lane) {
+    std::string dropped = fmt::format("the offsets before {}", firsts[lane]);
+    if (firsts[lane] == 0) {
+      if (!may_be_compacted || ends[lane] == 0) continue;
+      const std::uint64_t missing = TH_TRY(topic.prover->unbroken_stretch(lane, 0, ends[lane])).end;
+      if (missing >= ends[lane]) continue;
+      dropped = fmt::format("offset {}", missing);
+    }
+    return fail(Code::conflict, "source_gap",
+                "nodes have been declared lost, so the table may lack changes that it had from this topic, and "
+                "partition {} has dropped {}. If the source is new, or to go on without them, give --skip-lost once",
+                lane, dropped);
+  }
+  return {};
 }
 
 // Gives every partition a position that the topic still has, or fails.
@@ -146,7 +156,7 @@ Result<> find_start(Follower& follower, Topic& topic, bool skips_lost) {
                 kMostLanes);
   FeedState state = follower.state();
   const bool is_new = state.note.empty();
-  if (is_new && !skips_lost) TH_TRY(check_new_source(follower, firsts));
+  if (is_new && !skips_lost) TH_TRY(check_new_source(follower, topic, firsts, ends));
   if (is_new) state.note = encode(Note{cluster});
   if (note_of(state).cluster != cluster) {
     return fail(Code::conflict, "source_gap",
@@ -288,7 +298,7 @@ class Session {
     if (!changes) {
       std::string& cause = changes.error().detail;
       if (cause.starts_with("line 1, ") || cause.starts_with("line 1: ")) cause.erase(0, cause.find(' ', 5) + 1);
-      TH_TRY(reject(message, changes.error()));
+      TH_TRY(reject(message, changes.error(), TH_TRY(is_stale_bad_record())));
       changes = events_.salvage();
     }
     for (auto& [kind, row, kept] : *changes) {
@@ -303,10 +313,22 @@ class Session {
     return {};
   }
 
-  Result<> reject(const KafkaConsumer::Message& message, Error cause) {
+  // Whether the stored row would have kept its place against the last message, had that been good.
+  Result<bool> is_stale_bad_record() {
+    if (!sink_.schema().version_by || follower_.options().rejects.empty() || rejected_.lacks_some) return false;
+    // The stored row may be of a later message while a batch is open, and of an earlier life after a gap.
+    if (sink_.is_resuming() || last_gap_us_) return false;
+    const JsonEvents::Change change{.row = events_.key_and_version()};
+    const std::int64_t* const version = version_of(change);
+    if (version == nullptr) return false;
+    TH_TRY(sink_.flush());
+    return TH_TRY(stored_version(change)) >= *version;
+  }
+
+  Result<> reject(const KafkaConsumer::Message& message, Error cause, bool is_stale = false) {
     TH_TRY(sink_.reject(message.partition, {message.offset, 1}, std::move(cause),
                         std::string(message.value.value_or(message.key))));
-    rejected_.add(mark_of_row(message).value_or(mark_of(message.key)));
+    if (!is_stale) rejected_.add(mark_of_row(message).value_or(mark_of(message.key)));
     return {};
   }
 
@@ -438,7 +460,7 @@ class Session {
     const std::optional<std::int64_t> later = TH_TRY(version_after(message));
     if (!later) return Step::store;
     const std::optional<std::int64_t> stored = TH_TRY(stored_version(change));
-    const bool was_read = topic_.earlier_readings.include(message.time_ms);
+    const bool was_read = TH_TRY(topic_.earlier_readings.include(message, *topic_.prover));
     if (stored > later && !was_read) return Step::store;
     if (!earlier_.has_recalled()) TH_TRY(recall(earlier_, start_));
     const auto earlier = earlier_.find(message);
@@ -582,9 +604,9 @@ Result<> follow_kafka(const Options& options) {
     return fail(Code::bad_request, "usage", "give kafka://BROKER:PORT,.../TOPIC, and any settings in --kafka-config");
   const std::string topic = parts.size() == 4 && !parts[3].empty() ? parts[3] : options.table;
   Follower follower = TH_TRY(Follower::open(options, options.source_or(default_source_of(topic))));
-  Readings readings = TH_TRY(Readings::before(follower, topic, newest_ms_of));
+  Readings readings = TH_TRY(Readings::before(follower, topic, history_of));
   if (options.end) {
-    readings.add(follower.state(), newest_ms_of);
+    readings.end_with(follower.state(), history_of);
     return follower.forget(/*leaves_mark=*/true, readings.entries(follower.name()));
   }
   const ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));

@@ -19,11 +19,22 @@ std::unexpected<Error> another_log(std::uint32_t lane, std::uint64_t offset) {
 }  // namespace
 
 History::History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions)
-    : consumer_(consumer), gaps_(gaps), newest_ms_(state.newest_ms != 0 ? state.newest_ms : wall_time_us() / 1000) {
+    : consumer_(consumer),
+      gaps_(gaps),
+      witnesses_(witnesses_of(state, positions)),
+      newest_ms_(state.newest_ms != 0 ? state.newest_ms : wall_time_us() / 1000) {}
+
+bool History::is_same(const KafkaConsumer::Trace& found, const KafkaConsumer::Trace& witness) {
+  return found.offset == witness.offset && (found.hash & kMask) == (witness.hash & kMask);
+}
+
+History::Traces History::witnesses_of(const State& state, std::span<const FeedPosition> positions) {
+  Traces witnesses;
   for (std::uint32_t lane = 0; lane < std::min(state.witnesses.size(), positions.size()); ++lane) {
     if (const std::uint64_t packed = state.witnesses[lane])
-      witnesses_[lane] = {positions[lane].major + (packed >> kBits) - kNoDistance, packed & kMask};
+      witnesses[lane] = {positions[lane].major + (packed >> kBits) - kNoDistance, packed & kMask};
   }
+  return witnesses;
 }
 
 History::State History::state(std::span<const FeedPosition> positions) const {
@@ -51,7 +62,7 @@ Result<> History::prove(Lanes lanes) {
     const KafkaConsumer::Trace& witness = witnesses_.at(lane);
     if (!found.contains(lane) || found.at(lane).offset != offset) {
       absent[lane] = witness;
-    } else if ((found.at(lane).hash & kMask) != (witness.hash & kMask)) {
+    } else if (!is_same(found.at(lane), witness)) {
       return another_log(lane, witness.offset);
     }
   }

@@ -22,6 +22,10 @@ class History {
     bool operator==(const State&) const = default;
   };
 
+  using Traces = std::map<std::uint32_t, KafkaConsumer::Trace>;
+  static Traces witnesses_of(const State& state, std::span<const FeedPosition> positions);
+  static bool is_same(const KafkaConsumer::Trace& found, const KafkaConsumer::Trace& witness);
+
   // The consumer reads uncommitted messages too, and has no partition started.
   History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions);
 
@@ -36,8 +40,6 @@ class History {
   State state(std::span<const FeedPosition> positions) const;
 
  private:
-  using Traces = std::map<std::uint32_t, KafkaConsumer::Trace>;
-
   Result<> explain_absence(const Traces& absent);
 
   KafkaConsumer& consumer_;
