@@ -1,6 +1,6 @@
 # Large rankings over many windows, beside other large calls, take a node past its `memory`
 
-**Status:** Fixed in part. A scan of about a million long keys still takes a node of 512 MiB up to a third past it.
+**Status:** Fixed in part. A scan of about a million long keys still takes a node of 512 MiB up to a third past it, and calls over windows with disjoint keys take it to twice that size.
 
 **Found by:** a run of `tests/overload/test_mixed_load.py`, at 91e52552.
 
@@ -24,6 +24,11 @@ With its usual keys they stayed at 437-445.
 **What is left:** Merged tallies have no lease, and a lone order still keeps windows that it cannot lease. A lease that can be refused would make such an order wait for itself. It should wait only for the work of others, which was not tried.
 One call over twelve windows of 800,000 keys of 100 bytes peaks at 563 MiB, and one of a million keys at 663.
 In one early run at 512 MiB, a call with twelve windows also got `budget` under load after its like had been answered. That was before a949e5b3, and has not been seen since.
+
+The tester of the connections' fixes needed fewer keys: 16 windows, each with 16,000 keys of its own of 26 bytes, a sum, a minimum and a maximum, and the top 3 by a difference.
+Four such calls at once took a node of 512 MiB to 996 MiB, against 967 at 192fa76c and 837 in 0.7.0, which answers 422. One call at a time peaked at 438.
+By reading, a join has every key in every window, while `side_by_side` and `WindowRoom::reserve` lease by the size of the windows, which is over ten times less.
+With keys of 36 bytes, joining early raised a lone call's peak (384 to 482, 412 to 498 and 547 to 629, one run each), and lowered that of four calls from 938 to 642. No test has this shape.
 
 **What failed:** A lease that can be refused, of three times the merged tallies, for all scans but those of followed windows. With three times the keys, on 32 cores, peaks fell only from 555-609 MiB
 to 518-572, in two runs each. It could also refuse a lone call that is answered today, so it was not kept.

@@ -99,3 +99,20 @@ def test_a_slot_may_wait_for_an_old_transaction(cluster: Cluster, server: Postgr
             follower.until(lambda: relay.questions >= 4)
             assert server.run(AWAITING_A_SLOT) == waiting
         assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.parametrize(("setting", "fault"), [("connection limit 1", "lose_stream"), ("set role = $_o", "mute_all")])
+def test_a_limited_role_replaces_its_connection_too(
+    cluster: Cluster, server: Postgres, relay: Relay, setting: str, fault: str
+) -> None:
+    pair = Pair(cluster, server)
+    pair.run(
+        "create role $_o replication; grant create on database shop to $_o; alter table $ owner to $_o; "
+        f"create role $ login replication in role $_o; alter role $ {setting}"
+    )
+    with following(cluster, pair.name, f"postgres://{pair.name}@127.0.0.1:{urlsplit(relay.url).port}/shop") as follower:
+        follower.await_following()
+        getattr(relay, fault)()
+        pair.run("insert into $ values (1, 1, 1)")
+        follower.until(lambda: relay.questions >= 2 or "no longer reaches" in follower.said())
+        assert pair.catches_up(follower), follower.said()

@@ -82,3 +82,44 @@ def test_a_topic_without_a_key_is_read_anew_unless_the_old_release_has_had_it(
         table.cluster.cli("follow", "fresh", url, "--end", "--token", table.token)
         assert ("would be stored twice" in send_and_follow(3)) == goes_back
     assert [len(table.rows(key)) for key in (1, 2, 3)] == [1, 1, 0 if goes_back else 1]
+
+
+def test_a_zone_that_is_added_over_date_keys_waits_for_the_finish(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = Table(start_cluster, tmp_path, id="int64", day="timestamp")
+    with contextlib.closing(Broker()) as broker:
+        url = broker.create("fresh")
+        broker.topics["fresh"][0].add({"id": 1, "day": "2026-03-01"})
+        table.follow_until(1, url)
+        broker.topics["fresh"][0].add({"id": 2, "day": "2026-03-01"})
+        assert "upgrade finish" in table.follow_until(2, url, "--timezone=Europe/Berlin")
+        table.follow_until(2, url)
+        table.cluster.cli("upgrade", "finish", "--token", table.token)
+        broker.topics["fresh"][0].add({"id": 3, "day": "2026-03-01"})
+        table.follow_until(3, url, "--timezone=Europe/Berlin")
+    assert all("03-01T00:00" in str(table.rows(key)) for key in (1, 2, 3))
+
+
+def test_a_running_follower_learns_of_the_finish(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = Table(start_cluster, tmp_path, id="int64")
+    with contextlib.closing(Postgres()) as server:
+        server.run("create table fresh (id real primary key)")
+        with following(table.cluster, "fresh", server.url, "--token", table.token) as follower:
+            follower.await_following()
+            table.cluster.cli("upgrade", "finish", "--token", table.token)
+            server.run("insert into fresh values (1), (2 ^ 40)")
+            eventually(lambda: follower.process.poll() or (table.rows(1) and table.rows(2**40)))
+            assert follower.process.poll() is None, follower.said()
+
+
+def test_a_new_copy_that_waits_for_the_finish_leaves_the_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = Table(start_cluster, tmp_path, id="int64")
+    with contextlib.closing(Postgres()) as server:
+        server.run("create table fresh (id real primary key); insert into fresh values (1)")
+        table.follow_until(1, server.url)
+        server.run("update fresh set id = 2 ^ 40")
+        assert "upgrade finish" in table.follow_until(2**40, server.url, "--copy-again")
+        assert table.rows(1)
+        table.cluster.cli("upgrade", "finish", "--token", table.token)
+        with following(table.cluster, "fresh", server.url, "--copy-again", "--token", table.token) as follower:
+            follower.await_following()
+    assert table.rows(2**40) and not table.rows(1)

@@ -53,10 +53,18 @@ load::Query options_in_force(const Schema& schema, load::Query recorded, std::ui
 }
 
 std::unexpected<Error> needs_finish(const Column& column) {
-  return fail(Code::conflict, "upgrade_unfinished",
+  return fail(Code::conflict, kNeedsFinish,
               "release 0.7.0 would read the column {} otherwise, so after going back to it, changes would miss their "
               "rows. Run `tallyhost upgrade finish`, and then this command again",
               column.name);
+}
+
+Result<> check_added_zone(const Schema& schema, const ReadOptions& options) {
+  if (!options.may_go_back || !options.dates_in_utc || !options.timezone || options.timezone->name() == "UTC")
+    return {};
+  for (const Column& column : schema.columns)
+    if (column.type == ColumnType::timestamp && is_key_or_version(schema, column)) return needs_finish(column);
+  return {};
 }
 
 load::Query options_of_mark(const Schema& schema, const load::Query& recorded, bool has_rows) {

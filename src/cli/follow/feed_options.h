@@ -24,7 +24,10 @@ inline constexpr const char* kHeededBy = "heeded";
 bool is_heeded_by(const load::Query& recorded, std::uint64_t generation);
 // The options of a feed that has stored rows, and whose record has this generation.
 load::Query options_in_force(const Schema& schema, load::Query recorded, std::uint64_t generation);
+inline constexpr const char* kNeedsFinish = "upgrade_unfinished";
 std::unexpected<Error> needs_finish(const Column& column);
+// Such a release would move the dates of stored keys and versions into a zone that has been added since.
+Result<> check_added_zone(const Schema& schema, const ReadOptions& options);
 
 // An entry of a record without a zone, whose table had keys that may be midnights in one. See ZoneDoubt.
 inline constexpr const char* kUnknownZone = "unknown_zone";

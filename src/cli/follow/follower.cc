@@ -158,7 +158,9 @@ Result<ReadOptions> Follower::choose_reading(bool anew) {
   if (level() == kFirstLevel && !is_of_old_feed(reading_)) reading_[kHeededBy] = std::to_string(ticket_.generation + 1);
   reading_.erase(kRescues);
   if (table_.rescues() != 0) reading_[kRescues] = std::to_string(table_.rescues());
-  return options_to_read_with(given, reading_);
+  ReadOptions chosen = TH_TRY(options_to_read_with(given, reading_));
+  TH_TRY(check_added_zone(table_.schema(), chosen));
+  return chosen;
 }
 
 Result<> Follower::record_reading(const load::Query& more) {
@@ -301,6 +303,15 @@ Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
     pause_for(pause);
   }
   return {};
+}
+
+Result<> Follower::keep_reading(ReadOptions& reading, const std::function<Result<>()>& session) {
+  Result<> outcome = keep_trying(session);
+  if (outcome || outcome.error().reason != kNeedsFinish) return outcome;
+  TH_TRY(learn_level());
+  if (level() == kFirstLevel) return outcome;
+  reading.may_go_back = false;
+  return keep_trying(session);
 }
 
 Result<> Follower::reject(std::span<const BadRecord> records) const {

@@ -76,6 +76,8 @@ class Follower {
 
   // Runs the session until it succeeds: again if the table is altered, or after an error that may pass.
   Result<> keep_trying(const std::function<Result<>()>& session);
+  // The same for a session that reads with these options. Once an upgrade has finished, it lifts their `may_go_back`.
+  Result<> keep_reading(ReadOptions& reading, const std::function<Result<>()>& session);
   // Appends them to the file of rejects, durably. Without one, the first is the error.
   Result<> reject(std::span<const BadRecord> records) const;
 

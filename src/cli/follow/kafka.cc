@@ -609,7 +609,7 @@ Result<> follow_kafka(const Options& options) {
     readings.end_with(follower.state(), history_of);
     return follower.forget(/*leaves_mark=*/true, readings.entries(follower.name()));
   }
-  const ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));
+  ReadOptions reading = TH_TRY(follower.choose_reading(/*anew=*/false));
   KafkaSettings settings = TH_TRY(read_settings(options.kafka_config));
   settings["metadata.broker.list"] = parts[2];
   Topic opened{TH_TRY(Gaps::open(settings, topic)), TH_TRY(KafkaConsumer::open(settings, topic, Sees::all))};
@@ -626,7 +626,7 @@ Result<> follow_kafka(const Options& options) {
   // A follower of the first level would never end the copy.
   if (follower.table().level() > kFirstLevel) follower.begin_with_a_copy();
   if (options.skip_lost) opened.gaps.forgive_until_now();
-  Result<> ended = follower.keep_trying([&, skips_lost = options.skip_lost]() mutable -> Result<> {
+  Result<> ended = follower.keep_reading(reading, [&, skips_lost = options.skip_lost]() mutable -> Result<> {
     TH_TRY(find_start(follower, opened, skips_lost));
     skips_lost = false;
     fmt::print(stderr, "Following {}.\n", follower.name());

@@ -132,11 +132,14 @@ Result<PgConnection::Rows> PgConnection::await_result() {
 PgConnection::Fate PgConnection::ask_for_fate() const {
   if (!backend_) return Fate::waits_for_us;  // Only statements that wait for nothing run without one.
   Result<PgConnection> other = open(url_, Use::only_sql);
+  if (!other) other = open(url_, Use::replication);  // These have other limits, which may leave room.
   if (!other) return Fate::unknown;
   // A URL with several hosts may lead to a standby, which knows nothing of the primary's processes.
   const std::optional<Backend> asked = std::exchange(other->backend_, std::nullopt);
   if (!asked || (asked->on_standby && !backend_->on_standby)) return Fate::unknown;
+  // What a process waits for is shown to the role that logged in, but not to its default role.
   const Result<Rows> found = other->run(
+      "SET ROLE NONE; "
       "SELECT wait_event_type, wait_event FROM pg_stat_activity WHERE pid = {} AND (backend_start > '{}') IS NOT TRUE",
       backend_->pid, backend_->seen_at);
   if (!found) return Fate::unknown;

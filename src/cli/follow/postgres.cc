@@ -17,11 +17,11 @@ Result<std::string> read_server_start(PgConnection& connection) {
 
 class Postgres {
  public:
-  Postgres(Follower& follower, std::string table, ReadOptions reading, Client watcher)
+  Postgres(Follower& follower, std::string table, const ReadOptions& reading, Client watcher)
       : follower_(follower),
         options_(follower.options()),
         table_name_(std::move(table)),
-        reading_(std::move(reading)),
+        reading_(reading),
         inherited_(follower.state().sent),
         notebook_(follower),
         safe_(std::move(watcher)) {}
@@ -222,6 +222,10 @@ class Postgres {
       proof_.stale.emplace();
     }
     TH_TRY(learn_zone(connection, catalog, encoding));
+    if (note_.clears && !has_emptied_ && reading_.may_go_back) {
+      PgKeySpellings unused;  // A key that must wait for the finish stops the copy while the table has its rows.
+      TH_TRY(scan_keys(connection, catalog, encoding, unused, [](std::uint64_t /*key*/) {}));
+    }
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
@@ -270,7 +274,7 @@ class Postgres {
   Follower& follower_;
   const Options& options_;
   const std::string table_name_;
-  const ReadOptions reading_;
+  const ReadOptions& reading_;
   std::map<std::uint32_t, FeedPosition> inherited_;  // FeedState::sent, at the start.
   PgNotebook notebook_;
   PgNote& note_ = notebook_.note;
@@ -287,7 +291,7 @@ Result<> follow_postgres(const Options& options) {
   if (options.end) return end_source(options, *connection);
   const PgTable table = TH_TRY(PgTable::find(*connection, options.from_or_table()));
   Follower follower = TH_TRY(Follower::open(options, TH_TRY(name_source(options, *connection, table))));
-  const ReadOptions reading = TH_TRY(follower.choose_reading(options.copy_again));
+  ReadOptions reading = TH_TRY(follower.choose_reading(options.copy_again));
   // Without a fingerprint, only the guess about misspellings shows a renamed column.
   const bool is_new = options.copy_again || TH_TRY(PgNote::of(follower.state())).proof->empty();
   std::ignore = TH_TRY(table.check(*connection, follower.table().schema(), reading,
@@ -304,7 +308,7 @@ Result<> follow_postgres(const Options& options) {
   connection.reset();
   if (options.copy_again) TH_TRY(postgres.start_over());
   TH_TRY(follower.record_reading());
-  return follower.keep_trying([&postgres] { return postgres.session(); });
+  return follower.keep_reading(reading, [&postgres] { return postgres.session(); });
 }
 
 }  // namespace th::follow
