@@ -6,6 +6,7 @@ models, and none had written the code that it tested. A tester is named by the p
 ## Open
 
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
+- [After a rescue, a deleted file with keys counts as having lost its record](deleted-file-stops-after-a-rescue.md)
 - [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
@@ -21,6 +22,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
+- [A pipe calls rows that it has just stored "already there"](racing-pipes-miscount.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
 - [Logs that are only renamed lose opening rows](renamed-logs-lose-their-openings.md)
 - [A restart of PostgreSQL asks for a new copy because of an old reject](restart-stops-for-an-old-reject.md)
@@ -38,6 +40,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
+- [While a correction was cut, other commands did not know of its old rows](cut-correction-orphans-old-rows.md)
 - [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [Once a node is dead, a call with many windows gets `422`](dead-node-puts-windows-over-memory.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
@@ -80,6 +83,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A write without a key applied after its client had given it up](abandoned-write-applies-later.md)
 - [A voter whose old disk lacks the replica never votes, so a group that needs it has no leader](absent-voter-blocks-election.md)
 - [`accept-time` took a time far beyond every node's clock](accept-time-takes-any-time.md)
+- [A zone that is added at level 1 doubles rows after going back](added-zone-doubles-after-going-back.md)
 - [A later `--timezone` made every text of a time in a key a bad record](added-zone-rejects-every-key.md)
 - [After an interrupted rescue, `status` advised a command that was refused](advice-lacks-the-secret-after-an-interrupted-rescue.md)
 - [The `declare-lost` that `status` advised was refused](advised-declaration-lacks-the-secret.md)
@@ -154,6 +158,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
 - [A truncated log loses its opening if its copy takes the name of another quiet log](copy-under-a-quiet-logs-name.md)
+- [With a lower `body_bytes`, a file that loaded could not be corrected](correction-exceeds-body-bytes.md)
 - [Two passes are taken for a join if the answer counts their candidates](count-of-candidates-is-taken-for-a-join.md)
 - [After a crash, the Kafka follower rejected good updates of a row that had come whole](crash-keeps-a-rejects-mark.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
@@ -263,6 +268,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
 - [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
+- [A running follower asks for an `upgrade finish` that has been run](finished-upgrade-still-stops-a-follower.md)
 - [A first send got `409 repeated_body`](first-body-is-called-a-repeat.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
 - [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
@@ -398,6 +404,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
 - [`LIMIT` changed which of two nearly equal averages came first](limit-changes-the-order-of-averages.md)
+- [A dead connection hangs the follower of a limited role](limited-role-hangs-on-a-dead-connection.md)
 - [A link below a `name=value` folder loses the values that it skips](link-below-a-folder-loses-a-value.md)
 - [A link at the old path of a moved local cluster ended its archive](link-passes-for-an-original.md)
 - [`--key 101,102,103` deleted the key 101102103 of a decimal column](listed-decimal-keys-read-as-one.md)
@@ -464,6 +471,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
 - [A new column's values are missed if it had the name of a dropped one](new-column-under-a-dropped-name.md)
+- [`--copy-again` empties the table and then asks for `upgrade finish`](new-copy-empties-and-then-waits-for-the-finish.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
 - [Good changes are rejected after two new labels](new-labels-reject-good-changes.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
@@ -621,9 +629,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A repeated change gets a new `unheard` list, and not its first answer](repeated-change-lists-other-nodes.md)
 - [A repeated deletion by content removed rows that were loaded since](repeated-deletion-takes-later-rows.md)
 - [An order that was repeated for its whole tallies could abridge again](repeated-order-abridges-again.md)
+- [A reject that was read twice held up the updates of a row that had come whole](repeated-reject-freezes-a-row.md)
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
 - [Replaced versions stopped a rollback with a final refusal](replaced-versions-stop-a-rollback.md)
+- [After a rescue had lost a source's record, a compacted topic left a deleted row in place](rescue-and-a-compacted-topic.md)
 - [A rescue said that tokens had ended when none had](rescue-claims-that-tokens-ended.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
@@ -854,6 +864,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A follower misses the changes of a table that was unlogged for a while](unlogged-spell-is-missed.md)
 - [A copy that was no longer needed kept deleted rows past a purge](unneeded-copy-outlasts-a-purge.md)
 - [A block that could not be opened never counted as damage](unopenable-block-stops-calls.md)
+- [A tombstone that nobody had read counted as read, and its row stayed](unread-tombstone-counts-as-read.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
