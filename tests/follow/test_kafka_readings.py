@@ -188,7 +188,7 @@ def test_a_reject_that_is_read_twice_holds_up_no_later_update(cluster: Cluster, 
         for step, note in messages:
             event = noted(1, step, note)
             if note == "bad":
-                event["after"]["unknown"] = 1
+                event["unknown"] = 1
             broker.topics[table][0].add(event, KEY)
         with following(cluster, table, url, "--rejects=/dev/null") as follower:
             assert catches_up(cluster, table, follower)

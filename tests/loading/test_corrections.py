@@ -80,7 +80,8 @@ def test_a_source_is_not_forgotten_during_its_correction(cluster: Cluster, tmp_p
 def test_a_copy_of_the_old_version_is_known_until_that_has_gone(cluster: Cluster, tmp_path: Path) -> None:
     load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
     correct_until(cluster, table, write(file, NEW), "before")
-    assert "has not ended" in cluster.cli("load", table, copy := write(tmp_path / "old.csv", OLD), check=False).stderr
+    copy = write(tmp_path / "old.csv", OLD)
+    assert "has not ended" in cluster.cli("load", table, copy, check=False).stderr
     load(cluster, table, write(tmp_path / "unlike.csv", "k,item\n0,jam\n"))
     load(cluster, table, file)
     load(cluster, table, copy)
