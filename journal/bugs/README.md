@@ -19,6 +19,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
+- [`--copy-again` empties the table and then asks for `upgrade finish`](new-copy-empties-and-then-waits-for-the-finish.md)
 - [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
@@ -471,7 +472,6 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
 - [A new column's values are missed if it had the name of a dropped one](new-column-under-a-dropped-name.md)
-- [`--copy-again` empties the table and then asks for `upgrade finish`](new-copy-empties-and-then-waits-for-the-finish.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
 - [Good changes are rejected after two new labels](new-labels-reject-good-changes.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)

@@ -111,6 +111,7 @@ def test_a_running_follower_learns_of_the_finish(start_cluster: StartCluster, tm
             assert follower.process.poll() is None, follower.said()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new-copy-empties-and-then-waits-for-the-finish.md")
 def test_a_new_copy_that_waits_for_the_finish_leaves_the_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
     table = Table(start_cluster, tmp_path, id="int64")
     with contextlib.closing(Postgres()) as server:

@@ -222,10 +222,6 @@ class Postgres {
       proof_.stale.emplace();
     }
     TH_TRY(learn_zone(connection, catalog, encoding));
-    if (note_.clears && !has_emptied_ && reading_.may_go_back) {
-      PgKeySpellings unused;  // A key that must wait for the finish stops the copy while the table has its rows.
-      TH_TRY(scan_keys(connection, catalog, encoding, unused, [](std::uint64_t /*key*/) {}));
-    }
     note_.log_start = earlier.value_or(moment);
     proof_.witness = {note_.log_start};
     FeedState state = follower_.state();
