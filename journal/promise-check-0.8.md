@@ -320,3 +320,6 @@ An earlier check, at 48845386, also broke no promise by its records. **Each brok
 [The bugs](bugs/README.md) have each find and its state today.
 
 The differential test ran clean on 61 fresh seeds, at 192fa76c and 49e72414: 700,939 answers in 5.4 hours of CPU.
+
+After the last change to the nodes, two further records had no violation: 8,569 answers on five nodes under mixed faults, and 6,681 on 50 nodes with 1,200 partitions under kills, pauses, and empty and old disks.
+A cluster of 3032c238 upgraded node by node under load, went back, upgraded again and was restored with every row.

@@ -760,6 +760,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A crash loop with pauses between its runs is replaced far too late](slow-crash-loop-is-not-replaced.md)
 - [A deploy that slept brought back a removed service](slow-deploy-revives-a-service.md)
 - [Over a line of 10 Mbit/s, `load` never stores a row](slow-line-loads-nothing.md)
+- [On a busy machine, `archive stop` waited far longer for a broken archive](slow-tries-stretch-a-stops-patience.md)
 - [With a small row cache, a small update holds its partition for over 30 s](small-cache-stalls-an-update.md)
 - [Small updates of wide rows, and small writes to many tables, took a node past its memory at every start](small-entries-outgrow-memory.md)
 - [A right join by `card * 24 + hour` got `wrong_join`](small-packed-key-is-refused.md)

@@ -26,16 +26,16 @@ struct Arguments {
 Result<std::string> catch_up(Client& client, Duration patience) {
   const auto began = Clock::now();
   std::string reached;
-  Clock::duration held_up{};  // Since it last got further. Each new try hides the fault for a moment.
-  for (auto polled = began;; std::this_thread::sleep_for(kPollInterval)) {
+  // Set by the first fault since it last got further. Each new try hides the fault for as long as it takes.
+  for (auto give_up = Clock::time_point::max();; std::this_thread::sleep_for(kPollInterval)) {
     const auto waited = Clock::now() - began;
     const std::optional<ClusterView::Archive> archive = TH_TRY(view_cluster(client, kPatienceOfStart)).archive;
     if (!archive) return fail(Code::conflict, "no_archive", "it has been stopped");
     if (archive->following && archive->lag <= waited) return archive->until;
-    const auto polled_before = std::exchange(polled, Clock::now());
-    if (!archive->trouble.empty()) held_up += polled - polled_before;
-    if (archive->until > reached) std::tie(reached, held_up) = std::pair(archive->until, 0s);
-    if (held_up < patience) continue;
+    if (archive->until > reached) std::tie(reached, give_up) = std::pair(archive->until, Clock::time_point::max());
+    if (archive->trouble.empty()) continue;
+    give_up = std::min<Clock::time_point>(give_up, Clock::now() + patience);
+    if (Clock::now() < give_up) continue;
     return fail(Code::failed, "archive_behind", "{}", printable(archive->trouble));
   }
 }
