@@ -31,11 +31,11 @@
 
 namespace tallyhost::abi {
 
-// Guests of every earlier version still run. docs/guest-abi.md says how they differ.
+// Modules of every earlier version still load. docs/guest-abi.md says how they differ.
 inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.
-inline constexpr std::uint32_t kSdkRevision = 6;
+inline constexpr std::uint32_t kSdkRevision = 7;
 
 inline constexpr std::int32_t kNoZone = INT32_MIN;
 
