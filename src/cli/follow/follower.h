@@ -51,6 +51,23 @@ class Follower {
   // The next request saves this note before it stores any row.
   void set_note(Bytes note) { state_.note = std::move(note); }
 
+  // Whether the table is this source's mirror.
+  bool has_mirror() const;
+  // Whether a rescue may have taken changes that the record counts as stored. Only a copy or the user's word goes on.
+  bool is_closed() const;
+  // The stop for a first start: unless the table is this source's mirror, it must be empty or --copy-again be given.
+  Result<> check_may_copy();
+  // Gives the follower of a new stage, with a new record that has the same options. Its destruction abandons the stage.
+  // It checks check_may_copy() again once other writers are shut out.
+  Result<Follower> begin_copy();
+  // The stage takes the table's place as this source's mirror, and this follower goes on with the stage's record. If
+  // the answer is lost, keep_trying() finds out which of the two tables has the name before it runs the session again.
+  Result<> swap(Follower stage);
+  // True from a start with --copy-again until a swap.
+  bool owes_copy() const;
+  // For --end: fences the source's followers, ends its mirror and forgets its record.
+  Result<> end();
+
   // Makes the record if there is none, and fences every earlier follower.
   Result<> take_over();
   // With `leaves_mark`, or if it has kept options, a record of the name ended_mark() stays for its rows.

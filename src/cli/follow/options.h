@@ -14,14 +14,15 @@ struct Options {
   std::string rejects;  // A path. Without one, a bad record is an error.
   load::Reading reading;
   bool end = false;
+  bool copy_again = false;
   bool erase_other_rows = false;
   // For PostgreSQL.
   std::string from;
   std::string publication;
-  bool copy_again = false;
   // For Kafka.
   std::string kafka_config;
   bool skip_lost = false;
+  bool keep_rows = false;
   ReplicaIdentity replica_identity = ReplicaIdentity::unknown;
   // For a folder.
   load::Choices choices;
