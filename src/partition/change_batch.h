@@ -40,6 +40,13 @@ enum class CopyStep : std::uint8_t {
   end,    // The table is whole again, or the copy has been given up. It goes to every partition.
 };
 
+// How a batch stands to a transaction that outgrows it. Only a feed with one lane has transactions.
+enum class TransactionStep : std::uint8_t {
+  none,     // It ends at a commit, and so did the batch before.
+  goes_on,  // Its last transaction has more changes. Each partition that applies a share refuses reads from then on.
+  ends,     // It ends at a commit, unlike the batch before. It may be empty, and goes to every partition.
+};
+
 // A source has a record before it stores a row. So a follower that is about to empty a table has every partition watch
 // for the rows of other sources, and only then looks for their records. Each such row is found in one way or the other.
 enum class WatchStep : std::uint8_t {

@@ -55,6 +55,8 @@ struct WriteRows {
   Since<2, Turns> turns;              // See FileTurn.
   Since<2, SourceTrace> trace;        // Of a file whose rows have keys.
   Since<2, SupersededRows> superseded;
+  Since<3, TableId> first_generation;  // Of the table. Its deleted versions are kept under that id.
+  Since<3, bool> counts_ties;          // See WriteOutcome::ties.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -70,6 +72,9 @@ struct UpdateRows {
   std::int64_t today_us = 0;
   Since<2, bool> has_no_source;
   Since<2, Turns> turns;
+  Since<3, TableId> first_generation;
+  Since<3, bool> counts_ties;
+  Since<3, bool> fills;  // It sets only the columns that are null in the stored row, and never its version.
 };
 
 struct DeleteRows {
@@ -81,7 +86,9 @@ struct DeleteRows {
   std::optional<ColumnId> version_by;  // and so is this.
   std::int64_t keep_us = 0;        // How long DeletedVersions remembers it. Zero in the entries of earlier releases.
   std::optional<SourceSpan> span;  // Only its ticket counts, which fences the loads of that source.
-  Since<2, Turns> turns;           // As in WriteRows.
+  Since<2, Turns> turns;           // As in WriteRows,
+  Since<3, TableId> first_generation;  // and so are these.
+  Since<3, std::uint64_t> catalog_version;
 };
 
 // An empty list of values of the partition column.
@@ -105,6 +112,10 @@ struct ApplyChanges {
   Since<2, bool> spares_other_rows;  // See FeedRequest.
   Since<2, WatchStep> watch_step;
   Since<2, bool> continues_share;  // An earlier round has brought this partition's first changes of the batch.
+  Since<3, TableId> first_generation;  // As in WriteRows.
+  Since<3, bool> ends_in_transaction;  // See TransactionStep::goes_on.
+  // Otherwise, the commit at which the whole batch ends. A partition that has nothing later serves reads again.
+  Since<3, std::optional<FeedPosition>> whole_through;
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }
@@ -138,6 +149,21 @@ struct UseSources {
   SourceRequest request;
   WriteId write;  // Only for ChangeSources and TakeFeed, whose late copy could make a forgotten record again.
   Since<2, bool> long_records;  // Whether a record may take kLongRecordBytes.
+  // For TakeFeed, the SourceRecord::losses of a new record. AdvanceFeed fails with kSourceClosed if that is another.
+  Since<3, std::optional<std::uint64_t>> losses;
+};
+
+// Gives a turn from the table's one counter, which lies beside its records. Its outcome is an encoded
+// Result<std::uint64_t>.
+//
+// Each piece of a load or a deletion of rows with keys names a turn, and a partition that has seen a later one refuses
+// it with kOvertaken. Say that a load is killed while a piece lies on a paused node. Its repeat reaches every partition
+// that has one of the file's keys, so the piece can undo nothing of it. A command that is alive draws again and resends
+// under the same key, which a dead one cannot.
+struct DrawTurn {
+  TableId table;
+  bool raises = false;      // Otherwise it gives the present turn, which commands that only add rows share.
+  std::int64_t now_us = 0;  // A new turn is at least this, so a counter that has been forgotten starts high enough.
 };
 
 // Says how far the records of some sources have come. See TakenRows.
@@ -180,6 +206,9 @@ struct DropTable {
 struct RaiseTableFloor {
   TableId table;
   std::uint64_t catalog_version = 0;
+  // If that version has opened a stage for the table, which every partition has by now. The stage inherits what the
+  // table's deleted versions rest on, and deletes that name no version of the catalog are refused too.
+  Since<3, TableId> stage;
 };
 
 // Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
@@ -209,6 +238,6 @@ struct HoldState {
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
                                       UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource, UseSources,
-                                      AskDefinition, ApplyChanges, SettleSources, AskTraces>;
+                                      AskDefinition, ApplyChanges, SettleSources, AskTraces, DrawTurn>;
 
 }  // namespace th

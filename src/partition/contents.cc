@@ -263,6 +263,11 @@ Result<Bytes> ask_traces(Contents& contents, const AskTraces& ask) {
   return encode(Result<SourceTraces>(TH_TRY(find_traces(contents.writes, ask))));
 }
 
+Result<Bytes> give_turn(Contents& contents, const DrawTurn& draw, LogIndex index) {
+  if (!contents.tables.contains(draw.table)) return no_table_for_rows(contents, draw.table);
+  return encode(Result<std::uint64_t>(TH_TRY(draw_turn(contents.writes, draw, contents.restored.place_of(index)))));
+}
+
 Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
   const auto table = contents.tables.find(changes.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
@@ -362,6 +367,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
                         [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
                         [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
                         [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
+                        [&](const DrawTurn& draw) -> Applied { return give_turn(*this, draw, index); },
                         [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
                         [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
                         [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },

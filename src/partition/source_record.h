@@ -53,6 +53,8 @@ struct FeedState {
   std::uint64_t rejected = 0;
   bool copying = false;
   Bytes note;  // For the follower alone.
+  // The position lies within a transaction, so some partitions may refuse reads. See TransactionStep.
+  Since<3, bool> in_transaction;
 
   // Until then, `current_us` is only the time at which the feed began.
   bool has_been_whole() const { return saves > 0 && !copying; }
@@ -151,6 +153,9 @@ struct SourceRecord {
   Since<2, FileOrigin> origin;
   Since<2, LoadFacts> facts;
   Since<2, FileTurn> turn;
+  // The mark of the declared losses under which the operator last vouched for it. A feed's starts as its table's. A file
+  // may be loaded while this or its table's is the cluster's present mark, and a feed only while this one is.
+  Since<3, std::uint64_t> losses;
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }
@@ -237,6 +242,9 @@ using SourceRecords = std::vector<SourceRecord>;
 // Reasons of Code::conflict.
 inline constexpr const char* kSourceChanged = "source_changed";
 inline constexpr const char* kSourceFenced = "source_fenced";
+inline constexpr const char* kSourceDeleting = "source_deleting";  // Its deletion has begun, and must be finished.
+inline constexpr const char* kSourceClosed = "source_closed";      // By a rescue. See SourceRecord::losses.
+inline constexpr const char* kOvertaken = "overtaken";             // By a later turn. See DrawTurn.
 
 inline std::unexpected<Error> source_fenced() {
   return fail(Code::conflict, kSourceFenced,

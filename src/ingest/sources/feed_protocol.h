@@ -17,6 +17,7 @@ struct FeedRequest {
   Since<2, bool> spares_other_rows;
   // A clear without it is from a follower that knows only level 1. The node then asks and spares on its behalf.
   Since<2, WatchStep> watch_step;
+  Since<3, TransactionStep> transaction_step;
 
   // With no state to save and no change, it takes its ticket to every partition.
   bool only_fences() const { return advance.state.saves == 0 && batch.changes.empty(); }

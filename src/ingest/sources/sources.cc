@@ -18,6 +18,7 @@ constexpr Duration kAskPatience = 10s;  // A core scans some hundred million row
 Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& request, LeaderHint leader) {
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
   SourceRows found{leader, 0};
+  if (*request.sweep.counts_all) return SourceRows{leader, version.find(request.table)->live_rows()};
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering) return found;
   ScanSpec spec{request.table, schema.primary_key};

@@ -49,6 +49,7 @@ struct SweepSource {
   // Sorted. If set, it finds the last row of each other id that a file can have. See StrayRows.
   Since<2, std::optional<std::vector<std::uint64_t>>> known_ids;
   Since<2, std::uint64_t> through;  // If set, only the source's rows up to this position count.
+  Since<3, bool> counts_all;        // It only counts the partition's rows, of any source or none. That takes no scan.
 };
 struct Swept {
   std::uint64_t rows = 0;

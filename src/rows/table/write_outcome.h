@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
+
+#include "base/level.h"
 
 namespace th {
 
@@ -23,6 +26,11 @@ struct WriteOutcome {
   std::uint32_t updated = 0;
   std::uint32_t stale = 0;    // Not applied, as their value of Schema::version_by was not above the stored one.
   std::uint32_t missing = 0;  // Rows of a deletion that a table without a key does not have. No partition counts these.
+  // The stale rows that have the stored row's very version, but other values. The first few are listed like conflicts.
+  Since<3, std::uint32_t> ties;
+  Since<3, std::vector<std::uint32_t>> tied_rows;
+  Since<3, std::vector<std::string>> tie_names;  // For the client. No partition fills it in.
+
   bool operator==(const WriteOutcome&) const = default;
 };
 
