@@ -15,6 +15,8 @@ using Level = std::uint32_t;
 
 // That of release 0.7.0, and of a folder or catalog that names none.
 inline constexpr Level kFirstLevel = 1;
+// That of release 0.9.0. Tables are replaced by a swap, may be mirrors, and are closed to their sources by a rescue.
+inline constexpr Level kStagingLevel = 3;
 
 // One build of the program. Its encoding is fixed for ever, as programs of any age tell it to each other.
 struct Release {

@@ -88,6 +88,7 @@ struct Limits {
   std::uint64_t balance_from_rows = 1000;  // In the mean partition: before any calls, this many rows move leaders.
   Duration formation_deadline = 20s;
   Duration catalog_change_deadline = 20s;
+  Duration stage_lease = 20s;  // How long a table's replacement stays open without word of the command that fills it.
   Duration token_lease = 45s;  // How long a node honours tokens without word of the catalog's leader.
   Duration expire_rows_interval = 10min;
   std::uint64_t moves_per_node = 4;              // Replicas on their way to one node at a time.

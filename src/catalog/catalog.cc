@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/staging.h"
 
 namespace th {
 
@@ -43,14 +45,15 @@ bool Catalog::includes(Stamp stamp) const {
 }
 
 bool Catalog::is_closing(std::string_view table) const {
-  return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; });
+  return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; }) ||
+         (!table_jobs.empty() && table_jobs.contains(job_of_swap(table)));
 }
 
 bool Catalog::has_dropped(TableId table) const {
   return !restoring && (table <= last_table || disowns_forgotten_tables || contains(drawn_tables, table)) &&
-         std::ranges::none_of(tables, [&](const auto& each) { return each.second.id == table; }) &&
-         std::ranges::none_of(table_jobs,
-                              [&](const auto& each) { return each.second.table.id == table && !each.second.drop; });
+         find_table(table).second == nullptr && std::ranges::none_of(table_jobs, [&](const auto& each) {
+           return each.second.table.id == table && !each.second.drop;
+         });
 }
 
 bool Catalog::is_switching(std::string_view service) const {
@@ -75,6 +78,42 @@ void Catalog::note_declaration(std::vector<Member> named) {
     return;
   std::erase_if(declarations, [&](const auto& one) { return includes_all(named, one); });
   declarations.push_back(std::move(named));
+}
+
+std::uint64_t Catalog::losses() const {
+  if (*loss_chain != 0) return *loss_chain;
+  const std::vector<Member> disks = costly_losses();
+  return disks.empty() ? 0 : checksum(encode(disks)) | 1U;
+}
+
+const TableInfo* Catalog::find_table(const std::string& name, std::optional<TableId> id) const {
+  const auto live = tables.find(name);
+  if (live == tables.end()) return nullptr;
+  if (!id || live->second.id == *id) return &live->second;
+  const StagedTable* stage = stage_of(name);
+  return stage != nullptr && stage->table.id == *id ? &stage->table : nullptr;
+}
+
+std::pair<const std::string*, const TableInfo*> Catalog::find_table(TableId id) const {
+  for (const auto& [name, table] : tables) {
+    if (table.id == id) return {&name, &table};
+  }
+  for (const auto& [name, stage] : *staged) {
+    if (stage.table.id == id) return {&name, &stage.table};
+  }
+  return {};
+}
+
+const StagedTable* Catalog::stage_of(const std::string& name) const {
+  const auto found = staged->find(name);
+  return found == staged->end() ? nullptr : &found->second;
+}
+
+std::vector<std::pair<std::string, const TableInfo*>> Catalog::tables_and_stages() const {
+  std::vector<std::pair<std::string, const TableInfo*>> all;
+  for (const auto& [name, table] : tables) all.emplace_back(name, &table);
+  for (const auto& [name, stage] : *staged) all.emplace_back(name, &stage.table);
+  return all;
 }
 
 const TableInfo& Catalog::coming_table(const std::string& name) const {

@@ -64,12 +64,38 @@ struct TableInfo {
   Schema schema;
   bool keeps_sources = false;       // Since it was made. Otherwise it may hold files of which there is no SourceRecord.
   Since<2, bool> marks_plain_rows;  // Likewise. See Contents::UserTable::has_plain_rows.
+  Since<3, TableId> first_id;       // None until a swap. See first_generation().
+  Since<3, std::string> mirror;     // The source that alone may insert and update, if any.
+  Since<3, std::uint64_t> checked_losses;  // Catalog::losses() when its sources' records last matched its rows.
+
+  // Each swap gives a table a new id. The keys of writes and the deleted versions are kept under this one.
+  TableId first_generation() const { return *first_id ? *first_id : id; }
 };
 
-// A create, alter or drop that is on its way to the partitions.
+// A hidden table that is being filled, to take the place of the one with its name. See catalog/staging.h.
+struct StagedTable {
+  TableInfo table;  // As it will be after the swap.
+  TableId replaces;
+  std::uint64_t replaces_version = 0;
+  std::uint64_t holder = 0;    // Tells the request that began it.
+  std::uint64_t renewals = 0;  // The lease ends when this has stood still for Limits::stage_lease.
+
+  bool operator==(const StagedTable& other) const { return table.id == other.table.id && renewals == other.renewals; }
+};
+
+// From here on, the partitions take no writes for the table from a node whose catalog is older.
+struct TableFence {
+  TableId table;
+  std::uint64_t catalog_version = 0;
+
+  bool operator==(const TableFence&) const = default;
+};
+
+// A create, alter or drop that is on its way to the partitions. One whose name has a '#' names no table at its end.
 struct TableJob {
   TableInfo table;
   bool drop = false;
+  Since<3, TableFence> fence;
 };
 
 struct ServiceVersion {
@@ -244,7 +270,7 @@ struct Catalog {
   // The tables as they were before the first change by release 0.5.0 or later. Releases before 0.3.0 kept a write's key
   // only under its table's id, so a repeat must find that id after a drop.
   std::optional<std::map<std::string, TableId>> old_tables;
-  std::vector<TableId> drawn_tables;  // Every id that was ever drawn, oldest first, as for the next.
+  std::vector<TableId> drawn_tables;  // The ids that were drawn, oldest first, as for the next. See catalog/ids.h.
   std::vector<PrincipalId> drawn_principals;
   // A table was made since the last rescue, so no later copy of the catalog can bring back one that it forgot.
   bool disowns_forgotten_tables = false;
@@ -261,13 +287,15 @@ struct Catalog {
   // For a version that has outlived tables, the order of one key's rows in each. A rollback inherits them.
   Since<2, std::map<VersionMark, std::map<std::string, RowOrder>>> former_orders;
   Since<2, std::vector<Member>> restored_losses;  // The costly_losses() of the cluster that this one was restored from.
+  Since<3, std::map<std::string, StagedTable>> staged;  // By the name of the table that each replaces.
+  Since<3, std::uint64_t> loss_chain;                   // A hash of every costly declaration. See losses().
 
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }
   // Whether this catalog is known to be that version, or to come from it.
   bool includes(Stamp stamp) const;
-  // Whether an intent names the table, or the service.
+  // Whether an intent names the table, or the service. A table is also closing until its last generation is dropped.
   bool is_closing(std::string_view table) const;
   bool is_switching(std::string_view service) const;
   // Whether the table was dropped, or is forgotten for good. Some partitions may still have it.
@@ -277,6 +305,21 @@ struct Catalog {
   void note_declaration(std::vector<Member> named);
   // The disks whose declared loss may have taken acknowledged rows, in order.
   std::vector<Member> costly_losses() const;
+
+  // Changes with each declaration that may have taken acknowledged rows, and never returns to an earlier value. Zero
+  // until the first.
+  std::uint64_t losses() const;
+
+  // The table of that name. With an id, it is the table or its stage, whichever has the id. Null if there is none.
+  const TableInfo* find_table(const std::string& name, std::optional<TableId> id = std::nullopt) const;
+  // The table or stage with this id, and its name. Both are null if there is none.
+  std::pair<const std::string*, const TableInfo*> find_table(TableId id) const;
+  // Null unless a replacement of that table is being filled.
+  const StagedTable* stage_of(const std::string& name) const;
+  // Every table and every stage, with its name: all that holds rows.
+  std::vector<std::pair<std::string, const TableInfo*>> tables_and_stages() const;
+  // Whether a rescue may have parted the table's rows from its sources' records.
+  bool is_closed_to_sources(const TableInfo& table) const { return *table.checked_losses != losses(); }
 
   // One of `tables`, as it will be once its job has ended.
   const TableInfo& coming_table(const std::string& name) const;

@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 #include "catalog/restore.h"
+#include "catalog/staging.h"
 #include "catalog/upgrade.h"
 
 namespace th {
@@ -18,10 +20,6 @@ template <class Map>
 Result<> check_room(const Map& map, const std::string& name, std::string_view what) {
   if (map.contains(name) || map.size() < kMostNames) return {};
   return fail(Code::conflict, "too_many", "a cluster holds at most {} {}", kMostNames, what);
-}
-
-std::unexpected<Error> table_busy(const std::string& name) {
-  return fail(Code::unavailable, "table_busy", "an earlier change of table {} has not reached every partition", name);
 }
 
 Result<> check_alteration(const std::string& name, const Schema& now, const Schema& wanted) {
@@ -58,13 +56,15 @@ Result<> run(Catalog& catalog, const DefineTable& define, std::uint64_t id_seed)
     catalog.table_jobs[define.name] = {
         .table = {new_table_id(catalog, id_seed), 1, define.schema, define.keeps_sources}};
     catalog.table_jobs[define.name].table.marks_plain_rows.set(catalog.level, true);
+    catalog.table_jobs[define.name].table.checked_losses.set(catalog.level, catalog.losses());
     return {};
   }
-  const TableInfo& table = existing->second;
+  TableInfo table = existing->second;
   if (table.schema == define.schema) return {};
   TH_TRY(check_alteration(define.name, table.schema, define.schema));
-  catalog.table_jobs[define.name] = {
-      .table = {table.id, table.version + 1, define.schema, table.keeps_sources, table.marks_plain_rows}};
+  ++table.version;
+  table.schema = define.schema;
+  catalog.table_jobs[define.name] = {.table = std::move(table)};
   return {};
 }
 
@@ -261,12 +261,19 @@ void repeat_table_jobs(Catalog& catalog) {
   for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) repeat(id);
 }
 
+// The declarations themselves shrink when a disk returns, which brings back no row.
+void extend_loss_chain(Catalog& catalog, std::uint64_t before) {
+  catalog.loss_chain.set(catalog.level, checksum(encode(catalog.costly_losses()), before) | 1U);
+}
+
 Result<> run(Catalog& catalog, const DeclareLost& declared) {
   const std::vector<Member> members = TH_TRY(lost_members(catalog, declared));
   NodeInfo& node = catalog.nodes.at(declared.node);
   if (declared.on_record && node.incarnation != declared.on_record && node.incarnation != declared.running) {
     return fail(Code::unavailable, "node_rejoined", "node {} has joined with another disk meanwhile", declared.node);
   }
+  const std::vector<Member> costly_before = catalog.costly_losses();
+  const std::uint64_t losses_before = catalog.losses();
   for (const Member& member : members) {
     if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
     if (!catalog.remembers(member)) node.former.push_back(member.incarnation);
@@ -274,6 +281,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::vector<Member> named = catalog.lost;
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
+  if (catalog.costly_losses() != costly_before) extend_loss_chain(catalog, losses_before);
   if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
   if (catalog.restoring) catalog.restoring->runs.clear();
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
@@ -316,6 +324,10 @@ constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std
                                         requires(Change change) { change.backup; };
 
 }  // namespace
+
+std::unexpected<Error> table_busy(const std::string& name) {
+  return fail(Code::unavailable, "table_busy", "an earlier change of table {} has not reached every partition", name);
+}
 
 std::unexpected<Error> key_forgotten() {
   return fail(Code::unavailable, "key_forgotten", "the key has just been forgotten; sent again, this is a new request");
@@ -366,6 +378,7 @@ Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64
   TH_TRY(std::visit(apply, change));
   settle_dispute(catalog, change);
   release_expiry(catalog, change);
+  drop_outdated_stages(catalog);
   return {};
 }
 

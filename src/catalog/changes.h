@@ -105,9 +105,48 @@ struct SetArchive {
 // Raises the level to the newest that some node's program has, unless another's lacks it.
 struct FinishUpgrade {};
 
-using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
-                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,
-                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive, FinishUpgrade>;
+// The rest need kStagingLevel. See catalog/staging.h.
+
+// Opens an empty stage with the table's schema, in place of any other.
+struct BeginStage {
+  std::string name;
+  TableId table;              // Refused unless the table still has this id,
+  std::uint64_t version = 0;  // and this version.
+  std::string mirror;         // What the swap makes it a mirror of. Refused if it is the mirror of another source.
+  std::uint64_t holder = 0;   // A repeat with the same opens no other.
+};
+struct RenewStage {
+  std::string name;
+  TableId stage;
+};
+// Gives the stage the name, and drops the table. A repeat succeeds.
+struct SwapStage {
+  std::string name;
+  TableId stage;
+};
+// Succeeds also if the stage is no longer open. Then it may have been swapped in.
+struct AbandonStage {
+  std::string name;
+  TableId stage;
+};
+// Makes the table a mirror of the source, or ends that.
+struct SetMirror {
+  std::string name;
+  TableId table;
+  std::string source;
+  bool ends = false;  // Succeeds also if the table is no mirror. It abandons that source's stage.
+};
+// The operator's word that the table's rows and its sources' records match.
+struct ReopenTable {
+  std::string name;
+  TableId table;
+  std::uint64_t losses = 0;  // Refused unless Catalog::losses() is still this.
+};
+
+using CatalogChange =
+    std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
+                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime,
+                 SetArchive, FinishUpgrade, BeginStage, RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/staging.h"
 
 namespace th {
 namespace {
@@ -69,7 +70,8 @@ void note_success(Catalog& catalog, const RequestChange& request) {
     catalog.services.at(activate->name).changed_at = catalog.version + 1;
   if (std::holds_alternative<RemoveService>(change)) catalog.service_removed_at = catalog.version + 1;
   if (!std::holds_alternative<DrainNode>(change) && !std::holds_alternative<DeclareLost>(change) &&
-      !std::holds_alternative<AcceptTime>(change) && !std::holds_alternative<FinishUpgrade>(change)) {
+      !std::holds_alternative<RenewStage>(change) && !std::holds_alternative<AcceptTime>(change) &&
+      !std::holds_alternative<FinishUpgrade>(change)) {
     catalog.last_edit = request.id;
     if (request.wall_us != 0) catalog.last_edit_us = std::max(catalog.last_edit_us + 1, request.wall_us);
   }
@@ -191,6 +193,7 @@ Result<> run(Catalog& catalog, const Govern& govern) {
   for (const auto& [node, silent_us] : govern.silences_us) catalog.nodes.at(node).silent_us = silent_us;
   for (const auto& [node, room] : govern.rooms) catalog.nodes.at(node).room = room;
   for (const std::uint64_t intent : govern.abandoned) catalog.intents.erase(intent);
+  drop_stages_if(catalog, [&](const StagedTable& stage) { return contains(*govern.lapsed_stages, stage.table.id); });
   if (govern.may_have_forgotten) catalog.disowns_forgotten_tables = false;
   if (govern.lease) catalog.lease = *govern.lease;
   for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
@@ -223,7 +226,7 @@ Result<> run(Catalog& catalog, const FinishTableJob& finish) {
   if (pending == catalog.table_jobs.end()) return {};
   const TableJob& job = pending->second;
   if (job.table.id != finish.job.table.id || job.table.version != finish.job.table.version) return {};
-  if (!job.drop) catalog.tables[finish.name] = job.table;
+  if (!job.drop && !finish.name.contains('#')) catalog.tables[finish.name] = job.table;
   catalog.table_jobs.erase(pending);
   ++catalog.version;
   return {};
@@ -301,7 +304,7 @@ Result<> run(Catalog& catalog, const EndTokens& end) {
 }  // namespace
 
 void queue_drop_again(Catalog& catalog, TableId table) {
-  catalog.table_jobs.try_emplace(fmt::format("#{}", table), TableJob{.table = {table}, .drop = true});
+  catalog.table_jobs.try_emplace(job_of(table), TableJob{.table = {table}, .drop = true});
 }
 
 std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change) {

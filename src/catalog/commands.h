@@ -53,13 +53,14 @@ struct Govern {
   std::map<NodeId, NodeRoom> rooms;
   std::vector<NodeId> lapsed;  // No lease is as old as their dismissal or replacement.
   std::optional<LeaseTerm> lease;
-  std::vector<std::uint64_t> abandoned;  // Intents.
-  bool may_have_forgotten = false;       // The group may have gone on from an old disk.
+  std::vector<std::uint64_t> abandoned;          // Intents.
+  bool may_have_forgotten = false;               // The group may have gone on from an old disk.
+  Since<3, std::vector<TableId>> lapsed_stages;  // Their leases have ended.
 
   bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
   bool changes_anything() const {
     return concerns_nodes() || time_us || lineage_seed != 0 || !silences_us.empty() || !rooms.empty() ||
-           !lapsed.empty() || lease || !abandoned.empty() || may_have_forgotten;
+           !lapsed.empty() || lease || !abandoned.empty() || may_have_forgotten || !lapsed_stages->empty();
   }
 };
 
@@ -134,6 +135,7 @@ Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64
 std::optional<Intent> first_step(const Catalog& catalog, const CatalogChange& change);
 
 std::unexpected<Error> key_forgotten();
+std::unexpected<Error> table_busy(const std::string& name);
 
 // The names of dropped tables are forgotten, so the job gets a name that no table can have.
 void queue_drop_again(Catalog& catalog, TableId table);

@@ -1,11 +1,14 @@
 #include "catalog/ids.h"
 
+#include <algorithm>
+
 #include "base/contains.h"
 
 namespace th {
 namespace {
 
 constexpr std::uint32_t kHighBit = 1U << 31U;
+constexpr std::ptrdiff_t kGoneStagesKept = 1024;
 
 // Ids up to `counted` are taken too.
 template <class SomeId>
@@ -22,6 +25,18 @@ TableId new_table_id(Catalog& catalog, std::uint64_t seed) {
   if (seed == 0) return catalog.last_table = catalog.last_table.next();
   catalog.disowns_forgotten_tables = !catalog.lost.empty();
   return draw(catalog.drawn_tables, catalog.last_table, seed);
+}
+
+TableId new_stage_id(Catalog& catalog, std::uint64_t seed) {
+  std::set<TableId> in_use;
+  for (const auto& [name, table] : catalog.tables_and_stages()) in_use.insert(table->id);
+  const auto has_gone = [&](TableId id) { return (id.value & kHighBit) != 0 && !in_use.contains(id); };
+  std::vector<TableId>& drawn = catalog.drawn_tables;
+  if (std::ranges::count_if(drawn, has_gone) >= kGoneStagesKept) drawn.erase(std::ranges::find_if(drawn, has_gone));
+  catalog.disowns_forgotten_tables = !catalog.lost.empty();
+  auto low_bits = static_cast<std::uint32_t>(seed >> 33U);
+  while (contains(drawn, TableId(low_bits | kHighBit))) ++low_bits;
+  return drawn.emplace_back(low_bits | kHighBit);
 }
 
 PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed) {

@@ -11,6 +11,11 @@ namespace th {
 
 TableId new_table_id(Catalog& catalog, std::uint64_t seed);
 
+// A stage's id has the 32nd bit set. A table may be replaced every few minutes for years, so the catalog remembers only
+// the latest of those that have gone. If a forgotten one is drawn again, the partitions refuse that stage, and the next
+// try gets another.
+TableId new_stage_id(Catalog& catalog, std::uint64_t seed);
+
 // Without rights or tokens.
 PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed);
 

@@ -27,6 +27,7 @@ Result<> run(Catalog& catalog, const FinishUpgrade& /*finish*/) {
                 fmt::join(behind, ", "));
   }
   catalog.level = coming_level(catalog);
+  catalog.loss_chain.set(catalog.level, catalog.losses());
   return {};
 }
 

@@ -1,0 +1,181 @@
+#include "catalog/staging.h"
+
+#include "catalog/commands.h"
+#include "catalog/ids.h"
+
+namespace th {
+namespace {
+
+std::unexpected<Error> being_replaced(const std::string& name) {
+  return fail(Code::conflict, "being_replaced",
+              "table {} is being replaced, and what is written now would vanish with its old rows; send it again once "
+              "the replacement has ended",
+              name);
+}
+
+std::unexpected<Error> is_mirror(const std::string& name, const std::string& source) {
+  return fail(Code::conflict, "mirror",
+              "table {} is a mirror of {}, which alone inserts and updates its rows; write to that source, or end the "
+              "mirror with --end",
+              name, source);
+}
+
+// The table, for a change of its marks.
+Result<TableInfo*> settled_table(Catalog& catalog, const std::string& name, TableId id) {
+  TH_TRY(check_staging_level(catalog.level));
+  const auto table = catalog.tables.find(name);
+  if (table == catalog.tables.end() || table->second.id != id)
+    return fail(Code::not_found, "unknown_table", "table {} has been dropped or replaced", name);
+  if (catalog.table_jobs.contains(name) || catalog.table_jobs.contains(job_of_swap(name))) return table_busy(name);
+  return &table->second;
+}
+
+Result<StagedTable> open_stage(const Catalog& catalog, const std::string& name, TableId id) {
+  const StagedTable* stage = catalog.stage_of(name);
+  if (stage == nullptr || stage->table.id != id) return stage_gone(name);
+  return *stage;
+}
+
+void put_stage(Catalog& catalog, const std::string& name, std::optional<StagedTable> stage) {
+  auto staged = *catalog.staged;
+  staged.erase(name);
+  if (stage) staged.emplace(name, *std::move(stage));
+  catalog.staged.set(catalog.level, std::move(staged));
+}
+
+// The job puts `table` into every partition, and fences `fenced` at the version that this change is about to make.
+void queue_fence(Catalog& catalog, const TableInfo& table, TableId fenced) {
+  TableJob job{table};
+  job.fence.set(catalog.level, {fenced, catalog.version + 1});
+  catalog.table_jobs[job_of(table.id)] = std::move(job);
+}
+
+TableJob drop_of(const TableInfo& table) { return {.table = {table.id, table.version + 1}, .drop = true}; }
+
+}  // namespace
+
+Result<> check_writable(const Catalog& catalog, const std::string& name, const TableInfo& table, bool is_its_mirror) {
+  if (voiding_of_stage(catalog, name, table)) return being_replaced(name);
+  if (table.mirror->empty() || is_its_mirror || catalog.stage_of(name) != nullptr) return {};
+  return is_mirror(name, *table.mirror);
+}
+
+std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::string& name, const TableInfo& table) {
+  const StagedTable* stage = catalog.stage_of(name);
+  if (stage == nullptr || stage->table.id == table.id) return std::nullopt;
+  return AbandonStage{name, stage->table.id};
+}
+
+std::unexpected<Error> stage_gone(const std::string& name) {
+  return fail(Code::conflict, kStageGone,
+              "the replacement of table {} was given up, and changed nothing: rows were deleted or purged, the table "
+              "was altered or dropped, disks were declared lost, another replacement began, or this one was silent "
+              "for too long; run it again",
+              name);
+}
+
+Result<> check_staging_level(Level level) {
+  if (level >= kStagingLevel) return {};
+  return fail(Code::conflict, kNeedsUpgrade,
+              "this needs level {}, and the cluster is at level {}; upgrade every node, and run `tallyhost upgrade "
+              "finish`",
+              kStagingLevel, level);
+}
+
+std::string job_of(TableId table) { return fmt::format("#{}", table); }
+std::string job_of_swap(std::string_view name) { return fmt::format("{}#", name); }
+
+Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed) {
+  const StagedTable* other = catalog.stage_of(begin.name);
+  if (other != nullptr && other->holder == begin.holder) return {};
+  const TableInfo& live = *TH_TRY(settled_table(catalog, begin.name, begin.table));
+  if (live.version != begin.version)
+    return fail(Code::conflict, "table_altered", "table {} has been altered meanwhile; run this again", begin.name);
+  if (!live.mirror->empty() && *live.mirror != begin.mirror) return is_mirror(begin.name, *live.mirror);
+  drop_stages_if(catalog, [&](const StagedTable& stage) { return stage.replaces == live.id; });
+  StagedTable stage{live, live.id, live.version, begin.holder};
+  stage.table.id = new_stage_id(catalog, id_seed);
+  stage.table.keeps_sources = true;
+  stage.table.marks_plain_rows.set(catalog.level, true);
+  stage.table.first_id.set(catalog.level, live.first_generation());
+  stage.table.mirror.set(catalog.level, begin.mirror);
+  stage.table.checked_losses.set(catalog.level, catalog.losses());
+  queue_fence(catalog, stage.table, live.id);
+  put_stage(catalog, begin.name, std::move(stage));
+  return {};
+}
+
+Result<> run(Catalog& catalog, const RenewStage& renew) {
+  StagedTable stage = TH_TRY(open_stage(catalog, renew.name, renew.stage));
+  ++stage.renewals;
+  put_stage(catalog, renew.name, std::move(stage));
+  return {};
+}
+
+Result<> run(Catalog& catalog, const SwapStage& swap) {
+  if (const TableInfo* live = catalog.find_table(swap.name); live != nullptr && live->id == swap.stage) return {};
+  const StagedTable stage = TH_TRY(open_stage(catalog, swap.name, swap.stage));
+  TableInfo& live = *TH_TRY(settled_table(catalog, swap.name, stage.replaces));
+  if (catalog.table_jobs.contains(job_of(swap.stage))) return table_busy(swap.name);
+  if (live.version != stage.replaces_version || catalog.is_closed_to_sources(stage.table)) return stage_gone(swap.name);
+  catalog.table_jobs[job_of_swap(swap.name)] = drop_of(live);
+  live = stage.table;
+  put_stage(catalog, swap.name, std::nullopt);
+  return {};
+}
+
+Result<> run(Catalog& catalog, const AbandonStage& abandon) {
+  if (!open_stage(catalog, abandon.name, abandon.stage)) return {};
+  drop_stages_if(catalog, [&](const StagedTable& stage) { return stage.table.id == abandon.stage; });
+  return {};
+}
+
+Result<> run(Catalog& catalog, const SetMirror& set) {
+  TableInfo& table = *TH_TRY(settled_table(catalog, set.name, set.table));
+  if (!table.mirror->empty() && *table.mirror != set.source) return is_mirror(set.name, *table.mirror);
+  if (set.ends) {
+    table.mirror.set(catalog.level, {});
+    drop_stages_if(catalog, [&](const StagedTable& stage) {
+      return stage.replaces == table.id && *stage.table.mirror == set.source;
+    });
+    return {};
+  }
+  if (*table.mirror == set.source) return {};
+  if (catalog.stage_of(set.name) != nullptr) return being_replaced(set.name);
+  if (catalog.table_jobs.contains(job_of(table.id))) return table_busy(set.name);
+  table.mirror.set(catalog.level, set.source);
+  queue_fence(catalog, table, table.id);
+  return {};
+}
+
+Result<> run(Catalog& catalog, const ReopenTable& reopen) {
+  TableInfo& table = *TH_TRY(settled_table(catalog, reopen.name, reopen.table));
+  if (reopen.losses != catalog.losses()) {
+    return fail(Code::conflict, "rescued", "more disks were declared lost meanwhile; check table {} again",
+                reopen.name);
+  }
+  table.checked_losses.set(catalog.level, reopen.losses);
+  return {};
+}
+
+void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over) {
+  decltype(Catalog::staged)::Wrapped kept;
+  for (const auto& [name, stage] : *catalog.staged) {
+    if (is_over(stage)) {
+      catalog.table_jobs[job_of(stage.table.id)] = drop_of(stage.table);
+    } else {
+      kept.emplace(name, stage);
+    }
+  }
+  catalog.staged.set(catalog.level, std::move(kept));
+}
+
+void drop_outdated_stages(Catalog& catalog) {
+  drop_stages_if(catalog, [&](const StagedTable& stage) {
+    const auto [name, live] = catalog.find_table(stage.replaces);
+    return live == nullptr || catalog.coming_table(*name).version != stage.replaces_version ||
+           catalog.is_closed_to_sources(stage.table);
+  });
+}
+
+}  // namespace th

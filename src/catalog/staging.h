@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+
+#include "catalog/changes.h"
+
+// A table's rows are replaced by filling a *stage*, a hidden table with a new id, and giving it the name in one entry.
+//
+// No acknowledged write vanishes in that swap, and no erased row returns:
+//
+//   1. The stage's job fences the old table in every partition at the catalog version that opened the stage. A write
+//      from an older catalog has then either been applied, before the stage's first row, or is refused.
+//   2. A node whose catalog has the stage refuses inserts and updates. For a delete it first commits AbandonStage, and
+//      then looks the table up again. The catalog's log orders that with the swap: one of them finds no stage.
+//   3. After the swap the table is closing until every partition has dropped the old one. So a node with an old catalog
+//      cannot read the old rows once a write to the new ones has been acknowledged.
+//
+// A *mirror* has one source that may insert and update. It is fenced in the same way.
+namespace th {
+
+// Reasons of Code::conflict.
+inline constexpr const char* kStageGone = "stage_gone";
+inline constexpr const char* kNeedsUpgrade = "needs_upgrade";
+
+// Whether rows of `table`, which is the table of that name or its stage, may be inserted or updated. A refusal rests on
+// this copy of the catalog, and has the reason "being_replaced" or "mirror".
+Result<> check_writable(const Catalog& catalog, const std::string& name, const TableInfo& table, bool is_its_mirror);
+
+// What must be committed before rows of `table` are deleted or purged, if anything.
+std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::string& name, const TableInfo& table);
+
+std::unexpected<Error> stage_gone(const std::string& name);
+Result<> check_staging_level(Level level);
+
+// The names in Catalog::table_jobs of the jobs that list no table: that of a stage, a fence or a repeated drop, and
+// that which drops the generation that a swap has replaced.
+std::string job_of(TableId table);
+std::string job_of_swap(std::string_view name);
+
+// For apply_change().
+Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed);
+Result<> run(Catalog& catalog, const RenewStage& renew);
+Result<> run(Catalog& catalog, const SwapStage& swap);
+Result<> run(Catalog& catalog, const AbandonStage& abandon);
+Result<> run(Catalog& catalog, const SetMirror& set);
+Result<> run(Catalog& catalog, const ReopenTable& reopen);
+
+void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over);
+// Those whose table has been altered or dropped, or that a rescue may have taken rows from.
+void drop_outdated_stages(Catalog& catalog);
+
+}  // namespace th
