@@ -25,6 +25,13 @@ std::vector<T> take_some(std::span<const T>& all) {
   return some;
 }
 
+// It is left as it is if the answer lacks the header.
+template <class Number>
+Result<> read_header(const HttpResponse& response, const char* name, Number& number) {
+  const auto text = header_value(response.headers, name);
+  return !text || absl::SimpleAtoi(std::string(*text), &number) ? Result<>() : not_from_a_node();
+}
+
 }  // namespace
 
 Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
@@ -32,18 +39,42 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   RemoteTable table;
   table.name_ = name;
   table.schema_ = TH_TRY(parse_schema(response.body));
-  table.id_ = header_value(response.headers, "tallyhost-table-id");
-  if (!absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-level").value_or("1")), &table.level_) ||
-      !absl::SimpleAtoi(std::string(header_value(response.headers, "tallyhost-rescues").value_or("0")),
-                        &table.rescues_))
-    return not_from_a_node();
+  TH_TRY(read_header(response, "tallyhost-table-id", table.id_.value));
+  TH_TRY(read_header(response, "tallyhost-level", table.level_));
+  TH_TRY(read_header(response, "tallyhost-rescues", table.rescues_));
+  TH_TRY(read_header(response, kLossesHeader, table.losses_));
+  TableId stage;
+  TH_TRY(read_header(response, "tallyhost-stage", stage.value));
+  if (stage) table.stage_id_ = stage;
   table.version_ = header_value(response.headers, "tallyhost-table-version");
+  table.is_closed_ = header_value(response.headers, "tallyhost-closed") == "1";
+  if (!absl::CUnescape(std::string(header_value(response.headers, "tallyhost-mirror").value_or("")), &table.mirror_))
+    return not_from_a_node();
   return table;
+}
+
+Result<RemoteTable> RemoteTable::open_to_write(Client& client, const std::string& name) {
+  RemoteTable table = TH_TRY(open(client, name));
+  if (table.level_ >= kLevel) return table;
+  return fail(Code::conflict, kOtherLevel,
+              "the cluster is at level {}, and this command needs level {}. Upgrade all nodes to release {}, and run "
+              "`tallyhost upgrade finish`. Nothing was changed",
+              table.level_, kLevel, this_release().name);
+}
+
+RemoteTable RemoteTable::stage(TableId id, const std::string& mirror) const {
+  RemoteTable stage = *this;
+  stage.id_ = id;
+  stage.mirror_ = stage.writer_ = mirror;
+  stage.is_closed_ = false;
+  stage.stage_id_.reset();
+  return stage;
 }
 
 Result<> RemoteTable::read_again(Client& client) {
   RemoteTable now = TH_TRY(open(client, name_));
   if (now.id_ != id_) return fail(Code::not_found, "unknown_table", "table {} has been dropped", name_);
+  now.writer_ = writer_;
   *this = std::move(now);
   return {};
 }
@@ -53,16 +84,36 @@ std::uint64_t RemoteTable::version() const {
   return absl::SimpleAtoi(version_.value_or("0"), &version) ? version : 0;
 }
 
-HttpRequest RemoteTable::post(std::string_view path, const char* content_type, Bytes body) const {
-  HttpRequest request{"POST",
-                      fmt::format("/v1/tables/{}/{}", url_escape(name_), path),
-                      {{"content-type", content_type}},
-                      std::move(body)};
-  if (id_) request.headers.emplace_back("tallyhost-table-id", *id_);
+HttpRequest RemoteTable::request(const char* method, std::string_view path) const {
+  HttpRequest request{method, fmt::format("/v1/tables/{}/{}", url_escape(name_), path)};
+  if (id_) request.headers.emplace_back("tallyhost-table-id", std::to_string(id_.value));
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
   request.headers.emplace_back("tallyhost-rescues", std::to_string(rescues_));
+  request.headers.emplace_back(kLossesHeader, std::to_string(losses_));
+  if (!writer_.empty()) request.headers.emplace_back(kWriterHeader, std::to_string(hash_of_source_name(writer_)));
   return request;
 }
+
+HttpRequest RemoteTable::post(std::string_view path, const char* content_type, Bytes body) const {
+  HttpRequest post = request("POST", path);
+  post.headers.emplace_back("content-type", content_type);
+  post.body = std::move(body);
+  return post;
+}
+
+Result<> RemoteTable::set_mirror(Client& client, const std::string& source) {
+  TH_TRY(client.change(request("PUT", "mirror?source=" + url_escape(source)), kPatience));
+  mirror_ = writer_ = source;
+  return {};
+}
+
+Result<> RemoteTable::end_mirror(Client& client, const std::string& source) {
+  TH_TRY(client.change(request("DELETE", "mirror?source=" + url_escape(source)), kPatience));
+  if (mirror_ == source) mirror_ = writer_ = "";
+  return {};
+}
+
+Result<> RemoteTable::reopen(Client& client) const { return client.change(request("POST", "reopen"), kPatience); }
 
 template <class Answer>
 Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes request, Duration patience) const {
@@ -74,6 +125,22 @@ Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes req
   Result<Answer> answer = decode<Answer>(encoded);
   if (!answer) return not_from_a_node();
   return answer;
+}
+
+Result<bool> RemoteTable::has_rows(Client& client) const {
+  SweepSource request;
+  request.counts_all.set(kLevel, true);
+  for (std::optional next = PartitionId(0); next;) {
+    request.partition = *next;
+    const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(request)));
+    if (swept.rows > 0) return true;
+    next = swept.next;
+  }
+  return false;
+}
+
+Result<std::uint64_t> RemoteTable::draw_turn(Client& client, bool raises) const {
+  return ask<std::uint64_t>(client, "turns", encode(TurnRequest{raises}));
 }
 
 // A follower never gives up, but says what it waits for once a write's deadline has passed.

@@ -7,6 +7,7 @@
 #include "ingest/sources/correction_protocol.h"
 #include "ingest/sources/feed_protocol.h"
 #include "ingest/sources/row_run.h"
+#include "ingest/sources/source_protocol.h"
 #include "ingest/sources/sources.h"
 #include "rows/column/schema.h"
 
@@ -15,20 +16,38 @@ namespace th::load {
 // How long a command tries one request. It outlasts the restart of a cluster.
 inline constexpr Duration kPatience = 3min;
 
+// Commands that load or follow work at no earlier one.
+inline constexpr Level kLevel = kStagingLevel;
+
 // A table as a command found it at its start. No later table of that name takes its requests. Safe from any thread
 // that has a client of its own.
 class RemoteTable {
  public:
   static Result<RemoteTable> open(Client& client, const std::string& name);
+  // For a command that changes rows or sources. It refuses a cluster below kLevel.
+  static Result<RemoteTable> open_to_write(Client& client, const std::string& name);
+  // The stage with this id. It is open to its sources, and is written as that mirror, if one is named.
+  RemoteTable stage(TableId id, const std::string& mirror) const;
+  // From now on, its requests are those of that mirror's source.
+  void write_as(const std::string& mirror) { writer_ = mirror; }
   // Takes its present definition. No other thread may use it meanwhile.
   Result<> read_again(Client& client);
 
   const std::string& name() const { return name_; }
+  TableId id() const { return id_; }
   const Schema& schema() const { return schema_; }
   Level level() const { return level_; }
   bool may_have_gained_columns() const { return version_ != "1"; }
   // It rises by one with each change of the definition. Zero if the node has not told it.
   std::uint64_t version() const;
+  // The source that alone may insert and update. Empty if there is none.
+  const std::string& mirror() const { return mirror_; }
+  // That of a replacement which is being filled.
+  std::optional<TableId> stage_id() const { return stage_id_; }
+  // See Catalog::losses(). Nodes refuse this command once that has changed.
+  std::uint64_t losses() const { return losses_; }
+  // Whether a rescue may have parted its rows from its sources' records.
+  bool is_closed() const { return is_closed_; }
   // See mark_of_rescues().
   std::uint32_t rescues() const { return rescues_; }
   // A rescue may have put a feed's record behind other partitions. After one, these two go on from the time of day.
@@ -39,6 +58,16 @@ class RemoteTable {
 
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
+
+  // These two change what mirror() gives. No other thread may use it meanwhile.
+  Result<> set_mirror(Client& client, const std::string& source);
+  Result<> end_mirror(Client& client, const std::string& source);
+  // Takes the user's word for the records of all its files.
+  Result<> reopen(Client& client) const;
+  // It needs only the right to write.
+  Result<bool> has_rows(Client& client) const;
+  // See Turn.
+  Result<std::uint64_t> draw_turn(Client& client, bool raises) const;
 
   Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
   // Lets calls read the table again, if this feed has emptied it for a copy. The ticket is its latest.
@@ -72,16 +101,22 @@ class RemoteTable {
   Result<std::vector<EqualRow>> find_stray_rows(Client& client, const std::set<std::uint64_t>& known_ids) const;
 
  private:
+  HttpRequest request(const char* method, std::string_view path) const;
   template <class Answer>
   Result<Answer> ask(Client& client, std::string_view path, Bytes request, Duration patience = kPatience) const;
   Result<RowRun> sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal = nullptr) const;
 
   std::string name_;
   Schema schema_;
-  std::optional<std::string> id_;
+  TableId id_;
   Level level_ = kFirstLevel;
   std::optional<std::string> version_;
   std::uint32_t rescues_ = 0;
+  std::uint64_t losses_ = 0;
+  bool is_closed_ = false;
+  std::string mirror_;
+  std::string writer_;
+  std::optional<TableId> stage_id_;
 };
 
 }  // namespace th::load
