@@ -66,7 +66,10 @@ HttpResponse refuse_unstarted_call(ApiParts& parts, const Error& error);
 
 // Of the header Tallyhost-Table-Id.
 Result<std::optional<TableId>> table_id_of(const Exchange& exchange);
-// The table of the path, unless that header names another.
+// Fails for a command from before release 0.9.0.
+Result<Sender> sender_of(const Exchange& exchange);
+Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, std::string_view name);
+// The table of the path, or its stage if that header names it.
 Result<TableId> table_of(const Exchange& exchange);
 std::unexpected<Error> foreign_body();
 HttpResponse render_unheard(const Unheard& unheard);
@@ -85,8 +88,7 @@ Handler call_service, call_query, get_call, get_receipt;                        
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
 Handler read_page;                                                                        // page_endpoints.cc
-Handler find_source_traces, post_correction;                                              // source_endpoints.cc
-Handler list_sources, post_sources, sweep_source, post_changes;                           // source_endpoints.cc
+Handler list_sources, post_sources, sweep_source, post_changes, post_turn;                // source_endpoints.cc
 Handler list_services, get_service, put_service, roll_back_service, remove_service;       // service_endpoints.cc
 Handler list_principals, put_principal, remove_principal, make_token, revoke_token;       // access_endpoints.cc
 Handler get_health, get_ready, get_metrics, get_activity;                                 // monitoring_endpoints.cc

@@ -2,6 +2,7 @@
 
 #include "api/endpoints.h"
 #include "api/json.h"
+#include "ingest/sources/source_protocol.h"
 
 namespace th {
 namespace {
@@ -14,6 +15,7 @@ HttpResponse render_inserted(const WriteOutcome& outcome) {
   if (outcome.replaced != 0) body["replaced"] = outcome.replaced;
   if (outcome.updated != 0) body["updated"] = outcome.updated;
   if (outcome.stale != 0) body["stale"] = outcome.stale;
+  if (*outcome.ties != 0) body.update({{"ties", *outcome.ties}, {"tied", *outcome.tie_names}});
   if (outcome.skipped != 0) body["skipped"] = outcome.skipped;
   return json_response(body);
 }
@@ -47,6 +49,7 @@ Result<> write(ApiParts& parts, Exchange& exchange, WriteKind kind) {
   request.principal_ordinal = exchange.caller.principal->ordinal();
   request.options = TH_TRY(exchange.options());
   request.table_id = TH_TRY(table_id_of(exchange));
+  request.sender = TH_TRY(sender_of(exchange));
   request.idempotency_key = TH_TRY(exchange.idempotency_key());
   if (!request.idempotency_key) {
     TH_TRY(exchange.check_unread(kLongestUnkeyedWait));
@@ -66,6 +69,19 @@ Result<std::optional<TableId>> table_id_of(const Exchange& exchange) {
       id && !absl::SimpleAtoi(std::string(*id), &table.emplace().value))
     return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Id must be as it came with the table's schema");
   return table;
+}
+
+Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, std::string_view name) {
+  std::optional<std::uint64_t> number;
+  if (const auto text = exchange.request.header(name); text && !absl::SimpleAtoi(std::string(*text), &number.emplace()))
+    return fail(Code::bad_request, "bad_header", "the header {} takes a whole number", name);
+  return number;
+}
+
+// Every request of release 0.8.0's commands names the rescues.
+Result<Sender> sender_of(const Exchange& exchange) {
+  if (exchange.request.header("tallyhost-rescues")) return command_is_too_old();
+  return Sender{TH_TRY(number_in_header(exchange, kLossesHeader)), TH_TRY(number_in_header(exchange, kWriterHeader))};
 }
 
 Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }

@@ -6,6 +6,8 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "ingest/formats/timestamps.h"
+#include "ingest/sources/source_protocol.h"
+#include "ingest/write/stage_guard.h"
 
 namespace th {
 namespace {
@@ -66,15 +68,22 @@ HttpResponse render_list(const SourceRecords& records) {
   return json_response(body);
 }
 
-// A follower of 0.7.0 takes a note of level 2 for none, and would drop its slot and copy over the stored rows. That
-// release names the table's id, and all later ones add the rescues.
-Result<> check_follower(const Exchange& exchange) {
-  if (exchange.caller.catalog->level == kFirstLevel || !exchange.request.header("tallyhost-table-id") ||
-      exchange.request.header("tallyhost-rescues"))
-    return {};
-  return fail(Code::conflict, kOtherLevel,
-              "this follower is too old, since `upgrade finish` has been run. Start it with the program of release {}",
-              this_release().name);
+// Runs `serve` for a request that only the commands send, unless its sender is refused. A command may look at the
+// records at any level.
+Result<> serve_command(ApiParts& parts, Exchange& exchange, bool only_reads,
+                       absl::FunctionRef<void(const Sender&, Instant)> serve) {
+  const Sender sender = TH_TRY(sender_of(exchange));
+  if (!sender.losses) return command_is_too_old();
+  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
+  const Catalog& catalog = *exchange.caller.catalog;
+  const Result<> allowed = only_reads && catalog.level < kStagingLevel ? Result<>() : check_sender(catalog, sender);
+  if (allowed) {
+    serve(sender, deadline);
+  } else {
+    confirm_refusal(parts.cluster, catalog.version, allowed.error(),
+                    [respond = std::move(exchange.respond)](const Error& error) mutable { respond(problem(error)); });
+  }
+  return {};
 }
 
 }  // namespace
@@ -82,9 +91,7 @@ Result<> check_follower(const Exchange& exchange) {
 Result<TableId> table_of(const Exchange& exchange) {
   const std::string& name = exchange.parameters[0];
   const std::optional<TableId> meant = TH_TRY(table_id_of(exchange));
-  const auto table = exchange.caller.catalog->tables.find(name);
-  if (table != exchange.caller.catalog->tables.end() && table->second.id == meant.value_or(table->second.id))
-    return table->second.id;
+  if (const TableInfo* const table = exchange.caller.catalog->find_table(name, meant)) return table->id;
   return meant ? dropped_table(name) : no_such_table(name);
 }
 
@@ -110,62 +117,47 @@ Result<> list_sources(ApiParts& parts, Exchange& exchange) {
 Result<> post_sources(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   SourceRequest request = TH_TRY(parse<SourceRequest>(exchange));
-  if (std::holds_alternative<TakeFeed>(request)) TH_TRY(check_follower(exchange));
-  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
   const WriteId write = TH_TRY(write_id_of(parts, exchange, table));
   const auto* find = std::get_if<FindSources>(&request);
   if (find != nullptr && std::max(find->names.size(), find->first_rows.size()) > kMostSoughtSources)
     return foreign_body();
   // A table that has always kept its sources has nothing to adopt.
   const bool adds_mark = find != nullptr && contains(find->names, kAdoptionMark) &&
-                         exchange.caller.catalog->tables.at(exchange.parameters[0]).keeps_sources;
+                         exchange.caller.catalog->find_table(table).second->keeps_sources;
   const auto render = [adds_mark](SourceRecords records) {
     if (adds_mark) records.push_back({std::string(kAdoptionMark)});
     return render_encoded(records);
   };
-  parts.ingest.sources().use(table, std::move(request), write, deadline, exchange.answer<SourceRecords>(render));
-  return {};
+  const bool only_reads = find != nullptr || std::holds_alternative<ListSources>(request);
+  return serve_command(parts, exchange, only_reads, [&](const Sender& /*sender*/, Instant deadline) {
+    parts.ingest.sources().use(table, std::move(request), write, deadline, exchange.answer<SourceRecords>(render));
+  });
 }
 
 Result<> post_changes(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
-  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
-  TH_TRY(check_follower(exchange));
-  std::optional<std::uint64_t> version;
-  if (const auto text = exchange.request.header("tallyhost-table-version");
-      text && !absl::SimpleAtoi(std::string(*text), &version.emplace()))
-    return fail(Code::bad_request, "bad_header", "Tallyhost-Table-Version must be as it came with the table's schema");
-  if (const auto seen = exchange.request.header("tallyhost-rescues");
-      seen && *seen != std::to_string(mark_of_rescues(*exchange.caller.catalog)))
-    return fail(Code::conflict, kTableAltered, "nodes have been declared lost");
-  parts.ingest.feeds().apply(table, version, std::move(exchange.request.body), deadline,
-                             exchange.answer<ChangesOutcome>(render_encoded<ChangesOutcome>));
-  return {};
+  const std::optional<std::uint64_t> version = TH_TRY(number_in_header(exchange, "tallyhost-table-version"));
+  return serve_command(parts, exchange, /*only_reads=*/false, [&](const Sender& sender, Instant deadline) {
+    parts.ingest.feeds().apply(table, version, sender, std::move(exchange.request.body), deadline,
+                               exchange.answer<ChangesOutcome>(render_encoded<ChangesOutcome>));
+  });
 }
 
 Result<> sweep_source(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange, kMostSweepBytes));
-  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
-  parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render_encoded<Swept>));
-  return {};
+  return serve_command(parts, exchange, /*only_reads=*/false, [&](const Sender& /*sender*/, Instant deadline) {
+    parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render_encoded<Swept>));
+  });
 }
 
-Result<> find_source_traces(ApiParts& parts, Exchange& exchange) {
-  AskTraces ask = TH_TRY(parse<AskTraces>(exchange));
-  if (ask.keys.size() > kMostSoughtSources) return foreign_body();
-  ask.table = TH_TRY(table_of(exchange));
-  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
-  parts.ingest.sources().find_traces(ask, deadline, exchange.answer<SourceTraces>(render_encoded<SourceTraces>));
-  return {};
-}
-
-Result<> post_correction(ApiParts& parts, Exchange& exchange) {
+Result<> post_turn(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
-  const Instant deadline = TH_TRY(deadline_of(parts, exchange));
-  parts.ingest.corrections().apply(table, std::move(exchange.request.body), deadline,
-                                   exchange.answer<Corrected>(render_encoded<Corrected>));
-  return {};
+  const TurnRequest turn = TH_TRY(parse<TurnRequest>(exchange));
+  return serve_command(parts, exchange, /*only_reads=*/false, [&](const Sender& /*sender*/, Instant deadline) {
+    parts.ingest.sources().draw_turn(table, turn.raises, deadline,
+                                     exchange.answer<std::uint64_t>(render_encoded<std::uint64_t>));
+  });
 }
 
 }  // namespace th

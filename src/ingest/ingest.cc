@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
+#include "ingest/write/stage_guard.h"
 
 namespace th {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::size_t kJobOverheadBytes = 16_KiB;
 constexpr std::size_t kMostOpenShares = 24'000;
 // A client retries after a second, and must then send its body again.
 constexpr Duration kReservationTime = 3s;
-constexpr Duration kRefreshPatience = 2s;
+constexpr Duration kSwapPollGap = 5ms;
 // A node that has missed a new table fetches it well within this time.
 constexpr Duration kLongestCatchUp = 1s;
 
@@ -55,9 +56,15 @@ struct Ingest::Job {
   bool admitted = false;
   std::size_t promised_shares = 0;
   Result<std::vector<Proposal>> proposals;
-  Error conflict;
+  Result<WriteOutcome> named;
+  std::optional<Error> refusal;    // Of the table. Then the job only looks for the answer to an earlier try.
+  std::optional<Error> cut_short;  // Why it was looked up again after some partitions may have stored their shares.
 
-  const TableInfo& table() const { return noted ? *noted : catalog->tables.at(write.request().table); }
+  // The table or stage that the request addresses, if any.
+  const TableInfo* find_in(const Catalog& some) const {
+    return some.find_table(write.request().table, write.request().table_id);
+  }
+  const TableInfo& table() const { return noted ? *noted : *find_in(*catalog); }
 };
 
 Ingest::Ingest(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, ZoneFinder* find_zone)
@@ -76,8 +83,9 @@ void Ingest::note_tables() {
   std::map<TableId, Instant> known_since;
   for (const auto& [name, table] : noted_->tables) {
     const auto earlier = before->tables.find(name);
-    if (earlier == before->tables.end() || earlier->second.id != table.id) known_since_[table.id] = env_.loop.now();
-    known_since.insert(known_since_.extract(table.id));
+    const TableId id = table.first_generation();
+    if (earlier == before->tables.end() || earlier->second.first_generation() != id) known_since_[id] = env_.loop.now();
+    known_since.insert(known_since_.extract(id));
   }
   known_since_ = std::move(known_since);
 }
@@ -86,7 +94,8 @@ void Ingest::note_tables() {
 TableId Ingest::former_table(const Catalog& catalog, const std::string& name) const {
   if (!catalog.old_tables || env_.loop.now() - started_ > env_.limits.result_retention) return {};
   const auto old = catalog.old_tables->find(name);
-  return old != catalog.old_tables->end() && old->second != catalog.tables.at(name).id ? old->second : TableId();
+  const TableId present = catalog.tables.at(name).first_generation();
+  return old != catalog.old_tables->end() && old->second != present ? old->second : TableId();
 }
 
 void Ingest::write(WriteRequest request, Done<WriteOutcome> done) {
@@ -194,34 +203,78 @@ void Ingest::submit(const JobPtr& job, std::vector<Proposal> proposals, Fn<void(
 void Ingest::look_up(const JobPtr& job) {
   job->noted.reset();
   job->note_seen = false;
+  job->refusal.reset();
   job->write.start_over();
   job->catalog = cluster_.catalog();
   job->write.go_by(*job->catalog);
   const std::string& name = job->write.request().table;
-  const auto table = job->catalog->tables.find(name);
-  if (table == job->catalog->tables.end() ||
-      table->second.id != job->write.request().table_id.value_or(table->second.id))
-    return finish_if_current(job, no_such_table(name));
-  if (job->catalog->is_closing(name)) return finish(job, table_closing(name));
+  const TableInfo* const table = job->find_in(*job->catalog);
+  if (table == nullptr) return finish_if_current(job, no_such_table(name));
+  if (job->catalog->is_closing(name)) return await_swap(job);
   // A key is no guard here, as it is scoped to the table that the write was meant for.
-  if (const auto known = known_since_.find(table->second.id);
+  if (const auto known = known_since_.find(table->first_generation());
       known != known_since_.end() && known->second > job->start + kLongestCatchUp) {
     return finish(job, fail(Code::unavailable, "newer_table",
                             "table {} may have been created after this write arrived; nothing was stored in it", name));
   }
   job->write.note_former_table(former_table(*job->catalog, name));
-  check_source(job);
+  check_marks(job);
+}
+
+// A swap closes its table for some milliseconds, which no client should notice.
+void Ingest::await_swap(const JobPtr& job) {
+  const std::string& name = job->write.request().table;
+  const Duration left = std::min(job->deadline, job->start + kRefreshPatience) - env_.loop.now();
+  if (left <= kSwapPollGap || !job->catalog->table_jobs.contains(job_of_swap(name)))
+    return finish(job, table_closing(name));
+  env_.loop.start_timer(kSwapPollGap, [this, job, left] {
+    cluster_.refresh(left - kSwapPollGap, [this, job](const Result<>& /*fresh*/) { look_up(job); });
+  });
+}
+
+void Ingest::check_marks(const JobPtr& job) {
+  const WriteRequest& request = job->write.request();
+  const Result<> allowed = [&]() -> Result<> {
+    TH_TRY(check_sender(*job->catalog, request.sender));
+    if (request.kind != WriteKind::insert) return {};
+    if (job->write.fills()) TH_TRY(check_staging_level(job->catalog->level));
+    TH_TRY(check_writer(*job->catalog, request.table, job->table(), request.sender));
+    if (!request.sender.losses || job->write.record()) return {};
+    return check_load(*job->catalog, request.table, job->table(), nullptr);
+  }();
+  allowed ? check_source(job) : refuse_sender(job, allowed.error());
+}
+
+void Ingest::refuse_sender(const JobPtr& job, Error refusal) {
+  if (!std::exchange(job->confirmed, true)) {
+    const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
+    return cluster_.refresh(patience, [this, job](const Result<>& fresh) {
+      fresh ? look_up(job) : finish(job, std::unexpected(fresh.error()));
+    });
+  }
+  if (job->cut_short) return finish(job, std::unexpected(*job->cut_short));
+  const WriteRequest& request = job->write.request();
+  if (!request.idempotency_key || request.sender.losses || job->catalog->level < kStagingLevel)
+    return finish(job, std::unexpected(std::move(refusal)));
+  job->refusal = std::move(refusal);
+  parse(job);
 }
 
 void Ingest::check_source(const JobPtr& job) {
-  const std::optional<SourcePlace>& place = job->write.place();
-  if (!place) return parse(job);
+  const std::optional<SourcePlace>& named = job->write.record();
+  if (!named) return parse(job);
   Proposal question = use_sources(env_.level, job->table().id, job->catalog->partitions,
-                                  AdvanceSource{place->name_hash, place->ticket});
+                                  AdvanceSource{named->name_hash, named->ticket});
   submit(job, {std::move(question)}, [this, job](const auto& outcomes) {
     const Result<SourceRecords> records = decode_sources(outcomes.front());
     if (!records) return finish_if_current(job, std::unexpected(records.error()));
-    for (const SourceRecord& record : *records) job->write.note_record(record);
+    const SourceRecord& record = records->at(0);
+    const WriteRequest& request = job->write.request();
+    const Result<> allowed = request.kind == WriteKind::insert
+                                 ? check_load(*job->catalog, request.table, job->table(), &record)
+                                 : Result<>();
+    if (!allowed) return refuse_sender(job, allowed.error());
+    job->write.note_record(record);
     parse(job);
   });
 }
@@ -285,10 +338,11 @@ bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note
 
 void Ingest::claim(const JobPtr& job) {
   if (!job->write.request().idempotency_key) return commit(job);
-  submit(job, job->write.claims(/*only_look=*/false), [this, job](const auto& outcomes) {
+  submit(job, job->write.claims(/*only_look=*/job->refusal.has_value()), [this, job](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
     if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
     if (!first) return finish_if_current(job, std::unexpected(first.error()));
+    if (job->refusal && !*first) return finish(job, std::unexpected(*job->refusal));
     if (!read_as_noted(job, *first)) job->write.may_have_moved() ? recall(job) : commit(job);
   });
 }
@@ -304,21 +358,53 @@ void Ingest::recall(const JobPtr& job) {
 void Ingest::commit(const JobPtr& job) {
   promise(*job, 0);
   if (job->proposals->empty()) return finish_if_current(job, job->write.total({}));
+  if (job->refusal) {
+    return submit(job, job->write.repeats(),
+                  [this, job](const auto& outcomes) { name_rows(job, job->write.repeated(outcomes, *job->refusal)); });
+  }
+  if (auto abandon = voiding_of_stage(*job->catalog, job->write.request().table, job->table())) {
+    TH_CHECK(job->write.request().kind != WriteKind::insert);
+    return void_stage(env_, cluster_, *std::move(abandon), job->deadline, [this, job](const Result<>& voided) {
+      voided ? look_up(job) : finish(job, std::unexpected(voided.error()));
+    });
+  }
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
 void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {
   const Result<WriteOutcome> total = job->write.total(outcomes);
-  if (!total && total.error().code == Code::not_found) return finish_if_current(job, total);
+  if (!total && total.error().reason == kTableClosing) {
+    return catch_up(job, total.error(), std::ranges::any_of(outcomes, [](const Result<Bytes>& one) {
+                      const Result<WriteOutcome> share = decode_outcome(one);
+                      return share || share.error().reason != kTableClosing;
+                    }));
+  }
   // The first try did not reach these partitions, and they no longer take rows that are read as it was.
   if (!total && total.error().reason == "newer_schema" && job->noted) {
     job->noted.reset();
     return parse(job);
   }
-  if (!total || total->conflicts == 0) return finish(job, total);
-  work_on(
-      job, [job, total] { job->conflict = job->write.explain(*total); },
-      [this, job] { finish(job, std::unexpected(job->conflict)); });
+  name_rows(job, total);
+}
+
+void Ingest::catch_up(const JobPtr& job, Error refusal, bool may_have_stored) {
+  if (may_have_stored) job->cut_short = refusal;
+  const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
+  cluster_.refresh(patience, [this, job, refusal = std::move(refusal)](const Result<>& fresh) {
+    if (!fresh || cluster_.catalog()->version == job->catalog->version) return finish(job, std::unexpected(refusal));
+    TH_PROBE("ingest.below_floor");
+    job->confirmed = true;
+    look_up(job);
+  });
+}
+
+void Ingest::name_rows(const JobPtr& job, const Result<WriteOutcome>& total) {
+  if (!total && total.error().code == Code::not_found) return finish_if_current(job, total);
+  if (!total || (total->conflicts == 0 && *total->ties == 0)) return finish(job, total);
+  const auto name = [job, total] {
+    job->named = total->conflicts > 0 ? std::unexpected(job->write.explain(*total)) : job->write.name_ties(*total);
+  };
+  work_on(job, name, [this, job] { finish(job, job->named); });
 }
 
 void Ingest::finish(const JobPtr& job, Result<WriteOutcome> outcome) {
@@ -341,17 +427,18 @@ void Ingest::finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome) 
   const std::string& name = job->write.request().table;
   if (!outcome && outcome.error().code == Code::not_found) {
     outcome = job->write.request().table_id ? dropped_table(name) : no_such_table(name);
+    // Then a partition has dropped it since, perhaps for a swap.
+    if (job->find_in(*job->catalog) != nullptr) job->confirmed = false;
   }
   const bool rests_on_copy =
       outcome || contains(std::array{Code::not_found, Code::bad_request, Code::too_large}, outcome.error().code);
   if (!rests_on_copy || job->confirmed) return finish(job, std::move(outcome));
   const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
-  cluster_.refresh(patience, [this, job, &name, outcome = std::move(outcome)](Result<> fresh) {
+  cluster_.refresh(patience, [this, job, outcome = std::move(outcome)](Result<> fresh) {
     job->confirmed = fresh.has_value();
-    const auto version_in = [&name](const Catalog& catalog) {
-      const auto found = catalog.tables.find(name);
-      return found == catalog.tables.end() ? std::pair<TableId, std::uint64_t>()
-                                           : std::pair(found->second.id, found->second.version);
+    const auto version_in = [&job](const Catalog& catalog) {
+      const TableInfo* const table = job->find_in(catalog);
+      return table == nullptr ? std::pair<TableId, std::uint64_t>() : std::pair(table->id, table->version);
     };
     if (version_in(*cluster_.catalog()) != version_in(*job->catalog)) {
       TH_PROBE("ingest.stale_catalog");

@@ -5,7 +5,6 @@
 
 #include "base/metrics.h"
 #include "cluster/cluster.h"
-#include "ingest/sources/corrections.h"
 #include "ingest/sources/feeds.h"
 #include "ingest/sources/sources.h"
 #include "ingest/write/write.h"
@@ -24,7 +23,6 @@ class Ingest {
   // stored.
   void write(WriteRequest request, Done<WriteOutcome> done);
   Sources& sources() { return sources_; }
-  Corrections& corrections() { return corrections_; }
   Feeds& feeds() { return feeds_; }
   // Inserted or replaced through this node since it started.
   std::uint64_t written_rows() const { return static_cast<std::uint64_t>(written_rows_.Value()); }
@@ -38,6 +36,8 @@ class Ingest {
   Result<> hold(Job& job, std::size_t size_bytes);
   void release(Job& job);
   void look_up(const JobPtr& job);
+  void await_swap(const JobPtr& job);
+  void check_marks(const JobPtr& job);
   void check_source(const JobPtr& job);
   void parse(const JobPtr& job);
   // Whether the partitions have time for these commands too. With none, whether they have time for any.
@@ -51,8 +51,13 @@ class Ingest {
   void recall(const JobPtr& job);
   void commit(const JobPtr& job);
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
+  void name_rows(const JobPtr& job, const Result<WriteOutcome>& total);
   void finish(const JobPtr& job, Result<WriteOutcome> outcome);
 
+  // For a write that the table takes from nobody, or not from its sender. A repeat still gets its first answer.
+  void refuse_sender(const JobPtr& job, Error refusal);
+  // For a write that a partition has refused, as it knows of a later catalog.
+  void catch_up(const JobPtr& job, Error refusal, bool may_have_stored);
   void note_tables();
   // The dropped table of this one's name under whose id a release before 0.3.0 may have kept a key, or none.
   TableId former_table(const Catalog& catalog, const std::string& name) const;
@@ -73,9 +78,8 @@ class Ingest {
   ZoneFinder* find_zone_;
   Sources sources_;
   prometheus::Counter& written_rows_;
-  Corrections corrections_{env_, cluster_, sources_, written_rows_};
   Feeds feeds_{env_, cluster_, written_rows_};
-  std::map<TableId, Instant> known_since_;  // Of the tables that were made while this node ran.
+  std::map<TableId, Instant> known_since_;  // By first generation, of the tables made while this node ran.
   std::shared_ptr<const Catalog> noted_;
   Instant started_;
   std::uint64_t held_bytes_ = 0;

@@ -90,10 +90,10 @@ KeyReader::KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
     : env_(env), cluster_(cluster), reads_(env, bus, replicas, cluster, kAskPatience, scan) {}
 
 void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Duration timeout,
-                     ReadLine::GivenUp given_up, Done<KeyRows> done) {
+                     ReadLine::GivenUp given_up, Done<KeyRows> done, TableId dropped) {
   const Instant deadline = env_.loop.now() + timeout;
   cluster_.refresh(std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key),
-                                                             limit, deadline, given_up = std::move(given_up),
+                                                             limit, deadline, dropped, given_up = std::move(given_up),
                                                              done = std::move(done)](Result<> fresh) mutable {
     // Without a leader for the catalog, the copy that is here serves. It cannot tell that a name has no table now,
     // or that a key does not fit it.
@@ -101,11 +101,17 @@ void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Du
       done(!rows && !rows.error().retryable() && !fresh ? std::unexpected(fresh.error()) : std::move(rows));
     };
     const Catalog& catalog = *cluster_.catalog();
-    const auto found = catalog.tables.find(table);
-    if (found == catalog.tables.end()) return answer(no_such_table(table));
-    Result<PartitionKey> parsed = parse_partition_key(found->second.schema, key, catalog.partitions);
+    const TableInfo* const found = catalog.find_table(table);
+    if (found == nullptr) return answer(no_such_table(table));
+    Result<PartitionKey> parsed = parse_partition_key(found->schema, key, catalog.partitions);
     if (!parsed) return answer(std::unexpected(std::move(parsed).error()));
-    reads_.ask({found->second.id, *std::move(parsed), limit}, deadline, std::move(answer), std::move(given_up));
+    if (found->id == dropped) return answer(no_such_table(table));
+    // A swap may give the name to another table meanwhile.
+    auto follow_swap = [=, this, id = found->id, answer = std::move(answer)](Result<KeyRows> rows) mutable {
+      if (rows || rows.error().code != Code::not_found) return answer(std::move(rows));
+      read(table, key, limit, std::max<Duration>(deadline - env_.loop.now(), 0us), given_up, std::move(answer), id);
+    };
+    reads_.ask({found->id, *std::move(parsed), limit}, deadline, std::move(follow_swap), given_up);
   });
 }
 

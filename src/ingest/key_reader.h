@@ -35,8 +35,9 @@ class KeyReader {
  public:
   KeyReader(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster);
 
+  // `dropped` is a table of that name which a partition has just said to be gone.
   void read(std::string table, std::string key, std::uint32_t limit, Duration timeout, ReadLine::GivenUp given_up,
-            Done<KeyRows> done);
+            Done<KeyRows> done, TableId dropped = {});
 
  private:
   Env& env_;

@@ -194,7 +194,7 @@ class Applier {
     const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
     const abi::Values none = no_keys(schema_);
     const WriteOutcome counts = by_version
-                                    ? TH_TRY(contents_.deleted.erase(table_, user_.emptied->truncation, none, keys,
+                                    ? TH_TRY(contents_.deleted.erase(table_, user_.scope_of(command_), none, keys,
                                                                      contents_.writes.surely_after(command_.keep_us)))
                                     : WriteOutcome{.deleted = TH_TRY(table_.erase(none, keys))};
     outcome_.counts.deleted += counts.deleted;
@@ -205,7 +205,7 @@ class Applier {
   Result<> write_rows(const Bytes& encoded) {
     const EncodedRows batch = TH_TRY(table_.open_rows(encoded));
     const rows::RowSet outdated =
-        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), user_.emptied->truncation, batch))
+        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), user_.scope_of(command_), batch))
                     : rows::RowSet();
     const WriteOutcome counts = TH_TRY(table_.write(batch, OnConflict::replace, /*today_us=*/0, outdated));
     outcome_.counts.inserted += counts.inserted;
@@ -224,6 +224,15 @@ class Applier {
   absl::flat_hash_map<Key, std::size_t> places_;  // In `pending_`.
   ChangesOutcome outcome_;
 };
+
+// The batches of a follower may come late or twice, and its successor may cut them elsewhere. So only a new change
+// begins the refusal of reads, and only a batch that reaches as far as all applied changes ends it.
+void mark_transaction(Contents::UserTable& table, const ApplyChanges& command, const Note& note, bool has_applied) {
+  if (*command.ends_in_transaction && has_applied) table.emptied.set(2, &Emptied::copying_feed, command.ticket.id);
+  const std::optional<FeedPosition>& whole = *command.whole_through;
+  if (whole && table.emptied->copying_feed == command.ticket.id && (note.applied.empty() || note.applied[0] <= *whole))
+    table.emptied.set(2, &Emptied::copying_feed, 0);
+}
 
 }  // namespace
 
@@ -275,14 +284,17 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
 
   Applier applier(contents, table, command);
   std::vector<Value> scratch;
+  bool has_applied = false;
   for (std::uint32_t at = 0; at < rows->rows(); ++at) {
     const RowChange& change = command.batch.changes[at];
     if (change.lane >= note.applied.size()) note.applied.resize(change.lane + 1);
     if (change.position <= note.applied[change.lane]) continue;
     if (!command.leaves_only) note.applied[change.lane] = change.position;
+    has_applied = true;
     TH_TRY(applier.add(change, rows->row(at, scratch)));
   }
   Outcome outcome = TH_TRY(std::move(applier).finish());
+  mark_transaction(contents.tables.at(command.table), command, note, has_applied);
   if (command.is_past_first_level() && !command.leaves_only)
     note.unmatched.set(2, recall_unmatched(note, command, outcome->unmatched));
   TH_TRY(

@@ -58,7 +58,7 @@ enum class WatchStep : std::uint8_t {
 // What a partition keeps of the times that a follower has emptied a table. All partitions come to the same, but for the
 // watch.
 struct Emptied {
-  std::uint64_t copying_feed = 0;   // The id of the feed whose copy has begun and not ended, or zero.
+  std::uint64_t copying_feed = 0;   // The id of the feed whose transaction or copy is applied in part, or zero.
   std::uint64_t truncation = 0;     // A hash of the last one's place in its feed, or zero. See DeletedVersions.
   std::uint64_t watching_feed = 0;  // No other source has written here since this one's WatchStep::begin.
 

@@ -111,7 +111,7 @@ struct ApplyChanges {
   Since<2, CopyStep> copy_step;
   Since<2, bool> spares_other_rows;  // See FeedRequest.
   Since<2, WatchStep> watch_step;
-  Since<2, bool> continues_share;  // An earlier round has brought this partition's first changes of the batch.
+  Since<2, bool> continues_share;      // An earlier round has brought this partition's first changes of the batch.
   Since<3, TableId> first_generation;  // As in WriteRows.
   Since<3, bool> ends_in_transaction;  // See TransactionStep::goes_on.
   // Otherwise, the commit at which the whole batch ends. A partition that has nothing later serves reads again.
@@ -201,8 +201,8 @@ struct DropTable {
   TableId table;
 };
 
-// From here on the table takes no rows from a node whose catalog is older than this. That version closes the table, so
-// a node that may still send rows knows how the drop or the shorter retention has ended. See RequestChange.
+// From here on the table takes no write from a node whose catalog is older than this. That version closes the table, so
+// a node that may still send rows knows how the drop, the swap or the shorter retention has ended. See RequestChange.
 struct RaiseTableFloor {
   TableId table;
   std::uint64_t catalog_version = 0;
@@ -210,6 +210,8 @@ struct RaiseTableFloor {
   // table's deleted versions rest on, and deletes that name no version of the catalog are refused too.
   Since<3, TableId> stage;
 };
+
+inline constexpr const char* kTableClosing = "table_closing";  // The reason of that refusal.
 
 // Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
 struct ExpireRows {

@@ -59,14 +59,33 @@ Result<> check_names(const rows::Table& table, std::uint32_t known_columns) {
   return {};
 }
 
+// Says that the table has had a stage. No node serves from a catalog that is nearly as old as this note gets.
+WriteId id_of_staging(TableId table) { return id_of_note("staged", table, 0); }
+constexpr Duration kStagingRetention = std::chrono::days(1);
+
 template <class Write>
-Result<> check_floor(const Contents::UserTable& table, const Write& write) {
-  if (write.catalog_version >= table.floor) return {};
-  return fail(Code::unavailable, "table_closing", "the table may be about to be dropped or to get a shorter retention");
+Result<bool> is_below_floor(Contents& contents, const Write& write) {
+  return write.catalog_version < contents.tables.at(write.table).floor;
 }
 
-// It adds nothing that a drop could erase.
-Result<> check_floor(const Contents::UserTable& /*table*/, const DeleteRows& /*erase*/) { return {}; }
+// A delete adds nothing that a drop could erase, and so names no version before level 3. But a swap would undo it, and
+// its node may have missed both the upgrade and the stage.
+Result<bool> is_below_floor(Contents& contents, const DeleteRows& erase) {
+  if (erase.catalog_version.is_left_out())
+    return TH_TRY(contents.writes.recall(id_of_staging(erase.table))).has_value();
+  return *erase.catalog_version < contents.tables.at(erase.table).floor;
+}
+
+Bytes below_floor() {
+  return encode(Outcome(fail(Code::unavailable, kTableClosing,
+                             "the table may be about to be replaced or dropped, or to get a shorter retention")));
+}
+
+// An outcome is remembered, so that of an earlier release's entry must stay as it was.
+void forget_ties(WriteOutcome& outcome) {
+  outcome.ties = {};
+  outcome.tied_rows = {};
+}
 
 Result<Outcome> change(Contents& contents, Contents::UserTable& user, const WriteRows& write) {
   rows::Table& table = user.rows;
@@ -86,8 +105,9 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
   }
   if (user.old_claims && write.on_conflict == OnConflict::replace)
     TH_TRY(user.old_claims->prolong(table.shape(), *batch));
-  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.scope_of(write), *batch));
   WriteOutcome outcome = TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated));
+  if (!*write.counts_ties) forget_ties(outcome);
   if (*write.has_no_source && outcome.inserted > 0) user.has_plain_rows = write.has_no_source;
   if (!*write.has_no_source) user.end_watch();
   return Outcome(std::move(outcome));
@@ -107,8 +127,10 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
   if (!update.given.fits(batch->rows()) || update.most_bytes > EncodedRows::kMostBytes)
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.old_claims) TH_TRY(user.old_claims->prolong(table.shape(), *batch));
-  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.emptied->truncation, *batch));
-  Outcome outcome = TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated));
+  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.scope_of(update), *batch));
+  Outcome outcome =
+      TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated, *update.fills));
+  if (outcome && !*update.counts_ties) forget_ties(*outcome);
   if (*update.has_no_source && outcome && outcome->inserted > 0) user.has_plain_rows = update.has_no_source;
   if (!*update.has_no_source) user.end_watch();
   return outcome;
@@ -127,8 +149,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   if (!schema.version_by || erase.keep_us == 0)
     return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
   const std::int64_t until_us = contents.writes.surely_after(erase.keep_us);
-  return Outcome(
-      TH_TRY(contents.deleted.erase(table, user.emptied->truncation, erase.partition_keys, *batch, until_us)));
+  return Outcome(TH_TRY(contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us)));
 }
 
 // Leaves out the rows that are not in `fresh`, and counts them as duplicates.
@@ -148,6 +169,9 @@ Result<Outcome> change_only(Contents& contents, Contents::UserTable& user, Write
   if (!outcome) return outcome;
   if (outcome->conflicts == 0) outcome->duplicates += left_out;
   for (std::uint32_t& row : outcome->conflicting_rows) row = fresh[row];
+  std::vector<std::uint32_t> tied = *outcome->tied_rows;
+  for (std::uint32_t& row : tied) row = fresh[row];
+  outcome->tied_rows.set(3, std::move(tied));
   return outcome;
 }
 
@@ -167,7 +191,8 @@ Result<Outcome> finish_piece(Contents& contents, Contents::UserTable& user, cons
 // Like change(), but takes each row of a source once.
 template <class Write>
 Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const Write& write, std::int64_t place) {
-  if (!TH_TRY(admit_turns(contents.writes, write.table, *write.turns, place))) return Outcome(source_fenced());
+  if (!TH_TRY(admit_turns(contents.writes, write.table, *write.turns, place)))
+    return Outcome(write.first_generation.is_left_out() ? source_fenced() : overtaken());
   if constexpr (requires { write.span; }) {
     if (!write.span) return change(contents, user, write);
     const TakenRows taken = TH_TRY(TakenRows::recall(contents.writes, write.table, *write.span));
@@ -197,8 +222,7 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   std::optional<Bytes> earlier = TH_TRY(contents.writes.recall(write.write));
   const bool is_reserved = earlier && earlier->empty();
   if (earlier && !is_reserved) return *std::move(earlier);
-  if (const Result<> open = check_floor(table->second, write); !open)
-    return encode(Outcome(std::unexpected(open.error())));
+  if (TH_TRY(is_below_floor(contents, write))) return below_floor();
   if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const std::int64_t place = contents.restored.place_of(index);
@@ -247,8 +271,8 @@ Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex in
   const Bytes no_records = encode(SourceTable::Answer());
   if (auto earlier = TH_TRY(contents.writes.recall(write)))
     return take != nullptr && *earlier == no_records ? encode(TH_TRY(sources.taken(*take))) : *std::move(earlier);
-  Bytes encoded =
-      encode(TH_TRY(sources.apply(use.request, *use.long_records ? kLongRecordBytes : abi::kMaxStringBytes)));
+  Bytes encoded = encode(
+      TH_TRY(sources.apply(use.request, *use.long_records ? kLongRecordBytes : abi::kMaxStringBytes, *use.losses)));
   contents.writes.remember(write, encoded.size() <= abi::kMaxStringBytes ? encoded : no_records,
                            contents.restored.place_of(index));
   return encoded;
@@ -271,8 +295,7 @@ Result<Bytes> give_turn(Contents& contents, const DrawTurn& draw, LogIndex index
 Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
   const auto table = contents.tables.find(changes.table);
   if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
-  if (const Result<> open = check_floor(table->second, changes); !open)
-    return encode(Outcome(std::unexpected(open.error())));
+  if (TH_TRY(is_below_floor(contents, changes))) return below_floor();
   if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
   if (*changes.asks_for_writers) {
@@ -300,11 +323,17 @@ std::optional<PutTable> later_definition(const Contents& contents, const AskDefi
   return PutTable{ask.table, table->second.version, table->second.rows.shape().schema};
 }
 
-Outcome raise_floor(Contents& contents, const RaiseTableFloor& raise) {
+Result<Outcome> raise_floor(Contents& contents, const RaiseTableFloor& raise, LogIndex index) {
   const auto table = contents.tables.find(raise.table);
   if (table == contents.tables.end()) return unknown_table(raise.table);
   table->second.floor = std::max(table->second.floor, raise.catalog_version);
-  return {};
+  if (raise.stage.is_left_out()) return Outcome();
+  if (const auto stage = contents.tables.find(*raise.stage); stage != contents.tables.end())
+    stage->second.emptied.set(2, &Emptied::truncation, table->second.emptied->truncation);
+  TH_TRY(contents.writes.put(id_of_staging(raise.table), encode(*raise.stage),
+                             contents.writes.surely_after(kStagingRetention.count()),
+                             contents.restored.place_of(index)));
+  return Outcome();
 }
 
 Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
@@ -357,36 +386,37 @@ Result<> Contents::age(const AgeWrites& step) {
 
 Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
   using Applied = Result<Bytes>;
-  return std::visit(Overloaded{
-                        [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
-                        [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
-                        [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
-                        [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
-                        [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
-                        [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
-                        [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
-                        [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
-                        [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
-                        [&](const DrawTurn& draw) -> Applied { return give_turn(*this, draw, index); },
-                        [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
-                        [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
-                        [&](const RaiseTableFloor& raise) -> Applied { return encode(raise_floor(*this, raise)); },
-                        [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
-                        [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step, index); },
-                        [&](const DropTable& drop) -> Applied {
-                          drop_table(*this, drop.table);
-                          return encode(Outcome());
-                        },
-                        [&](const AgeWrites& step) -> Applied {
-                          if (!restored.replaying) TH_TRY(age(step));
-                          return encode(Outcome());
-                        },
-                        [&](const HoldState& hold) -> Applied {
-                          const auto freeze = [&] { return FrozenContents(*this, index); };
-                          return encode(holds.apply(hold, writes.clock_us(), freeze));
-                        },
-                    },
-                    command);
+  return std::visit(
+      Overloaded{
+          [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
+          [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
+          [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
+          [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
+          [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
+          [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
+          [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
+          [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
+          [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
+          [&](const DrawTurn& draw) -> Applied { return give_turn(*this, draw, index); },
+          [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
+          [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
+          [&](const RaiseTableFloor& raise) -> Applied { return encode(TH_TRY(raise_floor(*this, raise, index))); },
+          [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
+          [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step, index); },
+          [&](const DropTable& drop) -> Applied {
+            drop_table(*this, drop.table);
+            return encode(Outcome());
+          },
+          [&](const AgeWrites& step) -> Applied {
+            if (!restored.replaying) TH_TRY(age(step));
+            return encode(Outcome());
+          },
+          [&](const HoldState& hold) -> Applied {
+            const auto freeze = [&] { return FrozenContents(*this, index); };
+            return encode(holds.apply(hold, writes.clock_us(), freeze));
+          },
+      },
+      command);
 }
 
 }  // namespace th

@@ -40,6 +40,10 @@ struct Contents {
     Since<2, bool> has_plain_rows;
     Since<2, Emptied> emptied;
 
+    template <class Command>
+    DeletedVersions::Scope scope_of(const Command& command) const {
+      return {*command.first_generation, emptied->truncation};
+    }
     void end_watch() { emptied.set(2, &Emptied::watching_feed, 0); }
   };
 

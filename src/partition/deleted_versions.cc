@@ -10,6 +10,7 @@ namespace th {
 namespace {
 
 using enum DeletedVersions::Position;
+using Scope = DeletedVersions::Scope;
 
 // Looked up and stored together. Their decoded cells take 6 MiB, as one slice of a write does.
 constexpr std::size_t kRowsAtOnce = 65536;
@@ -37,10 +38,10 @@ Version version_in(const Value& cell) {
 
 // It is stored, and so fixed for ever. The ids keep tables apart, and the versions of different columns.
 template <class CellAt>
-Result<KeyHash> hash_of(const rows::Shape& shape, std::uint64_t truncation, CellAt cell_at) {
+Result<KeyHash> hash_of(const rows::Shape& shape, Scope scope, CellAt cell_at) {
   Bytes bytes;
   abi::Writer writer(bytes);
-  writer.put(shape.table.value);
+  writer.put((scope.first_generation ? scope.first_generation : shape.table).value);
   writer.put(shape.schema.version_by.value);
   for (const std::uint32_t position : shape.primary_key) {
     const Value cell = TH_TRY(Result<Value>(cell_at(position)));
@@ -50,18 +51,18 @@ Result<KeyHash> hash_of(const rows::Shape& shape, std::uint64_t truncation, Cell
       writer.put(std::get<std::int64_t>(cell));
     }
   }
-  if (truncation != 0) writer.put(truncation);
+  if (scope.truncation != 0) writer.put(scope.truncation);
   KeyHash hash;
   std::memcpy(hash.data(), sha256(bytes).data(), sizeof hash);
   return hash;
 }
 
-Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, std::uint64_t truncation, const RowBatch& batch) {
+Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, const RowBatch& batch) {
   TH_CHECK(shape.version);
   std::vector<Versioned> rows;
   for (std::uint32_t index = 0; index < batch.rows(); ++index) {
     const std::span<const Value> row = batch.row(index);
-    const KeyHash hash = TH_TRY(hash_of(shape, truncation, [&](std::uint32_t position) { return row[position]; }));
+    const KeyHash hash = TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return row[position]; }));
     rows.push_back({hash, version_in(row[*shape.version])});
   }
   return rows;
@@ -112,9 +113,8 @@ std::shared_ptr<const rows::Shape> DeletedVersions::shape(rows::Shapes& shapes) 
   return shapes.get(TableId(), kSchema);
 }
 
-Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, std::uint64_t truncation,
-                                            const abi::Values& partition_keys, const EncodedRows& primary_keys,
-                                            std::int64_t until_us) {
+Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
+                                            const EncodedRows& primary_keys, std::int64_t until_us) {
   const rows::Shape& shape = table.shape();
   TH_CHECK(shape.version);
   const std::uint32_t version_position = *shape.version;
@@ -125,12 +125,12 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, std::uint64_t tr
   rows::RowReader reader(table.version());
   for (const rows::Place place : places) {
     const KeyHash hash =
-        TH_TRY(hash_of(shape, truncation, [&](std::uint32_t position) { return reader.cell(place, position); }));
+        TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return reader.cell(place, position); }));
     deleted.push_back({hash, version_in(TH_TRY(reader.cell(place, version_position)))});
   }
 
   const auto add_named = [&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
-    const std::vector<Versioned> named = TH_TRY(versions_of(shape, truncation, slice));
+    const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, slice));
     std::ranges::copy_if(named, std::back_inserter(deleted), [](const auto& row) { return row.version.has_value(); });
     for (const Found& stored : TH_TRY(find_versions(table, slice, version_position))) {
       const auto& [hash, version] = named[stored.index];
@@ -155,12 +155,11 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, std::uint64_t tr
   return outcome;
 }
 
-Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, std::uint64_t truncation,
-                                               const EncodedRows& rows) {
+Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows) {
   rows::RowSet outdated;
   if (!shape.version || empty()) return outdated;
   const auto mark = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
-    const std::vector<Versioned> written = TH_TRY(versions_of(shape, truncation, slice));
+    const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, slice));
     for (const Found& deleted : TH_TRY(find_deletes(versions_, written))) {
       if (written[deleted.index].version <= deleted.version)
         outdated.add(first + static_cast<std::uint32_t>(deleted.index));

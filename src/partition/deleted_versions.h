@@ -9,20 +9,25 @@ namespace th {
 //
 // They are the rows of one table of the partition's own: a hash of the primary key, the version, and the time on the
 // clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
-// The hash covers Emptied::truncation, so no version outlasts a truncation of its table.
+// The hash covers a Scope, so a version outlasts a swap of its table, but no truncation.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
   static std::shared_ptr<const rows::Shape> shape(rows::Shapes& shapes);
 
+  struct Scope {
+    TableId first_generation;      // None stands for the table itself.
+    std::uint64_t truncation = 0;  // See Emptied.
+  };
+
   explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}
 
   // As Table::erase(), for a table with a version_by. A row of `primary_keys` that has a version spares a stored row
   // with a greater one, and counts as stale. Without one, the stored row's version is kept.
-  Result<WriteOutcome> erase(rows::Table& table, std::uint64_t truncation, const abi::Values& partition_keys,
+  Result<WriteOutcome> erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
                              const EncodedRows& primary_keys, std::int64_t until_us);
   // Those of a write's rows that are no newer than a delete of their key.
-  Result<rows::RowSet> outdated(const rows::Shape& shape, std::uint64_t truncation, const EncodedRows& rows);
+  Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows);
   Result<> expire(std::int64_t clock_us);
 
   bool empty() const { return versions_.version().live_rows() == 0; }

@@ -44,7 +44,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   const rows::TableVersion* find(TableId table) const;
   // Like find(). A dropped table is Code::not_found, and one that the partition has yet to hear of Code::unavailable.
   Result<const rows::TableVersion*> require(TableId table) const;
-  // Code::unavailable while a follower that has emptied the table is copying it anew.
+  // Code::unavailable while it has only a part of a follower's transaction. See Emptied::copying_feed.
   Result<> check_whole(TableId table) const;
   // See Contents::UserTable.
   bool has_plain_rows(TableId table) const;

@@ -22,8 +22,8 @@ Result<const rows::TableVersion*> PartitionVersion::require(TableId table) const
 Result<> PartitionVersion::check_whole(TableId table) const {
   if (!contains(half_copied_, table)) return {};
   return fail(Code::unavailable, "table_copying",
-              "a follower has emptied the table, and its new copy is not whole; see tallyhost status. Let it finish, "
-              "or end its source to use the rows that are there");
+              "a follower has stored only a part of a large transaction or of a copy; see tallyhost status. Let it "
+              "finish, or end its source to use the rows that are there");
 }
 
 bool PartitionVersion::has_plain_rows(TableId table) const { return contains(with_plain_rows_, table); }

@@ -45,16 +45,14 @@ struct FeedState {
   std::uint64_t saves = 0;              // Of this state. A late copy of an earlier one changes nothing.
   std::uint64_t era = 0;                // It rises when the positions start again.
   std::vector<FeedPosition> positions;  // By lane. Every partition has acknowledged the changes up to there.
-  // By lane, the last move that may be stored, or the last change of a sole lane. The next follower's first batch
-  // reaches at least so far, or it could put a row where it was before a move that another partition has applied.
+  // For a sole lane: a transaction may have been sent in part, up to here. It is saved before that batch is stored, so
+  // the next follower knows that it owes a TransactionStep::ends.
   std::map<std::uint32_t, FeedPosition> sent;
   std::int64_t current_us = 0;  // The table has all that its source had at this time.
   std::uint64_t changes = 0;    // So far, like the next.
   std::uint64_t rejected = 0;
   bool copying = false;
   Bytes note;  // For the follower alone.
-  // The position lies within a transaction, so some partitions may refuse reads. See TransactionStep.
-  Since<3, bool> in_transaction;
 
   // Until then, `current_us` is only the time at which the feed began.
   bool has_been_whole() const { return saves > 0 && !copying; }
@@ -153,8 +151,8 @@ struct SourceRecord {
   Since<2, FileOrigin> origin;
   Since<2, LoadFacts> facts;
   Since<2, FileTurn> turn;
-  // The mark of the declared losses under which the operator last vouched for it. A feed's starts as its table's. A file
-  // may be loaded while this or its table's is the cluster's present mark, and a feed only while this one is.
+  // The mark of the declared losses under which the operator last vouched for it. A feed's starts as its table's. A
+  // file may be loaded while this or its table's is the cluster's present mark, and a feed only while this one is.
   Since<3, std::uint64_t> losses;
 
   // Otherwise its rows have keys, which alone decide what is stored.
@@ -249,6 +247,16 @@ inline constexpr const char* kOvertaken = "overtaken";             // By a later
 inline std::unexpected<Error> source_fenced() {
   return fail(Code::conflict, kSourceFenced,
               "another command has since deleted, forgotten or replaced its source, or begun to send it anew");
+}
+
+inline std::unexpected<Error> overtaken() {
+  return fail(Code::conflict, kOvertaken, "a later command has begun to replace or delete rows of the table");
+}
+
+inline std::unexpected<Error> feed_closed() {
+  return fail(Code::conflict, kSourceClosed,
+              "nodes have been declared lost, and the table may lack changes that it had acknowledged. Follow a "
+              "database with --copy-again, or a topic with --skip-lost");
 }
 
 inline std::unexpected<Error> feed_fenced() {

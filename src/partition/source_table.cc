@@ -56,7 +56,9 @@ std::shared_ptr<const rows::Shape> SourceTable::shape(rows::Shapes& shapes) {
   return shapes.get(TableId(std::numeric_limits<decltype(TableId::value)>::max() - 1), kSchema, kLongRecordBytes);
 }
 
-Result<SourceTable::Answer> SourceTable::apply(const SourceRequest& request, std::uint32_t most_record_bytes) {
+Result<SourceTable::Answer> SourceTable::apply(const SourceRequest& request, std::uint32_t most_record_bytes,
+                                               std::optional<std::uint64_t> losses) {
+  losses_ = losses;
   most_record_bytes_ = most_record_bytes;
   return std::visit([this](const auto& one) { return run(one); }, request);
 }
@@ -164,6 +166,7 @@ Result<SourceTable::Answer> SourceTable::run(const TakeFeed& take) {
                                                       .ticket = {take.ticket.id},
                                                       .first_row = kFeedMark,
                                                       .feed = FeedState{.current_us = take.now_us}});
+  if (!present) record.losses.set(3, losses_.value_or(0));
   ++record.ticket.generation;
   // After a rescue, a follower takes the time for its generation, as the record may be behind other partitions.
   if (present && std::cmp_equal(take.ticket.generation, take.now_us))
@@ -175,6 +178,7 @@ Result<SourceTable::Answer> SourceTable::run(const TakeFeed& take) {
 Result<SourceTable::Answer> SourceTable::run(const AdvanceFeed& advance) {
   std::optional<SourceRecord> record = TH_TRY(read(advance.name_hash));
   if (!record || !record->feed || record->ticket != advance.ticket) return Answer(feed_fenced());
+  if (losses_ && *record->losses != *losses_) return Answer(feed_closed());
   if (advance.state.saves <= record->feed->saves) return Answer();
   // The cluster has gone back to an earlier state, under a follower that has not.
   if (advance.state.saves != record->feed->saves + 1)

@@ -19,7 +19,9 @@ class SourceTable {
 
   // The outer error is a local fault, and the inner one a refusal. Records come in an order that replicas agree on.
   using Answer = Result<SourceRecords>;
-  Result<Answer> apply(const SourceRequest& request, std::uint32_t most_record_bytes = abi::kMaxStringBytes);
+  // `losses` is that of UseSources.
+  Result<Answer> apply(const SourceRequest& request, std::uint32_t most_record_bytes = abi::kMaxStringBytes,
+                       std::optional<std::uint64_t> losses = {});
   // What a repeat of a request that has taken its feed is told.
   Result<Answer> taken(const TakeFeed& take);
 
@@ -53,7 +55,8 @@ class SourceTable {
   Result<> erase(std::vector<std::int64_t> name_hashes);
 
   rows::Table table_;
-  std::uint32_t most_record_bytes_ = 0;      // For the request that is being applied.
+  std::uint32_t most_record_bytes_ = 0;      // For the request that is being applied,
+  std::optional<std::uint64_t> losses_;      // and so is this.
   std::shared_ptr<const FeedStates> feeds_;  // Null if they have to be read.
 };
 

@@ -108,6 +108,8 @@ class Written:
     skipped: int = 0
     updated: int = 0
     stale: int = 0
+    ties: int = 0  # The stale rows that have the stored version, but other values.
+    tied: Sequence[str] = ()  # The first ten of those.
 
 
 def _encode(value: object) -> bytes:
@@ -354,14 +356,15 @@ class Client:
         table: str,
         rows: Iterable[Row],
         *,
-        on_conflict: Literal["reject", "skip", "replace", "update"] = "reject",
+        on_conflict: Literal["reject", "skip", "replace", "update", "fill"] = "reject",
         key: str | None = None,
         **options: str | None,
     ) -> Written:
         """Returns once every row is durable. A datetime needs its time zone.
 
-        With "update", a row changes only the columns that it has, and None clears one. The options are those that
-        refusals name, such as decimal_mark="comma".
+        With "update", a row changes only the columns that it has, and None clears one. With "fill", it sets only those
+        that are null in the stored row, which keeps its version. The options are those that refusals name, such as
+        decimal_mark="comma".
         """
         return Written(**self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key))
 

@@ -88,7 +88,6 @@ HttpRequest RemoteTable::request(const char* method, std::string_view path) cons
   HttpRequest request{method, fmt::format("/v1/tables/{}/{}", url_escape(name_), path)};
   if (id_) request.headers.emplace_back("tallyhost-table-id", std::to_string(id_.value));
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
-  request.headers.emplace_back("tallyhost-rescues", std::to_string(rescues_));
   request.headers.emplace_back(kLossesHeader, std::to_string(losses_));
   if (!writer_.empty()) request.headers.emplace_back(kWriterHeader, std::to_string(hash_of_source_name(writer_)));
   return request;

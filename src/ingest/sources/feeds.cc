@@ -1,11 +1,9 @@
 #include "ingest/sources/feeds.h"
 
-#include <deque>
-
 #include "base/codec.h"
 #include "ingest/formats/cells.h"
-#include "ingest/sources/moves.h"
 #include "ingest/sources/sources.h"
+#include "ingest/write/stage_guard.h"
 #include "ingest/write/write.h"
 
 namespace th {
@@ -20,63 +18,78 @@ Result<ChangesOutcome> decode_changes(const Result<Bytes>& outcome) {
   return TH_TRY(decode<Result<ChangesOutcome>>(*outcome));
 }
 
-std::vector<Proposal> ask_for_writers(Level level, std::uint32_t partitions, ApplyChanges command) {
-  command.asks_for_writers.set(level, true);
-  std::vector<Proposal> questions;
-  for (PartitionId each(0); each.value < partitions; ++each.value)
-    questions.push_back({group_of(each), encode(PartitionCommand(command))});
-  return questions;
+Result<FeedRequest> parse_request(const Schema& schema, std::string_view body) {
+  const auto is_whole = [](const RowChange& change) {
+    return change.kind != RowChange::Kind::patch && change.kind != RowChange::Kind::clear && change.kept.empty();
+  };
+  Result<FeedRequest> request = decode<FeedRequest>(body);
+  if (!request || !std::ranges::all_of(request->batch.changes, is_whole) || *request->copy_step == CopyStep::begin ||
+      *request->asks_for_writers || *request->spares_other_rows || *request->watch_step != WatchStep::none)
+    return fail(Code::bad_request, "bad_batch", "this body is not one that `tallyhost follow` sends");
+  if (request->columns > schema.columns.size())
+    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
+  if (request->columns < schema.columns.size())
+    return fail(Code::conflict, kTableAltered, "the table has gained a column");
+  return request;
 }
 
-// The commands of a batch.
-class Shares {
- public:
-  struct Place {
-    std::uint32_t round = 0;
-    PartitionId partition;
-    bool leaves_only = false;
+// The commit at which a batch ends, if that is known. A request that only saves a state says nothing of it.
+std::optional<FeedPosition> last_commit_of(const FeedRequest& request) {
+  const std::vector<FeedPosition>& before = request.advance.state.positions;
+  if (*request.transaction_step == TransactionStep::goes_on || before.size() != 1) return std::nullopt;
+  if (!request.batch.changes.empty()) return request.batch.changes.back().position;
+  return *request.transaction_step == TransactionStep::ends ? std::optional(before.front()) : std::nullopt;
+}
 
-    auto operator<=>(const Place&) const = default;
-  };
+// What the commands for all partitions have in common.
+ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const FeedRequest& request, Duration keep) {
+  ApplyChanges share{.table = table.id,
+                     .ticket = request.advance.ticket,
+                     .era = request.advance.state.era,
+                     .batch = {.by_version = request.batch.by_version},
+                     .catalog_version = catalog.version,
+                     .keep_us = keep.count(),
+                     .copy_step = request.copy_step};
+  share.version_by.set(catalog.level, table.schema.version_by);
+  share.first_generation.set(catalog.level, table.first_generation());
+  share.ends_in_transaction.set(catalog.level, *request.transaction_step == TransactionStep::goes_on);
+  share.whole_through.set(catalog.level, last_commit_of(request));
+  return share;
+}
 
-  Shares(const Schema& schema, ApplyChanges empty) : schema_(schema), empty_(std::move(empty)) {}
-
-  // It gets a command even if it has no change.
-  void include(Place place) { shares_.try_emplace(place, schema_); }
-
-  void add(Place place, const RowChange& change, std::span<const Value> row) {
-    Share& share = shares_.try_emplace(place, schema_).first->second;
-    share.changes.push_back(change);
-    share.rows.append(row);
-  }
-
-  // By round.
-  std::map<std::uint32_t, std::vector<Proposal>> finish(Level level) && {
-    std::map<std::uint32_t, std::vector<Proposal>> proposals;
-    std::set<PartitionId> begun;
-    for (auto& [place, share] : shares_) {
-      ApplyChanges command = empty_;
-      command.leaves_only = place.leaves_only;
-      command.continues_share.set(level, !place.leaves_only && !begun.insert(place.partition).second);
-      command.batch.changes = std::move(share.changes);
-      command.batch.rows = std::move(share.rows).finish();
-      proposals[place.round].push_back({group_of(place.partition), encode(PartitionCommand(std::move(command)))});
-    }
-    return proposals;
-  }
-
- private:
+Result<std::vector<Proposal>> split_batch(const Schema& schema, std::uint32_t partitions, const FeedRequest& request,
+                                          const ApplyChanges& empty) {
   struct Share {
-    explicit Share(const Schema& schema) : rows(schema) {}
+    explicit Share(const Schema& of) : rows(of) {}
 
     RowBatchBuilder rows;
     std::vector<RowChange> changes;
   };
-
-  const Schema& schema_;
-  ApplyChanges empty_;
-  std::map<Place, Share> shares_;
-};
+  std::map<PartitionId, Share> shares;
+  if (request.only_fences() || *request.copy_step == CopyStep::end ||
+      *request.transaction_step == TransactionStep::ends) {
+    for (PartitionId each(0); each.value < partitions; ++each.value) shares.try_emplace(each, schema);
+  }
+  const EncodedRows rows = TH_TRY(open_changes(schema, request.batch));
+  const std::size_t key = position_of(schema, schema.partition_by);
+  std::vector<Value> scratch;
+  for (std::uint32_t at = 0; const RowChange& change : request.batch.changes) {
+    const std::span<const Value> row = rows.row(at++, scratch);
+    if (!std::ranges::equal(schema.columns, row, can_hold))
+      return fail(Code::bad_request, "bad_batch", "a change has a value that its column cannot hold");
+    Share& share = shares.try_emplace(partition_of_key(row[key], partitions), schema).first->second;
+    share.changes.push_back(change);
+    share.rows.append(row);
+  }
+  std::vector<Proposal> proposals;
+  for (auto& [partition, share] : shares) {
+    ApplyChanges command = empty;
+    command.batch.changes = std::move(share.changes);
+    command.batch.rows = std::move(share.rows).finish();
+    proposals.push_back({group_of(partition), encode(PartitionCommand(std::move(command)))});
+  }
+  return proposals;
+}
 
 }  // namespace
 
@@ -86,7 +99,6 @@ Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outc
     const Result<ChangesOutcome> outcome = decode_changes(bytes);
     if (outcome) {
       add(total.counts, outcome->counts);
-      std::ranges::copy(outcome->unmatched, std::back_inserter(total.unmatched));
     } else if (outcome.error().reason == kSourceFenced) {
       fenced = std::unexpected(outcome.error());
     } else {
@@ -96,74 +108,36 @@ Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outc
   return fenced;
 }
 
-struct Feeds::Rounds {
-  static Result<Rounds> plan(Level level, const TableInfo& table, std::uint32_t partitions, ApplyChanges command,
-                             std::string_view body);
+struct Feeds::Plan {
+  static Result<Plan> make(const Catalog& catalog, TableId id, Sender sender, Duration keep, std::string_view body);
 
   Proposal advance;
-  std::deque<std::vector<Proposal>> changes;
-  ChangesOutcome total;
+  std::vector<Proposal> shares;
 };
 
-Result<Feeds::Rounds> Feeds::Rounds::plan(Level level, const TableInfo& table, std::uint32_t partitions,
-                                          ApplyChanges command, std::string_view body) {
-  const Result<FeedRequest> request = decode<FeedRequest>(body);
-  if (!request || request->batch.clears() > 1)
-    return fail(Code::bad_request, "bad_batch", "this body is not one that `tallyhost follow` sends");
-  const Schema& schema = table.schema;
-  if (request->columns > schema.columns.size())
-    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table");
-  if (request->columns < schema.columns.size())
-    return fail(Code::conflict, kTableAltered, "the table has gained a column");
-  if (level == kFirstLevel && (*request->asks_for_writers || *request->spares_other_rows ||
-                               *request->copy_step != CopyStep::none || *request->watch_step != WatchStep::none))
-    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
-  command.ticket = request->advance.ticket;
-  command.watch_step = request->watch_step;
-  Rounds rounds{use_sources(level, table.id, partitions, request->advance)};
-  const bool clears_unasked =
-      level > kFirstLevel && *request->watch_step == WatchStep::none && request->batch.clears() > 0;
-  if (*request->asks_for_writers || clears_unasked)
-    rounds.changes.push_back(ask_for_writers(level, partitions, command));
-  if (*request->asks_for_writers) return rounds;
-  const EncodedRows rows = TH_TRY(open_changes(schema, request->batch));
-  command.era = request->advance.state.era;
-  command.batch.by_version = request->batch.by_version;
-  command.copy_step = request->copy_step;
-  command.spares_other_rows.set(level, *request->spares_other_rows || clears_unasked);
-  const std::span<const RowChange> changes = request->batch.changes;
-  const bool has_transactions = level > kFirstLevel && !request->batch.by_version && request->batch.clears() == 0;
-  const std::vector<ChangeRounds> planned = plan_rounds(schema, partitions, changes, rows, has_transactions);
-  Shares shares(schema, command);
-  if (request->only_fences() || *request->copy_step == CopyStep::end) {
-    for (PartitionId each(0); each.value < partitions; ++each.value) shares.include({0, each});
+// A request without changes passes the table's marks, so that a follower can always be fenced, or its source ended.
+Result<Feeds::Plan> Feeds::Plan::make(const Catalog& catalog, TableId id, Sender sender, Duration keep,
+                                      std::string_view body) {
+  const auto [name, table] = catalog.find_table(id);
+  const FeedRequest request = TH_TRY(parse_request(table->schema, body));
+  std::optional<std::uint64_t> losses;
+  if (!request.batch.changes.empty()) {
+    sender.writer = sender.writer.value_or(request.advance.name_hash);
+    TH_TRY(check_writer(catalog, *name, *table, sender));
+    losses = catalog.losses();
   }
-  const std::size_t key = position_of(schema, schema.partition_by);
-  std::vector<Value> scratch;
-  for (std::uint32_t at = 0; const RowChange& change : changes) {
-    const ChangeRounds& when = planned[at];
-    const std::span<const Value> row = rows.row(at++, scratch);
-    if (!std::ranges::equal(schema.columns, row, can_hold))
-      return fail(Code::bad_request, "bad_batch", "a change has a value that its column cannot hold");
-    if (change.kind == RowChange::Kind::clear) {
-      for (PartitionId each(0); each.value < partitions; ++each.value) shares.add({when.round, each}, change, row);
-      continue;
-    }
-    const PartitionId partition = partition_of_key(row[key], partitions);
-    shares.add({when.round, partition}, change, row);
-    if (when.early) shares.add({*when.early, partition, /*leaves_only=*/true}, change, row);
-  }
-  for (auto& [round, proposals] : std::move(shares).finish(level)) rounds.changes.push_back(std::move(proposals));
-  return rounds;
+  return Plan{
+      use_sources(catalog.level, id, catalog.partitions, request.advance, {}, losses),
+      TH_TRY(split_batch(table->schema, catalog.partitions, request, empty_share(catalog, *table, request, keep)))};
 }
 
-void Feeds::apply(TableId table, std::optional<std::uint64_t> version, Bytes body, Instant deadline,
-                  Done<ChangesOutcome> done) {
+void Feeds::apply(TableId table, std::optional<std::uint64_t> version, const Sender& sender, Bytes body,
+                  Instant deadline, Done<ChangesOutcome> done) {
   const std::shared_ptr<const Catalog> catalog = cluster_.catalog();
-  const auto named = std::ranges::find(catalog->tables, table, [](const auto& entry) { return entry.second.id; });
-  if (named == catalog->tables.end()) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
-  if (catalog->is_closing(named->first)) return done(table_closing(named->first));
-  if (version && *version < named->second.version)
+  const auto [name, info] = catalog->find_table(table);
+  if (info == nullptr) return done(fail(Code::not_found, "unknown_table", "the table has been dropped"));
+  if (catalog->is_closing(*name)) return done(table_closing(*name));
+  if (version && *version < info->version)
     return done(fail(Code::conflict, kTableAltered, "the table has been altered"));
   if (body.size() > kMostChangeBytes)
     return done(fail(Code::too_large, "body_bytes", "a batch of changes may have {} bytes", kMostChangeBytes));
@@ -177,37 +151,32 @@ void Feeds::apply(TableId table, std::optional<std::uint64_t> version, Bytes bod
     done(std::move(outcome));
   };
 
-  ApplyChanges command{
-      .table = table, .catalog_version = catalog->version, .keep_us = env_.limits.deleted_version_retention.count()};
-  command.version_by.set(env_.level, named->second.schema.version_by);
+  const Duration keep = env_.limits.deleted_version_retention;
   const Pool pool = body.size() > kSmallBodyBytes ? Pool::storage : Pool::request;
   offload(
-      env_, pool,
-      [level = Level{env_.level}, catalog, &info = named->second, command, body = std::move(body)] {
-        return Rounds::plan(level, info, catalog->partitions, command, body);
-      },
-      [this, deadline, finish = std::move(finish)](Result<Rounds> planned) mutable {
-        if (!planned) return finish(std::unexpected(planned.error()));
-        const auto rounds = std::make_shared<Rounds>(*std::move(planned));
-        cluster_.proposer().submit({rounds->advance}, deadline,
-                                   [this, rounds, deadline, finish = std::move(finish)](const auto& outcomes) mutable {
-                                     const Result<SourceRecords> checked = decode_sources(outcomes.front());
-                                     if (!checked) return finish(std::unexpected(checked.error()));
-                                     commit(rounds, deadline, std::move(finish));
-                                   });
+      env_, pool, [=, body = std::move(body)] { return Plan::make(*catalog, table, sender, keep, body); },
+      [=, this, finish = std::move(finish)](Result<Plan> plan) mutable {
+        if (plan) return commit(*std::move(plan), deadline, std::move(finish));
+        if (plan.error().code != Code::conflict) return finish(std::unexpected(plan.error()));
+        confirm_refusal(cluster_, catalog->version, plan.error(), [finish = std::move(finish)](Error error) mutable {
+          finish(std::unexpected(std::move(error)));
+        });
       });
 }
 
-void Feeds::commit(std::shared_ptr<Rounds> rounds, Instant deadline, Done<ChangesOutcome> done) {
-  while (!rounds->changes.empty() && rounds->changes.front().empty()) rounds->changes.pop_front();
-  if (rounds->changes.empty()) return done(std::move(rounds->total));
-  std::vector<Proposal> round = std::exchange(rounds->changes.front(), {});
-  auto go_on = [this, rounds = std::move(rounds), deadline, done = std::move(done)](const auto& outcomes) mutable {
-    if (const Result<> added = add_outcomes(rounds->total, outcomes); !added)
-      return done(std::unexpected(added.error()));
-    commit(rounds, deadline, std::move(done));
+void Feeds::commit(Plan plan, Instant deadline, Done<ChangesOutcome> done) {
+  auto apply_shares = [this, shares = std::move(plan.shares), deadline,
+                       done = std::move(done)](const std::vector<Result<Bytes>>& advanced) mutable {
+    if (const Result<SourceRecords> checked = decode_sources(advanced.front()); !checked)
+      return done(std::unexpected(checked.error()));
+    if (shares.empty()) return done(ChangesOutcome());
+    cluster_.proposer().submit(std::move(shares), deadline, [done = std::move(done)](const auto& outcomes) mutable {
+      ChangesOutcome total;
+      const Result<> added = add_outcomes(total, outcomes);
+      added ? done(std::move(total)) : done(std::unexpected(added.error()));
+    });
   };
-  cluster_.proposer().submit(std::move(round), deadline, std::move(go_on));
+  cluster_.proposer().submit({std::move(plan.advance)}, deadline, std::move(apply_shares));
 }
 
 std::vector<FeedReport> report_feeds(const Env& env, Replicas& replicas, const Catalog& catalog) {

@@ -26,7 +26,7 @@ struct TurnRequest {
   bool raises = false;  // As in DrawTurn.
 };
 
-// Reasons of Code::conflict, for rows that a table takes from nobody else.
+// Reasons of Code::conflict. See check_writable().
 inline constexpr const char* kBeingReplaced = "being_replaced";
 inline constexpr const char* kMirror = "mirror";
 

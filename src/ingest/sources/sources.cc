@@ -6,6 +6,7 @@
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
 #include "ingest/sources/stray_rows.h"
+#include "ingest/write/stage_guard.h"
 #include "ingest/write/write.h"
 
 namespace th {
@@ -73,26 +74,17 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   return found;
 }
 
-Result<SourceTraces> merge_traces(const std::vector<Result<Bytes>>& outcomes) {
-  std::set<SourceTrace> all;
-  for (const Result<Bytes>& outcome : outcomes) {
-    if (!outcome) return std::unexpected(outcome.error());
-    const SourceTraces some = TH_TRY(TH_TRY(decode<Result<SourceTraces>>(*outcome)));
-    all.insert(some.begin(), some.end());
-  }
-  return SourceTraces(all.begin(), all.end());
-}
-
 }  // namespace
 
 PartitionId keeper_of_sources(TableId table, std::uint32_t partitions) {
   return partition_for(std::int64_t{table.value}, partitions);
 }
 
-Proposal use_sources(Level level, TableId table, std::uint32_t partitions, SourceRequest request,
-                     const WriteId& write) {
+Proposal use_sources(Level level, TableId table, std::uint32_t partitions, SourceRequest request, const WriteId& write,
+                     std::optional<std::uint64_t> losses) {
   UseSources use{table, std::move(request), write};
   use.long_records.set(level, true);
+  use.losses.set(level, losses);
   return {group_of(keeper_of_sources(table, partitions)), encode(PartitionCommand(std::move(use)))};
 }
 
@@ -112,13 +104,17 @@ Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
 void Sources::use(TableId table, SourceRequest request, const WriteId& write, Instant deadline,
                   Done<SourceRecords> done) {
   const bool advances = std::holds_alternative<AdvanceSource>(request);
-  cluster_.proposer().submit(
-      {use_sources(env_.level, table, cluster_.catalog()->partitions, std::move(request), write)}, deadline,
-      [=, this, done = std::move(done)](const auto& outcomes) mutable {
-        Result<SourceRecords> records = decode_sources(outcomes.front());
-        if (advances && records) settler_.note(table, records->at(0));
-        done(std::move(records));
-      });
+  const Catalog& catalog = *cluster_.catalog();
+  std::optional<std::uint64_t> losses;
+  if (const TableInfo* info = catalog.find_table(table).second;
+      info != nullptr && std::holds_alternative<TakeFeed>(request))
+    losses = *info->checked_losses;
+  cluster_.proposer().submit({use_sources(catalog.level, table, catalog.partitions, std::move(request), write, losses)},
+                             deadline, [=, this, done = std::move(done)](const auto& outcomes) mutable {
+                               Result<SourceRecords> records = decode_sources(outcomes.front());
+                               if (advances && records) settler_.note(table, records->at(0));
+                               done(std::move(records));
+                             });
 }
 
 // A deletion fences the source's loads in the partition first, or a late piece could follow the scan.
@@ -132,30 +128,20 @@ void Sources::sweep(TableId table, const SweepSource& sweep, Instant deadline, D
   });
 }
 
-void Sources::find_traces(const AskTraces& ask, Instant deadline, Done<SourceTraces> done) {
-  if (env_.level == kFirstLevel)
-    return done(fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade"));
-  std::vector<Proposal> questions;
-  for (PartitionId partition; partition.value < cluster_.catalog()->partitions; partition = partition.next())
-    questions.push_back({group_of(partition), encode(PartitionCommand(ask))});
-  cluster_.proposer().submit(std::move(questions), deadline,
-                             [done = std::move(done)](const auto& outcomes) mutable { done(merge_traces(outcomes)); });
-}
-
-void Sources::find_rows(const FindSourceRows& request, Instant deadline, Done<SourceRows> done) {
-  reads_.ask(request, deadline, std::move(done));
+void Sources::draw_turn(TableId table, bool raises, Instant deadline, Done<std::uint64_t> done) {
+  const Proposal draw{group_of(keeper_of_sources(table, cluster_.catalog()->partitions)),
+                      encode(PartitionCommand(DrawTurn{table, raises, env_.loop.wall_us()}))};
+  cluster_.proposer().submit({draw}, deadline, [done = std::move(done)](const auto& outcomes) mutable {
+    done([&]() -> Result<std::uint64_t> { return TH_TRY(decode<Result<std::uint64_t>>(TH_TRY(outcomes.front()))); }());
+  });
 }
 
 void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> done) {
-  find_rows(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
+  reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
     swept.hash = found->hash;
-    std::vector<EqualRow> equal = *found->equal;
-    if (!*table_with(request.table).value_or(TableInfo()).marks_plain_rows) {
-      for (EqualRow& row : equal) row.may_be_plain = true;
-    }
-    swept.equal.set(this_release().newest, std::move(equal));
+    swept.equal = std::move(found->equal);
     const PartitionId next(request.partition().value + (found->more ? 0 : 1));
     if (next.value < cluster_.catalog()->partitions) swept.next = next;
     if (!request.sweep.deletes || swept.rows == 0) return done(swept);
@@ -166,26 +152,26 @@ void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> 
   });
 }
 
-Result<TableInfo> Sources::table_with(TableId id) const {
-  const auto& tables = cluster_.catalog()->tables;
-  const auto table = std::ranges::find(tables, id, [](const auto& entry) { return entry.second.id; });
-  if (table == tables.end()) return fail(Code::not_found, "unknown_table", "the table has been dropped");
-  return table->second;
-}
-
-// It needs no id, as no load stores these keys again.
-Proposal Sources::deletion(const Schema& schema, const FindSourceRows& request, Bytes primary_keys) const {
-  DeleteRows command{
-      .table = request.table, .partition_keys = no_keys(schema), .primary_keys = std::move(primary_keys)};
-  command.keep_us = env_.limits.deleted_version_retention.count();
-  command.span = {request.sweep.ticket};
-  return {group_of(request.partition()), encode(PartitionCommand(std::move(command)))};
-}
-
 void Sources::erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done) {
-  const Result<TableInfo> table = table_with(request.table);
-  if (!table) return done(std::unexpected(table.error()));
-  cluster_.proposer().submit({deletion(table->schema, request, std::move(primary_keys))}, deadline,
+  const Catalog& catalog = *cluster_.catalog();
+  const auto [name, table] = catalog.find_table(request.table);
+  if (table == nullptr) return done(fail(Code::not_found, "unknown_table", "the table has been dropped or replaced"));
+  if (catalog.is_closing(*name)) return done(table_closing(*name));
+  if (auto abandon = voiding_of_stage(catalog, *name, *table)) {
+    return void_stage(env_, cluster_, *std::move(abandon), deadline,
+                      [=, this, keys = std::move(primary_keys), done = std::move(done)](Result<> voided) mutable {
+                        voided ? erase(request, std::move(keys), deadline, std::move(done)) : done(std::move(voided));
+                      });
+  }
+  // It needs no id, as no load stores these keys again.
+  DeleteRows command{.table = request.table,
+                     .partition_keys = no_keys(table->schema),
+                     .primary_keys = std::move(primary_keys),
+                     .keep_us = env_.limits.deleted_version_retention.count(),
+                     .span = SourceSpan{request.sweep.ticket}};
+  command.first_generation.set(catalog.level, table->first_generation());
+  command.catalog_version.set(catalog.level, catalog.version);
+  cluster_.proposer().submit({{group_of(request.partition()), encode(PartitionCommand(std::move(command)))}}, deadline,
                              [done = std::move(done)](const auto& outcomes) mutable {
                                const Result<WriteOutcome> outcome = decode_outcome(outcomes.front());
                                done(outcome ? Result<>() : std::unexpected(outcome.error()));

@@ -14,7 +14,7 @@ inline constexpr std::size_t kMostSoughtSources = 256;
 // The partition that keeps the records of the table's sources.
 PartitionId keeper_of_sources(TableId table, std::uint32_t partitions);
 Proposal use_sources(Level level, TableId table, std::uint32_t partitions, SourceRequest request,
-                     const WriteId& write = {});
+                     const WriteId& write = {}, std::optional<std::uint64_t> losses = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 
 // Stands for the declared losses that may have taken acknowledged rows. It is zero if there is none.
@@ -86,16 +86,11 @@ class Sources {
 
   void use(TableId table, SourceRequest request, const WriteId& write, Instant deadline, Done<SourceRecords> done);
   void sweep(TableId table, const SweepSource& sweep, Instant deadline, Done<Swept> done);
-  // Asks every partition, and gives each distinct trace once.
-  void find_traces(const AskTraces& ask, Instant deadline, Done<SourceTraces> done);
-  // The scan of a sweep, which changes nothing.
-  void find_rows(const FindSourceRows& request, Instant deadline, Done<SourceRows> done);
-  // Also fences the source's loads in that partition.
-  Proposal deletion(const Schema& schema, const FindSourceRows& request, Bytes primary_keys) const;
-  Result<TableInfo> table_with(TableId id) const;
+  void draw_turn(TableId table, bool raises, Instant deadline, Done<std::uint64_t> done);
 
  private:
   void find(const FindSourceRows& request, Instant deadline, Done<Swept> done);
+  // Also fences the source's loads in that partition.
   void erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done);
 
   Env& env_;

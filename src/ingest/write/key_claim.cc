@@ -7,12 +7,13 @@
 
 namespace th {
 
-KeyNote note_of(const TableInfo& table) {
-  return {table.id, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by};
+KeyNote note_of(const TableInfo& table, TableId home) {
+  return {home, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by};
 }
 
 TableInfo table_as_noted(TableInfo table, const KeyNote& note) {
-  TH_CHECK(note.table == table.id && note.columns <= table.schema.columns.size());
+  TH_CHECK((note.table == table.id || note.table == table.first_generation()) &&
+           note.columns <= table.schema.columns.size());
   table.version = note.version;
   table.schema.columns.resize(note.columns);
   table.schema.version_by = note.version_by;

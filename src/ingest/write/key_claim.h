@@ -37,7 +37,8 @@ struct KeyNote {
   std::optional<FormerShares> former;
 };
 
-KeyNote note_of(const TableInfo& table);
+// `home` is the generation of the table to which the key belongs.
+KeyNote note_of(const TableInfo& table, TableId home);
 // The table as it was when the note was made. The note must be of that table, and not of a later version.
 TableInfo table_as_noted(TableInfo table, const KeyNote& note);
 

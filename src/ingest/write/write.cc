@@ -1,12 +1,17 @@
 #include "ingest/write/write.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
 #include "ingest/formats/bad_input.h"
+#include "ingest/sources/source_protocol.h"
 #include "replica/shipper.h"
 #include "rows/column/row_batch.h"
 
@@ -17,7 +22,17 @@ Result<OnConflict> parse_on_conflict(std::string_view rule) {
   if (rule == "reject") return OnConflict::reject;
   if (rule == "skip") return OnConflict::skip;
   if (rule == "replace") return OnConflict::replace;
-  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip, replace or update");
+  return fail(Code::bad_request, "bad_option", "on_conflict takes reject, skip, replace, update or fill");
+}
+
+// The inverse of spell_record().
+Result<SourcePlace> parse_record(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, '.');
+  SourcePlace record;
+  if (parts.size() == 3 && absl::SimpleAtoi(parts[0], &record.name_hash) &&
+      absl::SimpleAtoi(parts[1], &record.ticket.id) && absl::SimpleAtoi(parts[2], &record.ticket.generation))
+    return record;
+  return fail(Code::bad_request, "bad_option", "the option {} is only for `tallyhost load`", kRecordOption);
 }
 
 std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
@@ -80,14 +95,21 @@ Result<Write> Write::open(WriteRequest request, WriteId unkeyed, ZoneFinder* fin
                   "give ?key= with one value of the partition column, and nothing else");
     }
   } else {
+    if (const auto given = request.options.extract(kRecordOption)) write.record_ = TH_TRY(parse_record(given.mapped()));
+    if (const auto given = request.options.extract(kTurnOption);
+        given && !absl::SimpleAtoi(given.mapped(), &write.turn_))
+      return fail(Code::bad_request, "bad_option", "the option {} is only for `tallyhost load`", kTurnOption);
     auto options = request.options;
     std::string rule = "reject";
     if (request.kind == WriteKind::insert) {
       if (auto given = options.extract("on_conflict")) rule = std::move(given.mapped());
     }
-    if (rule != "update") write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
+    write.fills_ = rule == "fill";
+    const bool updates = rule == "update" || write.fills_;
+    if (!updates) write.on_conflict_ = TH_TRY(parse_on_conflict(rule));
     write.options_ = TH_TRY(parse_read_options(options, find_zone));
-    write.options_.partial_rows = rule == "update";
+    if ((write.record() || write.turn_ != 0) && !request.sender.losses) return command_is_too_old();
+    write.options_.partial_rows = updates;
     write.options_.keys_suffice = request.kind == WriteKind::delete_rows;
     write.format_ = TH_TRY(format_of(request.content_type, request.body));
   }
@@ -117,7 +139,7 @@ void Write::derive_id() {
   name_claim_ = id_;
   set_id(name_claim_, sha256(fmt::format("name {} {} {} {}", request_.principal, request_.table, fingerprint, key)));
 
-  id_ = key_in(table_->id);
+  id_ = key_in(home_of_key());
   id_.fingerprint = old_fingerprint_ ? old_fingerprint() : fingerprint;
   key_claim_ = claim_of(id_);
   // Partitions forget a key at different times, so only the claim may refuse its next use.
@@ -165,8 +187,7 @@ Result<> Write::read(RowSink sink) const { return read_rows(table_->schema, form
 
 // Rows that have been erased since must not even reach a log again.
 void Write::note_record(const SourceRecord& record) {
-  if (request_.kind == WriteKind::insert) passed_through_ = record.position;
-  if (!record.numbers_rows()) trace_ = SourceTrace::of(record);
+  if (request_.kind == WriteKind::insert && options_.place) passed_through_ = record.position;
 }
 
 void Write::start_over() {
@@ -185,8 +206,30 @@ bool Write::was_applied(const Value& key) const {
 
 std::optional<std::size_t> Write::needed_version() const {
   const Schema& schema = table_->schema;
-  if (!schema.version_by || (!is_update() && on_conflict_ != OnConflict::replace)) return std::nullopt;
+  if (!schema.version_by || fills_ || (!is_update() && on_conflict_ != OnConflict::replace)) return std::nullopt;
   return position_of(schema, schema.version_by);
+}
+
+template <class Command>
+PartitionCommand Write::complete(Command command) const {
+  command.write = id_;
+  command.table = table_->id;
+  command.first_generation.set(level_, table_->first_generation());
+  // A rescue may put the counter back, so the turns after it are not compared with those before.
+  if (turn_ != 0) command.turns.set(level_, {{request_.sender.losses.value_or(0), turn_}});
+  if (request_.kind != WriteKind::delete_key) {
+    command.version_by = table_->schema.version_by;
+    command.known_columns = known_columns();
+  }
+  if constexpr (std::is_same_v<Command, DeleteRows>) {
+    command.catalog_version.set(level_, catalog_version_);
+  } else {
+    command.catalog_version = catalog_version_;
+    command.counts_ties.set(level_, true);
+    // Release 0.8.0 goes by it, and may have the table until the upgrade is finished.
+    command.has_no_source.set(level_, level_ < kStagingLevel);
+  }
+  return command;
 }
 
 Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
@@ -261,10 +304,6 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   rows_ = total_rows + former_rows;
   std::vector<Proposal> proposals;
   proposals.reserve(batches.size());
-  Since<2, Turns> turns;
-  turns.set(level_, options_.turns);
-  if (*turns != options_.turns)
-    return fail(Code::unavailable, "newer_schema", "this node has yet to hear of the upgrade");
   for (std::size_t at = 0; at < batches.size(); ++at) {
     const std::uint64_t count = batches[at].rows();
     Bytes rows = std::move(batches[at]).finish();
@@ -272,43 +311,20 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     if (is_update()) {
       // The rows that it makes whole have the limits of a replace, of which each partition gets its share.
       const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
-      command = UpdateRows{id_,
-                           table_->id,
-                           std::move(rows),
-                           std::move(given[at]),
-                           std::min({share, limits.body_bytes, EncodedRows::kMostBytes}),
-                           schema.version_by,
-                           known_columns(),
-                           catalog_version_,
-                           /*today_us=*/0,
-                           /*has_no_source=*/{},
-                           turns};
-      std::get<UpdateRows>(command).has_no_source.set(level_, !options_.place);
+      UpdateRows update{.rows = std::move(rows),
+                        .given = std::move(given[at]),
+                        .most_bytes = std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
+      update.fills.set(level_, fills_);
+      TH_CHECK(*update.fills == fills_);
+      command = complete(std::move(update));
     } else if (request_.kind == WriteKind::insert) {
-      command = WriteRows{id_,
-                          table_->id,
-                          on_conflict_,
-                          std::move(rows),
-                          schema.version_by,
-                          known_columns(),
-                          catalog_version_,
-                          std::nullopt,
-                          /*today_us=*/0,
-                          spans.take(at),
-                          /*has_no_source=*/{},
-                          turns};
-      std::get<WriteRows>(command).trace.set(level_, trace_);
-      std::get<WriteRows>(command).has_no_source.set(level_, !options_.place);
+      command = complete(WriteRows{.on_conflict = on_conflict_, .rows = std::move(rows), .span = spans.take(at)});
     } else {
-      command = DeleteRows{id_,
-                           table_->id,
-                           no_keys(schema),
-                           std::move(rows),
-                           known_columns(),
-                           schema.version_by,
-                           options_.place ? 0 : limits.deleted_version_retention.count(),  // A source goes whole.
-                           spans.take(at),
-                           turns};
+      command = complete(
+          DeleteRows{.partition_keys = no_keys(schema),
+                     .primary_keys = std::move(rows),
+                     .keep_us = options_.place ? 0 : limits.deleted_version_retention.count(),  // A source goes whole.
+                     .span = spans.take(at)});
     }
     proposals.push_back({group_of(targets_[at]), encode(command)});
     // Its leader would refuse it when the other shares are already under way.
@@ -322,15 +338,13 @@ Result<std::vector<Proposal>> Write::split_key(const Limits& limits) {
   PartitionKey key = TH_TRY(parse_partition_key(table_->schema, request_.options.at("key"), partitions_));
   if (!formerly_applied_.empty()) return {};  // It had one share.
   targets_.push_back(key.partition);
-  const PartitionCommand command = DeleteRows{.write = id_,
-                                              .table = table_->id,
-                                              .partition_keys = std::move(key.values),
-                                              .keep_us = limits.deleted_version_retention.count()};
+  const PartitionCommand command = complete(
+      DeleteRows{.partition_keys = std::move(key.values), .keep_us = limits.deleted_version_retention.count()});
   return std::vector<Proposal>{{group_of(key.partition), encode(command)}};
 }
 
 std::vector<Proposal> Write::claims(bool only_look) const {
-  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_));
+  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_, home_of_key()));
   std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
   // Earlier releases claimed a key with a write of no rows.
   if (old_fingerprint_)
@@ -351,7 +365,7 @@ Result<std::optional<KeyNote>> Write::claimed(const std::vector<Result<Bytes>>& 
     const std::optional<KeyNote> first = TH_TRY(decode_claim(outcomes.back()));
     const bool old_repeat =
         former_table_ && TH_TRY(outcomes[1]) != encode(Result<Bytes>()) && decode_outcome(outcomes[1]);
-    if (old_repeat || (first && first->table != table_->id)) {
+    if (old_repeat || (first && first->table != home_of_key())) {
       return fail(Code::key_reused, "earlier_table",
                   "this request was sent under this key to an earlier table named {}; use a new key for the new table",
                   request_.table);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 
@@ -7,6 +9,7 @@
 #include "catalog/catalog.h"
 #include "cluster/routing/proposer.h"
 #include "ingest/formats/read_rows.h"
+#include "ingest/write/admission.h"
 #include "ingest/write/key_claim.h"
 #include "ingest/write/old_shares.h"
 #include "ingest/write/partition_key.h"
@@ -33,7 +36,8 @@ struct WriteRequest {
   std::optional<Instant> arrived;                     // The deadline counts from then. Nothing means now.
   std::shared_ptr<const std::atomic<bool>> given_up;  // As in Proposer::submit().
   std::uint32_t principal_ordinal = 0;                // See PrincipalInfo.
-  std::optional<TableId> table_id;                    // If set, no other table of that name takes the rows.
+  std::optional<TableId> table_id;  // If set, no other table of that name takes the rows. It may be a stage.
+  Sender sender;
 };
 
 // One request as commands for the partitions, and their outcomes as one answer. It does no I/O. One thread at a time.
@@ -49,8 +53,9 @@ class Write {
   // 16 times larger than its text, so rows that outgrow the limits are Code::too_large, and are not kept meanwhile.
   Result<std::vector<Proposal>> split(const TableInfo& table, std::uint32_t partitions, const Limits& limits = {});
   // For a piece of a file. Its source's record must vouch for it before split(), and gives the position.
-  const std::optional<SourcePlace>& place() const { return options_.place; }
+  const std::optional<SourcePlace>& record() const { return options_.place ? options_.place : record_; }
   void note_record(const SourceRecord& record);
+  bool fills() const { return fills_; }
 
   // A body that a release before 0.7.0 took keeps the numbers that it got then. Its key's note shows that, or else its
   // claim, which this asks for. After split().
@@ -85,10 +90,17 @@ class Write {
   // The first answer, or nothing if rows are left to store. It refuses those if a new column may have moved them.
   Result<std::optional<WriteOutcome>> recalled(const std::vector<Result<Bytes>>& outcomes) const;
 
+  // For a write that its table refuses by now. These take the place of split()'s commands, and change nothing.
+  std::vector<Proposal> repeats() const;
+  // The first answer, if all of them remember theirs.
+  Result<WriteOutcome> repeated(const std::vector<Result<Bytes>>& outcomes, Error refusal);
+
   // Adds up the outcomes of split()'s commands. For a deletion of numbered rows, `missing` counts those not found.
   Result<WriteOutcome> total(const std::vector<Result<Bytes>>& outcomes);
   // For a total with conflicts. Reads the body again, to name the rows.
   Error explain(const WriteOutcome& total) const;
+  // Likewise for a total with ties, which it gives their names.
+  Result<WriteOutcome> name_ties(WriteOutcome total) const;
 
  private:
   Write() = default;
@@ -103,6 +115,8 @@ class Write {
   Result<> seek_old_claim();
   std::uint64_t old_fingerprint() const;
   WriteId key_in(TableId table) const;
+  // The table to which the key belongs. It outlasts a swap, unless the request names one generation.
+  TableId home_of_key() const { return request_.table_id ? table_->id : table_->first_generation(); }
   bool destroys() const {
     return request_.kind != WriteKind::insert || is_update() || on_conflict_ == OnConflict::replace;
   }
@@ -110,6 +124,12 @@ class Write {
   Result<> read(RowSink sink) const;
   Result<std::vector<Proposal>> split_rows(const Limits& limits);
   Result<std::vector<Proposal>> split_key(const Limits& limits);
+  // Fills in what all three kinds of command have.
+  template <class Command>
+  PartitionCommand complete(Command command) const;
+  // Gives `visit` each row of the body that went to a listed partition, and whether it is one of the listed there.
+  using Listed = std::map<PartitionId, std::vector<std::uint32_t>>;
+  Result<> visit_shares(const Listed& listed, absl::FunctionRef<void(const ReadRow&, bool)> visit) const;
   bool is_update() const { return options_.partial_rows; }
   // The position of the table's version_by, if this write must have a value of it.
   std::optional<std::size_t> needed_version() const;
@@ -124,6 +144,9 @@ class Write {
   Format format_ = Format::csv;
   ReadOptions options_;
   OnConflict on_conflict_ = OnConflict::reject;  // Unless it is an update.
+  bool fills_ = false;                           // Such an update.
+  std::optional<SourcePlace> record_;            // See kRecordOption.
+  std::uint64_t turn_ = 0;
 
   const TableInfo* table_ = nullptr;
   TableId former_table_;
@@ -132,7 +155,6 @@ class Write {
   Level level_ = kFirstLevel;
   std::uint64_t passed_through_ = 0;  // A position.
   std::uint32_t passed_rows_ = 0;
-  SourceTrace trace_;
   // The claim that the body would have got from an earlier release.
   struct OldClaim {
     PartitionId partition;
@@ -147,12 +169,12 @@ class Write {
   Result<WriteOutcome> former_total_;
   std::vector<std::pair<std::uint32_t, rows::RowSet>> formerly_applied_;  // Each with its number of partitions.
   std::vector<PartitionId> targets_;
-  std::map<PartitionId, std::vector<std::uint32_t>> conflicts_;
+  Listed conflicts_;
+  Listed ties_;
 };
 
 inline std::unexpected<Error> table_closing(std::string_view name) {
-  return fail(Code::unavailable, "table_closing", "table {} is about to be dropped or to get a shorter retention",
-              name);
+  return fail(Code::unavailable, kTableClosing, "table {} is about to be dropped or to get a shorter retention", name);
 }
 
 Result<WriteOutcome> decode_outcome(const Result<Bytes>& outcome);

@@ -25,7 +25,9 @@ std::string name_row(const Schema& schema, const ReadRow& row) {
 std::string name_lacking(const Schema& schema, const ReadRow& row) {
   std::vector<std::string_view> names;
   for (std::size_t at = 0; at < schema.columns.size(); ++at) {
-    if (row.given[at] == 0 && !schema.columns[at].nullable) names.push_back(schema.columns[at].name);
+    const Column& column = schema.columns[at];
+    if ((row.given[at] == 0 && !column.nullable) || (column.id == schema.version_by && row.values[at] == Value()))
+      names.push_back(column.name);
   }
   return fmt::to_string(fmt::join(names, ", "));
 }
@@ -41,6 +43,7 @@ void add(WriteOutcome& total, const WriteOutcome& more) {
   total.skipped += more.skipped;
   total.deleted += more.deleted;
   total.conflicts += more.conflicts;
+  total.ties.set(3, *total.ties + *more.ties);
 }
 
 Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
@@ -55,6 +58,7 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
   std::optional<Error> first_error;
   std::vector<PartitionId> failed;
   conflicts_.clear();
+  ties_.clear();
   for (std::size_t at = 0; at < outcomes.size(); ++at) {
     Result<WriteOutcome> outcome = decode_outcome(outcomes[at]);
     if (!outcome && !outcome.error().retryable()) return outcome;
@@ -65,6 +69,7 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
     }
     add(total, *outcome);
     if (outcome->conflicts > 0) conflicts_[targets_[at]] = std::move(outcome->conflicting_rows);
+    if (*outcome->ties > 0) ties_[targets_[at]] = *outcome->tied_rows;
   }
   if (request_.kind == WriteKind::insert) total.duplicates += passed_rows_;
   if (request_.kind == WriteKind::delete_rows && numbering_columns(table_->schema))
@@ -95,18 +100,49 @@ Result<WriteOutcome> Write::total(const std::vector<Result<Bytes>>& outcomes) {
               failed.size() > kNamedConflicts ? ", ..." : "", first_error->detail);
 }
 
+std::vector<Proposal> Write::repeats() const {
+  std::vector<Proposal> questions;
+  for (const PartitionId partition : targets_)
+    questions.push_back({group_of(partition), encode(PartitionCommand(ClaimKey{id_, table_->id}))});
+  return questions;
+}
+
+Result<WriteOutcome> Write::repeated(const std::vector<Result<Bytes>>& outcomes, Error refusal) {
+  const Bytes unknown = encode(Result<Bytes>());
+  const auto unstored = std::ranges::count_if(outcomes, [&](const auto& one) { return one && *one == unknown; });
+  if (unstored == 0) return total(outcomes);
+  if (unstored < std::ssize(outcomes))
+    refusal.detail += ". An earlier try of this request may have stored a part of it; a repeat stores only the rest";
+  return std::unexpected(std::move(refusal));
+}
+
+Result<> Write::visit_shares(const Listed& listed, absl::FunctionRef<void(const ReadRow&, bool)> visit) const {
+  const std::size_t key = position_of(table_->schema, table_->schema.partition_by);
+  std::vector<std::uint32_t> seen(partitions_);
+  return read([&](const ReadRow& row) {
+    const auto share = listed.find(partition_of_key(row.values[key], partitions_));
+    if (share == listed.end() || passes_over(row) || was_applied(row.values[key])) return;
+    visit(row, contains(share->second, seen[share->first.value]++));
+  });
+}
+
+Result<WriteOutcome> Write::name_ties(WriteOutcome total) const {
+  std::vector<std::string> named;
+  TH_TRY(visit_shares(ties_, [&](const ReadRow& row, bool is_listed) {
+    if (is_listed && named.size() < kNamedConflicts) named.push_back(name_row(table_->schema, row));
+  }));
+  total.tie_names.set(3, std::move(named));
+  return total;
+}
+
 Error Write::explain(const WriteOutcome& total) const {
   const Schema& schema = table_->schema;
-  const std::size_t key = position_of(schema, schema.partition_by);
-  std::vector<std::uint32_t> seen(partitions_);
   std::uint64_t unstored = 0;
   std::vector<std::string> named;
   std::string lacking;  // Of the first row that is named.
-  const Result<> again = read([&](const ReadRow& row) {
-    const auto conflict = conflicts_.find(partition_of_key(row.values[key], partitions_));
-    if (conflict == conflicts_.end() || passes_over(row) || was_applied(row.values[key])) return;
+  const Result<> again = visit_shares(conflicts_, [&](const ReadRow& row, bool is_listed) {
     ++unstored;
-    if (!contains(conflict->second, seen[conflict->first.value]++) || named.size() == kNamedConflicts) return;
+    if (!is_listed || named.size() == kNamedConflicts) return;
     if (named.empty()) lacking = name_lacking(schema, row);
     named.push_back(name_row(schema, row));
   });

@@ -21,7 +21,7 @@ struct Chain {
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, const GivenColumns& given,
-          std::int64_t today_us, const RowSet& outdated)
+          std::int64_t today_us, const RowSet& outdated, bool fills)
       : version_(version),
         locators_(locators),
         shape_(*version.layout->shape),
@@ -29,6 +29,7 @@ class Planner {
         given_(given),
         overdue_(shape_, today_us),
         outdated_(outdated),
+        fills_(fills),
         next_(rows.rows(), kNoRow),
         chains_by_key_(rows.rows()) {}
 
@@ -82,7 +83,7 @@ class Planner {
     for (std::uint32_t index = chain.first; index != kNoRow; index = next_[index]) {
       const std::span<const Value> row = rows_.row(index, scratch_);
       if (chain.stored && !changes && TH_TRY(starts_anew(*chain.stored, index, row))) current_.clear();
-      changes |= current_.empty() ? insert(index, row) : update(index, row);
+      changes |= current_.empty() ? insert(index, row) : fills_ ? fill(row) : update(index, row);
     }
     return changes;
   }
@@ -115,7 +116,7 @@ class Planner {
       ++outcome_.stale;
       return false;
     }
-    if (!is_whole(index, row)) {
+    if (!is_whole(index, row) || (fills_ && shape_.version && row[*shape_.version] == Value())) {
       missing_.push_back(index);
       return false;
     }
@@ -136,11 +137,27 @@ class Planner {
     }
     if (shape_.version && !is_newer(merged_[*shape_.version], current_[*shape_.version])) {
       ++outcome_.stale;
+      if (merged_[*shape_.version] == current_[*shape_.version]) outcome_.add_tie(index);
       return false;
     }
     current_.swap(merged_);
     ++outcome_.updated;
     return true;
+  }
+
+  bool fill(std::span<const Value> row) {
+    bool changes = false;
+    bool differs = false;
+    for (std::uint32_t position = 0; position < row.size(); ++position) {
+      if (row[position] == Value() || position == shape_.version) continue;
+      if (current_[position] == Value()) {
+        current_[position] = row[position];
+        changes = true;
+      }
+      differs = differs || !same_value(current_[position], row[position]);
+    }
+    ++(changes ? outcome_.updated : differs ? outcome_.skipped : outcome_.duplicates);
+    return changes;
   }
 
   const TableVersion& version_;
@@ -150,6 +167,7 @@ class Planner {
   const GivenColumns& given_;
   const Overdue overdue_;
   const RowSet& outdated_;
+  const bool fills_;
   RowReader reader_{version_};
   std::vector<Chain> chains_;
   std::vector<std::uint32_t> next_;  // For each row, the next with its key.
@@ -165,9 +183,9 @@ class Planner {
 
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
                                const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
-                               const RowSet& outdated) {
+                               const RowSet& outdated, bool fills) {
   TH_CHECK(given.fits(rows.rows()));
-  return Planner(version, locators, rows, given, today_us, outdated).run(most_bytes);
+  return Planner(version, locators, rows, given, today_us, outdated, fills).run(most_bytes);
 }
 
 }  // namespace th::rows

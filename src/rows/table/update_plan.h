@@ -18,9 +18,12 @@ struct UpdatePlan {
 //
 // Every row has a primary key, and `given` fits the rows. A few bytes of an update can name many wide rows, so it is
 // refused if the rows to store would take more than `most_bytes`. For the thread that appends to the table.
-// The last two are as in Table::write().
+// `today_us` and `outdated` are as in Table::write().
+//
+// With `fills`, a row sets only the columns that are null so far, whatever its version, and never the version itself.
+// One that sets none counts as skipped if it has another value, and else as a duplicate.
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
                                const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
-                               const RowSet& outdated);
+                               const RowSet& outdated, bool fills);
 
 }  // namespace th::rows

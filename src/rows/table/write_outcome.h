@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -31,6 +32,14 @@ struct WriteOutcome {
   Since<3, std::vector<std::uint32_t>> tied_rows;
   Since<3, std::vector<std::string>> tie_names;  // For the client. No partition fills it in.
 
+  // The rows may come in any order.
+  void add_tie(std::uint32_t row) {
+    std::vector<std::uint32_t> listed = *tied_rows;
+    listed.insert(std::ranges::upper_bound(listed, row), row);
+    listed.resize(std::min(listed.size(), kConflictsListed));
+    tied_rows.set(3, std::move(listed));
+    ties.set(3, *ties + 1);
+  }
   bool operator==(const WriteOutcome&) const = default;
 };
 

@@ -12,7 +12,8 @@ struct Rival {
   std::uint32_t row = 0;
   bool compared = false;  // Whether the next is known.
   bool equal = false;
-  bool newer = false;   // By the table's version_by, for a replace.
+  bool newer = false;   // By the table's version_by, for a replace,
+  bool ties = false;    // and so is this.
   bool yields = false;  // See Overdue.
 };
 
@@ -67,8 +68,10 @@ class Planner {
       const std::span<const Value> row = rows_.row(rival.row, scratch_);
       if (!rival.compared) rival.equal = TH_TRY(reader.equals(rival.stored, row));
       rival.yields = TH_TRY(overdue_.yields(reader, rival.stored, row));
-      if (versioned_ && !rival.equal)
-        rival.newer = is_newer(row[*shape_.version], TH_TRY(reader.cell(rival.stored, *shape_.version)));
+      if (!versioned_ || rival.equal) continue;
+      const Value stored_version = TH_TRY(reader.cell(rival.stored, *shape_.version));
+      rival.newer = is_newer(row[*shape_.version], stored_version);
+      rival.ties = row[*shape_.version] == stored_version;
     }
     std::ranges::sort(rivals_, {}, &Rival::row);
     return {};
@@ -97,6 +100,7 @@ class Planner {
       ++outcome.duplicates;
     } else if (versioned_ && is_stale(row, rival, winner)) {
       ++outcome.stale;
+      if (winner ? row[*shape_.version] == row_of(*winner)[*shape_.version] : rival->ties) outcome.add_tie(index);
     } else if (on_conflict_ == OnConflict::replace) {
       ++outcome.replaced;
       crown(index, hash, rival, winner);
