@@ -153,8 +153,9 @@ Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::* fiel
 void start_replay(Contents& contents, const ReplayStart& start) {
   contents.restored.replaying = true;
   contents.dropped.insert(start.dropped.begin(), start.dropped.end());
-  for (const auto& [id, floor] : start.floors) {
-    if (const auto table = contents.tables.find(id); table != contents.tables.end()) table->second.floor = floor;
+  for (const RaiseTableFloor& floor : start.floors) {
+    if (const auto table = contents.tables.find(floor.table); table != contents.tables.end())
+      table->second.floor = floor.catalog_version;
   }
   for (auto& [id, table] : contents.tables) table.has_plain_rows.set(2, contains(*start.with_plain_rows, id));
   for (const auto& [id, emptied] : *start.emptied) {
