@@ -86,6 +86,8 @@ Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 
 Handler call_service, call_query, get_call, get_receipt;                                  // call_endpoints.cc
 Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
+Handler begin_stage, renew_stage, prepare_stage, swap_stage, abandon_stage;               // staging_endpoints.cc
+Handler set_mirror, end_mirror, reopen_table;                                             // staging_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc
 Handler read_page;                                                                        // page_endpoints.cc
 Handler list_sources, post_sources, sweep_source, post_changes, post_turn;                // source_endpoints.cc

@@ -1,3 +1,6 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "ingest/formats/schema_json.h"
@@ -24,13 +27,23 @@ Result<> list_tables(ApiParts& /*parts*/, Exchange& exchange) {
 Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   const std::string& name = exchange.parameters[0];
   if (!may_see(exchange.caller, name)) return fail(Code::forbidden, "no_right", "this needs a right to the table");
-  const auto table = exchange.caller.catalog->tables.find(name);
-  if (table == exchange.caller.catalog->tables.end()) return no_such_table(name);
-  HttpResponse response = json_response(Json::parse(schema_to_json(table->second.schema)));
-  response.headers.emplace_back("Tallyhost-Table-Version", std::to_string(table->second.version));
-  response.headers.emplace_back("Tallyhost-Table-Id", std::to_string(table->second.id.value));
-  response.headers.emplace_back("Tallyhost-Level", std::to_string(exchange.caller.catalog->level));
-  response.headers.emplace_back("Tallyhost-Rescues", std::to_string(mark_of_rescues(*exchange.caller.catalog)));
+  const Catalog& catalog = *exchange.caller.catalog;
+  const TableInfo* table = catalog.find_table(name, TH_TRY(table_id_of(exchange)));
+  if (table == nullptr) table = catalog.find_table(name);
+  if (table == nullptr) return no_such_table(name);
+  HttpResponse response = json_response(Json::parse(schema_to_json(table->schema)));
+  const auto tell = [&](const char* header, auto value) {
+    response.headers.emplace_back(header, fmt::to_string(value));
+  };
+  tell("Tallyhost-Table-Version", table->version);
+  tell("Tallyhost-Table-Id", table->id.value);
+  tell("Tallyhost-Level", catalog.level);
+  tell("Tallyhost-Losses", catalog.losses());
+  tell("Tallyhost-Closed", catalog.is_closed_to_sources(*table) ? 1 : 0);
+  // A header's value loses the spaces at its ends.
+  if (!table->mirror->empty())
+    tell("Tallyhost-Mirror", absl::StrReplaceAll(absl::CEscape(*table->mirror), {{" ", "\\040"}}));
+  if (const StagedTable* stage = catalog.stage_of(name)) tell("Tallyhost-Stage", stage->table.id.value);
   exchange.respond(std::move(response));
   return {};
 }

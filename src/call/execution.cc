@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/log.h"
 #include "catalog/restore.h"
+#include "catalog/staging.h"
 #include "partial/tallies.h"
 #include "query/query.h"
 
@@ -11,6 +12,7 @@ namespace th {
 namespace {
 
 constexpr std::size_t kPublicationBytes = 192;  // Beside the body: three hashes, the id and the content type.
+constexpr Duration kSwapPollGap = 5ms;
 
 std::unexpected<Error> not_stored(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "the result could not be stored: {}", cause.detail);
@@ -172,12 +174,28 @@ void Execution::follow(Result<Next> next) {
   if (++plans_ > env_.limits.plans_per_call) {
     return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", env_.limits.plans_per_call)});
   }
-  doing_ = nullptr;
   plan_ = std::get<BoundPlan>(*std::move(next));
   scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
   replies_ = Scatter::Replies::usual;
-  scatter();
+  await_swaps();
+}
+
+// Otherwise a later call, at a node with an old catalog, could still see the rows that this one has seen replaced.
+void Execution::await_swaps() {
+  const Catalog& catalog = *parts_.cluster.catalog();
+  const auto waits = [&](const std::string& table) { return is_swapping(catalog, table); };
+  if (std::ranges::none_of(scope_.version->tables, waits)) {
+    doing_ = nullptr;
+    return scatter();
+  }
+  TH_PROBE("call_awaited_a_swap");
+  doing_ = "waiting for every partition to drop a table's replaced rows";
+  env_.loop.start_timer(kSwapPollGap, guarded([this] {
+                          parts_.cluster.refresh(
+                              allowance().time_left,
+                              guarded([this](const Result<>& /*the deadline tells*/) { await_swaps(); }));
+                        }));
 }
 
 void Execution::scatter(Scatter::Grouping grouping) {
@@ -203,6 +221,7 @@ void Execution::gather() {
 // The size of the replies depends on the forecast, on the hosts' estimates, on retries and on who leads what. None of
 // those may put a call over a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
+  if (error.reason == "table_missing") return start_over_if_swapped(std::move(error));
   if (!is_too_large(error) || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));
   if (!plan_.forecast.empty()) {
     TH_PROBE("forecast_withdrawn");
@@ -239,6 +258,28 @@ void Execution::on_plan_failed(Error error) {
                        (scatter_->is_disturbed() && scatter_->least_bytes_as_planned() <= scope_.budget.call_bytes);
   if (!may_fit || grouping_ == as_on_more_hosts || error.reason == "keys") return refuse(std::move(error));
   refuse({Code::unavailable, "no_leader", "while other nodes stand in for its leaders, " + error.detail});
+}
+
+void Execution::start_over_if_swapped(Error error) {
+  doing_ = "looking for a table that has been replaced";
+  auto refreshed = guarded([this, error = std::move(error)](Result<> fresh) mutable {
+    if (!fresh) return refuse(std::move(fresh).error());
+    const auto is_swapped = [this](const std::string& name) {
+      const TableInfo* then = scope_.catalog->find_table(name);
+      const TableInfo* now = parts_.cluster.catalog()->find_table(name);
+      return then != nullptr && now != nullptr && then->id != now->id;
+    };
+    if (std::ranges::none_of(scope_.version->tables, is_swapped)) return refuse(std::move(error));
+    TH_PROBE("call_started_over_after_a_swap");
+    plans_ = 0;
+    receipt_.clear();
+    reduced_.reset();
+    scope_ = {};
+    resolve(/*catalog_is_fresh=*/true);
+  });
+  gather_.reset();
+  scatter_.reset();
+  parts_.cluster.refresh(allowance().time_left, std::move(refreshed));
 }
 
 // The merge that ends a plan goes on with the reducer, unless that is known to be dear. Passing through the loop in

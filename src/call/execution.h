@@ -31,6 +31,8 @@ struct CallParts {
 // A leader that keeps its term knows every floor raised before it accepted the call, so a later one does not disturb
 // the call. One that is new or deposed cannot tell, and the call ends as kSuperseded if the floor is above its catalog.
 //
+// All its plans read the tables of one catalog. If a swap drops one of those meanwhile, it starts again from the route.
+//
 // It keeps itself alive until its deadline at the latest. Loop thread only.
 class Execution : public std::enable_shared_from_this<Execution> {
  public:
@@ -72,9 +74,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
+  void await_swaps();
   void scatter(Scatter::Grouping grouping = Scatter::Grouping::stand_ins_apart);
   void gather();
   void on_plan_failed(Error error);
+  void start_over_if_swapped(Error error);
   void merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step> then);
   void reduce(Bytes partial);
   void account_for_plan(Duration reducing);

@@ -46,7 +46,7 @@ bool Catalog::includes(Stamp stamp) const {
 
 bool Catalog::is_closing(std::string_view table) const {
   return std::ranges::any_of(intents, [&](const auto& intent) { return intent.second.table == table; }) ||
-         (!table_jobs.empty() && table_jobs.contains(job_of_swap(table)));
+         is_swapping(*this, table);
 }
 
 bool Catalog::has_dropped(TableId table) const {

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
@@ -253,6 +252,7 @@ void repeat_table_jobs(Catalog& catalog) {
   for (const auto& [name, job] : catalog.table_jobs) {
     if (!name.starts_with('#')) covered.insert(job.table.id);
   }
+  for (const auto& [name, stage] : *catalog.staged) covered.insert(stage.table.id);
   std::size_t drops = 0;
   const auto repeat = [&](TableId id) {
     if (!covered.contains(id) && drops++ < kMostDrops) queue_drop_again(catalog, id);
@@ -261,19 +261,13 @@ void repeat_table_jobs(Catalog& catalog) {
   for (TableId id = catalog.last_table; id && drops < kMostDrops; --id.value) repeat(id);
 }
 
-// The declarations themselves shrink when a disk returns, which brings back no row.
-void extend_loss_chain(Catalog& catalog, std::uint64_t before) {
-  catalog.loss_chain.set(catalog.level, checksum(encode(catalog.costly_losses()), before) | 1U);
-}
-
 Result<> run(Catalog& catalog, const DeclareLost& declared) {
   const std::vector<Member> members = TH_TRY(lost_members(catalog, declared));
   NodeInfo& node = catalog.nodes.at(declared.node);
   if (declared.on_record && node.incarnation != declared.on_record && node.incarnation != declared.running) {
     return fail(Code::unavailable, "node_rejoined", "node {} has joined with another disk meanwhile", declared.node);
   }
-  const std::vector<Member> costly_before = catalog.costly_losses();
-  const std::uint64_t losses_before = catalog.losses();
+  const Catalog before = catalog;
   for (const Member& member : members) {
     if (!contains(catalog.lost, member)) catalog.lost.push_back(member);
     if (!catalog.remembers(member)) node.former.push_back(member.incarnation);
@@ -281,7 +275,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::vector<Member> named = catalog.lost;
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
-  if (catalog.costly_losses() != costly_before) extend_loss_chain(catalog, losses_before);
+  note_losses_since(before, catalog);
   if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
   if (catalog.restoring) catalog.restoring->runs.clear();
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {

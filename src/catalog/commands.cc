@@ -282,6 +282,7 @@ Result<> run(Catalog& catalog, const RecallTable& recall) {
   table.version = recall.version;
   table.schema = recall.schema;
   catalog.table_jobs[named->first] = {std::move(table)};
+  drop_outdated_stages(catalog);
   ++catalog.version;
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/staging.h"
 
 namespace th {
 namespace {
@@ -127,6 +128,9 @@ void keep_tables_of(Catalog& mended, const Catalog& copy) {
 void take_tables(Catalog& merged, const Catalog& group, const Catalog& copy) {
   merged.tables = copy.tables;
   merged.table_jobs = copy.table_jobs;
+  add_missing(merged.drawn_tables, copy.drawn_tables);
+  merged.staged = copy.staged;
+  forget_stages(merged);
   for (const auto& [name, table] : copy.tables) {
     const auto known = group.tables.find(name);
     if (known == group.tables.end() || known->second.id != table.id || known->second.version != table.version)
@@ -231,10 +235,12 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.level = std::max(group.level, copy.level);
   merged.token_endings.set(merged.level, std::max(*group.token_endings, *copy.token_endings));
   merged.last_purge.set(merged.level, std::max(*group.last_purge, *copy.last_purge));
+  forget_stages(merged);
   if (is_early_fork(copy, group)) return merged;
 
   take_newcomers(merged, copy);
   take_losses(merged, copy);
+  note_losses_since(group, merged);
   take_placement(merged, copy);
   take_drains(merged, copy);
   if (!has_every_edit(copy, group)) return merged;

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/ids.h"
+#include "catalog/staging.h"
 
 namespace th {
 namespace {
@@ -148,6 +149,11 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
   catalog.restored_from = finish.backup;
   catalog.restored_losses.set(catalog.level, saved.costly_losses());
+  catalog.loss_chain.set(catalog.level, saved.losses());
+  catalog.staged = saved.staged;
+  drop_stages_if(catalog, [](const StagedTable& /*its command spoke to the old cluster*/) { return true; });
+  // The old cluster's versions mean nothing here, and every node of this one knows of its mirrors from the start.
+  for (auto& [name, job] : catalog.table_jobs) job.fence = {};
   catalog.restoring.reset();
   return {};
 }

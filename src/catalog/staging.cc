@@ -1,5 +1,6 @@
 #include "catalog/staging.h"
 
+#include "base/codec.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 
@@ -26,7 +27,7 @@ Result<TableInfo*> settled_table(Catalog& catalog, const std::string& name, Tabl
   const auto table = catalog.tables.find(name);
   if (table == catalog.tables.end() || table->second.id != id)
     return fail(Code::not_found, "unknown_table", "table {} has been dropped or replaced", name);
-  if (catalog.table_jobs.contains(name) || catalog.table_jobs.contains(job_of_swap(name))) return table_busy(name);
+  if (catalog.table_jobs.contains(name) || is_swapping(catalog, name)) return table_busy(name);
   return &table->second;
 }
 
@@ -34,6 +35,11 @@ Result<StagedTable> open_stage(const Catalog& catalog, const std::string& name, 
   const StagedTable* stage = catalog.stage_of(name);
   if (stage == nullptr || stage->table.id != id) return stage_gone(name);
   return *stage;
+}
+
+bool is_swapped_in(const Catalog& catalog, const std::string& name, TableId stage) {
+  const TableInfo* live = catalog.find_table(name);
+  return live != nullptr && live->id == stage;
 }
 
 void put_stage(Catalog& catalog, const std::string& name, std::optional<StagedTable> stage) {
@@ -64,6 +70,10 @@ std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::
   const StagedTable* stage = catalog.stage_of(name);
   if (stage == nullptr || stage->table.id == table.id) return std::nullopt;
   return AbandonStage{name, stage->table.id};
+}
+
+bool is_swapping(const Catalog& catalog, std::string_view name) {
+  return !catalog.table_jobs.empty() && catalog.table_jobs.contains(job_of_swap(name));
 }
 
 std::unexpected<Error> stage_gone(const std::string& name) {
@@ -106,6 +116,7 @@ Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed) {
 }
 
 Result<> run(Catalog& catalog, const RenewStage& renew) {
+  if (is_swapped_in(catalog, renew.name, renew.stage)) return {};
   StagedTable stage = TH_TRY(open_stage(catalog, renew.name, renew.stage));
   ++stage.renewals;
   put_stage(catalog, renew.name, std::move(stage));
@@ -113,7 +124,7 @@ Result<> run(Catalog& catalog, const RenewStage& renew) {
 }
 
 Result<> run(Catalog& catalog, const SwapStage& swap) {
-  if (const TableInfo* live = catalog.find_table(swap.name); live != nullptr && live->id == swap.stage) return {};
+  if (is_swapped_in(catalog, swap.name, swap.stage)) return {};
   const StagedTable stage = TH_TRY(open_stage(catalog, swap.name, swap.stage));
   TableInfo& live = *TH_TRY(settled_table(catalog, swap.name, stage.replaces));
   if (catalog.table_jobs.contains(job_of(swap.stage))) return table_busy(swap.name);
@@ -173,9 +184,26 @@ void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable
 void drop_outdated_stages(Catalog& catalog) {
   drop_stages_if(catalog, [&](const StagedTable& stage) {
     const auto [name, live] = catalog.find_table(stage.replaces);
-    return live == nullptr || catalog.coming_table(*name).version != stage.replaces_version ||
-           catalog.is_closed_to_sources(stage.table);
+    return live == nullptr || catalog.coming_table(*name).version != stage.replaces_version;
   });
+}
+
+void forget_stages(Catalog& catalog) {
+  const auto staged = std::exchange(catalog.staged, {});
+  for (const auto& [name, stage] : *staged) {
+    if (is_swapped_in(catalog, name, stage.table.id)) continue;
+    catalog.table_jobs.erase(job_of(stage.table.id));
+    std::erase(catalog.drawn_tables, stage.table.id);
+    catalog.disowns_forgotten_tables = false;
+  }
+}
+
+// The declarations themselves shrink when a disk returns, which brings back no row.
+void note_losses_since(const Catalog& before, Catalog& catalog) {
+  const std::vector<Member> disks = catalog.costly_losses();
+  if (disks == before.costly_losses()) return;
+  catalog.loss_chain.set(catalog.level, checksum(encode(disks), before.losses()) | 1U);
+  forget_stages(catalog);
 }
 
 }  // namespace th

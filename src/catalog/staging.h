@@ -29,6 +29,10 @@ Result<> check_writable(const Catalog& catalog, const std::string& name, const T
 // What must be committed before rows of `table` are deleted or purged, if anything.
 std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::string& name, const TableInfo& table);
 
+// Whether some partition may still have the rows that a swap has replaced. Until then, nothing reads or writes the new
+// ones, since a node with an old catalog could read the old ones afterwards.
+bool is_swapping(const Catalog& catalog, std::string_view name);
+
 std::unexpected<Error> stage_gone(const std::string& name);
 Result<> check_staging_level(Level level);
 
@@ -46,7 +50,12 @@ Result<> run(Catalog& catalog, const SetMirror& set);
 Result<> run(Catalog& catalog, const ReopenTable& reopen);
 
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over);
-// Those whose table has been altered or dropped, or that a rescue may have taken rows from.
+// Those whose table has been altered or dropped.
 void drop_outdated_stages(Catalog& catalog);
+// For a catalog that may have gone back in time. A swap that it has forgotten may have made a stage the only copy of
+// the rows, so the partitions keep them as they keep a forgotten table. See Catalog::disowns_forgotten_tables.
+void forget_stages(Catalog& catalog);
+// Closes every table to its sources and forgets the stages, if the catalog has other costly losses than `before`.
+void note_losses_since(const Catalog& before, Catalog& catalog);
 
 }  // namespace th

@@ -147,7 +147,10 @@ bool settles(const HttpResponse& refusal) {
 }  // namespace
 
 Result<Client> Client::open(const ClientOptions& options, std::size_t first_node) {
-  const ClientOptions full = TH_TRY(complete(options));
+  return open_exactly(TH_TRY(complete(options)), first_node);
+}
+
+Result<Client> Client::open_exactly(const ClientOptions& full, std::size_t first_node) {
   Client client;
   for (const std::string& url : std::vector<std::string>(absl::StrSplit(full.url, ',', absl::SkipEmpty()))) {
     const Url parsed = TH_TRY(parse_url(url));
@@ -165,14 +168,13 @@ Result<Client> Client::open(const ClientOptions& options, std::size_t first_node
   if (full.token.empty() || !std::ranges::all_of(full.token, absl::ascii_isgraph)) {
     return fail(Code::bad_request, "usage", "give one token with --token-file, --token or TALLYHOST_TOKEN");
   }
-  client.token_ = full.token;
-  client.cluster_ = full.cluster;
+  client.options_ = full;
   client.current_ = first_node % client.nodes_.size();
   return client;
 }
 
 void Client::authorize(HttpRequest& request) const {
-  if (!request.header("authorization")) request.headers.emplace_back("authorization", "Bearer " + token_);
+  if (!request.header("authorization")) request.headers.emplace_back("authorization", "Bearer " + options_.token);
   if (const std::uint64_t epoch = latest_epoch) request.headers.emplace_back("tallyhost-epoch", std::to_string(epoch));
 }
 
@@ -188,7 +190,7 @@ bool Client::frozen(Duration timeout) {
 }
 
 Result<HttpResponse> Client::deliver(HttpRequest& request, Duration timeout) {
-  if (const std::uint64_t cluster = *cluster_; cluster != 0 && !request.header(kClusterHeader))
+  if (const std::uint64_t cluster = *options_.cluster; cluster != 0 && !request.header(kClusterHeader))
     request.headers.emplace_back(kClusterHeader, std::to_string(cluster));
   std::optional<Error> passing;  // It counts for more than that another node is down.
   for (std::size_t tried = 1;; ++tried) {
@@ -201,7 +203,8 @@ Result<HttpResponse> Client::deliver(HttpRequest& request, Duration timeout) {
     }
     auto response = node.http.send(request, timeout, [this] { return nodes_.size() > 1 && frozen(kLateProbeTimeout); });
     if (response) note_epoch(*response);
-    if (std::uint64_t none = 0; response) cluster_->compare_exchange_strong(none, number_in(*response, kClusterHeader));
+    if (std::uint64_t none = 0; response)
+      options_.cluster->compare_exchange_strong(none, number_in(*response, kClusterHeader));
     if (!response || is_passing_refusal(*response)) move_on();
     if (response || !sent_nothing(response.error())) return response;
     if (!is_down(response.error())) passing = response.error();

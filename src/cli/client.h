@@ -29,6 +29,9 @@ class Client {
   // Does not connect yet. Clients with different `first_node` start at different nodes.
   static Result<Client> open(const ClientOptions& options, std::size_t first_node = 0);
 
+  // For another thread. It starts at the node that this one uses.
+  Result<Client> another() const { return open_exactly(options_, current_); }
+
   // Sends the request at most once, to the first node that shows signs of life. Any status is a success.
   Result<HttpResponse> exchange(HttpRequest request, Duration timeout = 60s);
   // The same, but all except a node's own success becomes an Error.
@@ -57,6 +60,7 @@ class Client {
   };
 
   Client() = default;
+  static Result<Client> open_exactly(const ClientOptions& full, std::size_t first_node);
   void authorize(HttpRequest& request) const;
   Result<HttpResponse> deliver(HttpRequest& request, Duration timeout);
   bool frozen(Duration timeout);
@@ -65,8 +69,7 @@ class Client {
   std::size_t current_ = 0;
   bool current_probed_ = false;
   bool outlast_restarts_ = false;
-  std::string token_;
-  std::shared_ptr<std::atomic<std::uint64_t>> cluster_;
+  ClientOptions options_;  // With what the folder or the environment has filled in.
 };
 
 // Refuses a success that says more than a node says of a change.

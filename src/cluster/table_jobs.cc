@@ -24,30 +24,45 @@ void TableJobs::start_pending() {
   if (!context_.replicas.leads(kCatalogGroup)) return;
   for (const auto& [name, job] : context_.catalog->table_jobs) {
     if (running_.size() >= kMostRunning || !running_.insert(name).second) continue;
-    std::vector<GroupId> groups;
-    for (PartitionId id; id.value < context_.catalog->partitions; id = id.next()) groups.push_back(group_of(id));
-    deliver(name, job, groups);
+    start(name, job);
   }
 }
 
-void TableJobs::deliver(const std::string& name, const TableJob& job, const std::vector<GroupId>& groups) {
+// A stage is in every partition before its fence.
+void TableJobs::start(const std::string& name, const TableJob& job) {
   const TableInfo& table = job.table;
   const Bytes command =
       encode(job.drop ? PartitionCommand(DropTable{table.id}) : PutTable{table.id, table.version, table.schema});
+  deliver(name, command, partitions(), [=, this] {
+    if (job.fence.is_left_out()) return finish(name, job);
+    RaiseTableFloor raise{job.fence->table, job.fence->catalog_version};
+    if (job.table.id != raise.table) raise.stage.set(kStagingLevel, job.table.id);
+    deliver(name, encode(PartitionCommand(raise)), partitions(), [=, this] { finish(name, job); });
+  });
+}
+
+std::vector<GroupId> TableJobs::partitions() const {
+  std::vector<GroupId> groups;
+  for (PartitionId id; id.value < context_.catalog->partitions; id = id.next()) groups.push_back(group_of(id));
+  return groups;
+}
+
+void TableJobs::deliver(const std::string& name, const Bytes& command, const std::vector<GroupId>& groups, Task then) {
   std::vector<Proposal> proposals;
   for (const GroupId group : groups) proposals.push_back({group, command, /*from_reserve=*/true});
-  proposer_.submit(std::move(proposals), kAttemptTimeout, [=, this](const std::vector<Result<Bytes>>& outcomes) {
+  auto answered = [=, this, then = std::move(then)](const std::vector<Result<Bytes>>& outcomes) mutable {
     std::vector<GroupId> missed;
     for (std::size_t i = 0; i < groups.size(); ++i) {
       if (!outcomes[i]) missed.push_back(groups[i]);
     }
-    if (missed.empty()) return finish(name, job);
+    if (missed.empty()) return then();
     TH_PROBE("cluster.table_job_retried");
-    context_.env.loop.start_timer(kRetryGap, [=, this] {
+    context_.env.loop.start_timer(kRetryGap, [=, this, then = std::move(then)]() mutable {
       if (!context_.replicas.leads(kCatalogGroup)) return end(name);
-      deliver(name, job, missed);
+      deliver(name, command, missed, std::move(then));
     });
-  });
+  };
+  proposer_.submit(std::move(proposals), kAttemptTimeout, std::move(answered));
 }
 
 void TableJobs::finish(const std::string& name, const TableJob& job) {

@@ -115,6 +115,12 @@ Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->cluster.on_coming_partitions([&host](std::span<const PartitionId> partitions) {
     return host.keeper().prepare_to_lead(partitions) || host.rehearsal().prepare_to_lead(partitions);
   });
+  parts_->cluster.on_catalog([&host, &cluster = parts_->cluster, seen = parts_->cluster.catalog()]() mutable {
+    const std::shared_ptr<const Catalog> before = std::exchange(seen, cluster.catalog());
+    for (const auto& [name, table] : before->tables_and_stages()) {
+      if (seen->find_table(name, table->id) == nullptr) host.keeper().forget_table(table->id);
+    }
+  });
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report();
     report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());

@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/planted.h"
+#include "catalog/staging.h"
 #include "cluster/membership/rescue_memory.h"
 #include "cluster/routing/drift.h"
 #include "partition/commands.h"
@@ -23,9 +24,29 @@ const std::string* table_of(const CatalogChange& change) {
   return nullptr;
 }
 
+// Those changes, and the others that cannot end until every partition has had their job.
+const std::string* table_with_job(const CatalogChange& change) {
+  if (const auto* begin = std::get_if<BeginStage>(&change)) return &begin->name;
+  if (const auto* swap = std::get_if<SwapStage>(&change)) return &swap->name;
+  if (const auto* set = std::get_if<SetMirror>(&change); set != nullptr && !set->ends) return &set->name;
+  return table_of(change);
+}
+
+bool awaits_job(const Catalog& catalog, const CatalogChange& change) {
+  const std::string* table = table_with_job(change);
+  if (table == nullptr) return false;
+  std::string job = *table;
+  if (const StagedTable* stage = catalog.stage_of(*table);
+      stage != nullptr && std::holds_alternative<BeginStage>(change))
+    job = job_of(stage->table.id);
+  if (std::holds_alternative<SwapStage>(change)) job = job_of_swap(*table);
+  if (const auto* set = std::get_if<SetMirror>(&change)) job = job_of(set->table);
+  return catalog.table_jobs.contains(job);
+}
+
 // Whether the change would start a job for a table that exists.
 bool changes_a_table(const Catalog& catalog, const CatalogChange& change) {
-  const std::string* table = table_of(change);
+  const std::string* table = table_with_job(change);
   if (table == nullptr || !catalog.tables.contains(*table)) return false;
   Catalog trial = catalog;
   return apply_change(trial, change) && trial.table_jobs.size() > catalog.table_jobs.size();
@@ -183,7 +204,7 @@ void Changer::repeat_loss(Job& job, News news) {
 
 // So the change is judged against every definition that a partition has, also one that the catalog has forgotten.
 void Changer::ask_definitions(JobPtr job) {
-  const TableInfo& table = context_.catalog->coming_table(*table_of(job->change));
+  const TableInfo& table = context_.catalog->coming_table(*table_with_job(job->change));
   const AskDefinition ask{table.id, table.version};
   tell_partitions(std::move(job), encode(PartitionCommand(ask)), [this, ask](JobPtr job, const auto& outcomes) {
     RecallTable recall{ask.table, ask.known_version};
@@ -219,6 +240,8 @@ void Changer::commit(JobPtr job) {
       job->intent = id;
       return announce(std::move(job));
     }
+    // Only the catalog's leader needs to know of it.
+    if (outcome && std::holds_alternative<RenewStage>(job->change)) return job->done(Unheard());
     // "Not found" may answer the repeat of a removal that was cut short, and so is as good as an acknowledgement.
     const bool removes = affects_calls(job->change) || affects_rights(job->change);
     if (outcome || (outcome.error().code == Code::not_found && removes)) {
@@ -279,12 +302,11 @@ void Changer::tell_partitions(JobPtr job, const Bytes& command,
 void Changer::await_effect(JobPtr job) {
   const Duration timeout = time_left(*job);
   refresher_.refresh(timeout, [this, job = std::move(job)](Result<> refreshed) mutable {
-    const std::string* table = table_of(job->change);
-    if (table != nullptr && context_.catalog->table_jobs.contains(*table)) {
+    if (awaits_job(*context_.catalog, job->change)) {
       if (time_left(*job) == 0ms) {
         return job->done(fail(Code::unavailable, "no_leader",
                               "the change of table {} is recorded, and will end once every partition has a leader",
-                              *table));
+                              *table_with_job(job->change)));
       }
       context_.env.loop.start_timer(kPollGap, [this, job = std::move(job)]() mutable { await_effect(std::move(job)); });
       return;

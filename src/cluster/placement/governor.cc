@@ -95,6 +95,7 @@ void Governor::start_round() {
       notice_ = {};
       roster_.clear();
       intents_seen_.clear();
+      renewals_seen_.clear();
       const auto group = context_.catalog.replicated();
       // Their askers have lost a leader, and will most likely never come back. One that does starts again.
       for (const auto& [id, intent] : group ? group->intents : context_.catalog->intents)
@@ -204,6 +205,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (context_.catalog->lineage.empty()) govern.lineage_seed = context_.env.loop.random() | 1U;
   lease_.govern(govern, beats);
   govern.abandoned = abandoned_intents();
+  govern.lapsed_stages.set(context_.env.level, lapsed_stages());
   if (!govern.changes_anything()) return end_round();
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
@@ -318,6 +320,18 @@ std::vector<std::uint64_t> Governor::abandoned_intents() {
       abandoned.push_back(id);
   }
   return abandoned;
+}
+
+std::vector<TableId> Governor::lapsed_stages() {
+  const Instant now = context_.env.loop.now();
+  auto earlier = std::exchange(renewals_seen_, {});
+  std::vector<TableId> lapsed;
+  for (const auto& [name, stage] : *context_.catalog->staged) {
+    const std::pair renewal(stage.table.id, stage.renewals);
+    const Instant seen = renewals_seen_[renewal] = earlier.try_emplace(renewal, now).first->second;
+    if (seen + context_.env.limits.stage_lease <= now) lapsed.push_back(stage.table.id);
+  }
+  return lapsed;
 }
 
 void Governor::commit(const CatalogCommand& command) {

@@ -35,6 +35,7 @@ class Governor {
   void advance();
   Govern decide(const Catalog& before, const std::vector<Beat>& beats);
   std::vector<std::uint64_t> abandoned_intents();
+  std::vector<TableId> lapsed_stages();
   void commit(const CatalogCommand& command);
   void end_round();
   bool plan_due();
@@ -50,6 +51,7 @@ class Governor {
   LeaderPlanner leader_planner_;
   LeaderNotice notice_;
   std::map<std::uint64_t, Instant> intents_seen_;
+  std::map<std::pair<TableId, std::uint64_t>, Instant> renewals_seen_;  // Each stage's latest, by its number.
   Instant sample_at_;
   Term term_;
   Term vetted_term_;   // The last in which a sweep found no later copy.

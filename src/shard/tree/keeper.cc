@@ -45,6 +45,7 @@ Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Sli
       [this](NodeId /*from*/, AskRecipes /*ask*/, Done<AskRecipes::Reply> reply) { reply(recipes()); });
   bus.serve<ForgetSlices>(
       [this](NodeId /*from*/, ForgetSlices /*order*/, Done<bool> done) { forget(std::move(done)); });
+  bus.serve<PrepareSwap>([this](NodeId /*from*/, PrepareSwap swap, Done<bool> reply) { reply(prepare_swap(swap)); });
   artifacts.on_successor(std::bind_front(&Keeper::prepare_successor, this));
   slicer.on_new_block(std::bind_front(&Keeper::hurry, this));
   next_round_.start(kFirstRoundAfter, [this] { start_round(); });
@@ -73,6 +74,12 @@ std::vector<PartitionId> Keeper::held_partitions() const {
   }
   std::ranges::sort(held);
   return held;
+}
+
+std::vector<PartitionId> Keeper::led_partitions() const {
+  std::vector<PartitionId> led = held_partitions();
+  std::erase_if(led, [this](PartitionId partition) { return !leads(partition); });
+  return led;
 }
 
 bool Keeper::leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
@@ -169,12 +176,31 @@ void Keeper::prepare_successor(const Digest& live, const Digest& next, Artifacts
     carried.push_back(std::move(recipe));
   }
   if (carried.empty()) return done(/*differs=*/true);
-  std::vector<PartitionId> led = held_partitions();
-  std::erase_if(led, [this](PartitionId partition) { return !leads(partition); });
-  build(std::move(carried), std::move(led), Builder::Pace::urgent,
+  build(std::move(carried), led_partitions(), Builder::Pace::urgent,
         [this, before = shelf_.families.edition(), done = std::move(done)]() mutable {
           done(shelf_.families.edition() != before);
         });
+}
+
+// It is as patient as a deploy.
+bool Keeper::prepare_swap(const PrepareSwap& swap) {
+  std::shared_ptr<Preparation>& preparation = stages_[swap.stage];
+  if (!preparation) {
+    preparation = std::make_shared<Preparation>(env_.loop.now());
+    std::vector<Recipe> carried = recipes();
+    std::erase_if(carried, [&](const Recipe& recipe) { return recipe.job.inputs[0].table != swap.table; });
+    if (!carried.empty()) TH_PROBE("slices.made_for_a_swap");
+    for (Recipe& recipe : carried) recipe.job.inputs[0].table = swap.stage;
+    build(std::move(carried), led_partitions(), Builder::Pace::urgent, [preparation] { preparation->done = true; });
+  }
+  return !preparation->done && env_.loop.now() < preparation->began + 3 * env_.limits.slicing_patience;
+}
+
+void Keeper::forget_table(TableId table) {
+  const auto reads_it = [table](const Recipe& recipe) { return recipe.job.inputs[0].table == table; };
+  shelf_.families.unseat_if(reads_it);
+  std::erase_if(inherited_, reads_it);
+  stages_.erase(table);
 }
 
 bool Keeper::lacks_artifact(const Recipe& recipe) const { return find_program(artifacts_, recipe.job) == nullptr; }

@@ -6,7 +6,7 @@
 namespace th::slices {
 
 // Keeps the trees of the standing families made and on disk, in every replica of this node, so that no failover or
-// restart finds them missing. It hurries before the node leads a partition, and before a deploy goes live. Slices only
+// restart finds them missing. It hurries before the node leads a partition, and before a deploy or a swap. Slices only
 // save time, so no failure here matters but that of a purge. Loop thread only.
 class Keeper {
  public:
@@ -21,6 +21,8 @@ class Keeper {
   // Another node leads each of these, and a third is to take it over. While memory is short, their slices are kept on
   // the disk alone, and brought up to date every ten minutes. They ascend.
   void set_distant(std::vector<PartitionId> partitions) { distant_ = std::move(partitions); }
+  // The table or stage has been dropped, so its families take no more room from others.
+  void forget_table(TableId table);
 
  private:
   struct Preparation {
@@ -29,9 +31,11 @@ class Keeper {
   };
 
   void prepare_successor(const Digest& live, const Digest& next, Artifacts::Prepared done);
+  bool prepare_swap(const PrepareSwap& swap);
   void forget(Done<bool> done);
 
   std::vector<PartitionId> held_partitions() const;
+  std::vector<PartitionId> led_partitions() const;
   bool leads(PartitionId partition) const;
   bool leads_any() const;
   std::vector<Recipe> recipes() const;
@@ -58,6 +62,7 @@ class Keeper {
 
   std::vector<Recipe> inherited_;  // From the last run or a peer, until their families are standing here.
   std::map<PartitionId, std::shared_ptr<Preparation>> coming_;
+  std::map<TableId, std::shared_ptr<Preparation>> stages_;
   std::map<PartitionId, std::uint64_t> warm_for_;  // The last Families::edition() that each was built for.
   std::vector<PartitionId> distant_;
   std::map<PartitionId, Instant> unloaded_until_;

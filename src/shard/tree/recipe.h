@@ -25,4 +25,13 @@ struct ForgetSlices {
   using Reply = bool;
 };
 
+// Has a node make the slices of a stage that it keeps for the table which the stage is to replace. The reply says
+// whether to wait and ask again. From kStagingLevel on.
+struct PrepareSwap {
+  static constexpr MessageKind kKind{307, Lane::calls};
+  using Reply = bool;
+  TableId table;
+  TableId stage;
+};
+
 }  // namespace th::slices

@@ -1,0 +1,115 @@
+#include <absl/strings/numbers.h>
+
+#include "api/endpoints.h"
+#include "api/json.h"
+#include "catalog/staging.h"
+#include "cluster/routing/ask_all.h"
+#include "ingest/sources/source_protocol.h"
+#include "shard/tree/recipe.h"
+
+namespace th {
+namespace {
+
+constexpr std::size_t kLongestSourceBytes = 2048;
+constexpr Duration kPrepareTimeout = 1s;  // A node that is silent is not waited for.
+
+// One that came with the table's schema, and that the request must send back.
+Result<std::uint64_t> number_in(const Exchange& exchange, std::string_view header) {
+  std::uint64_t number = 0;
+  if (absl::SimpleAtoi(std::string(exchange.request.header(header).value_or("")), &number)) return number;
+  return fail(Code::bad_request, "bad_header", "send the header {} as it came with the table's schema", header);
+}
+
+// The catalog judges whether the table still has this id.
+Result<TableId> meant_table(const ApiParts& parts, const Exchange& exchange) {
+  TH_TRY(check_staging_level(parts.env.level));
+  if (const std::optional<TableId> id = TH_TRY(table_id_of(exchange))) return *id;
+  return table_of(exchange);
+}
+
+Result<TableId> meant_stage(const ApiParts& parts, const Exchange& exchange) {
+  TH_TRY(check_staging_level(parts.env.level));
+  TableId stage;
+  if (absl::SimpleAtoi(exchange.parameters[1], &stage.value)) return stage;
+  return fail(Code::bad_request, "bad_id", "a stage's id is the number that its beginning gave");
+}
+
+// The only option. Empty if it is absent.
+Result<std::string> source_in(const Exchange& exchange, const std::string& option) {
+  auto options = TH_TRY(exchange.options());
+  std::string source = options[option];
+  if (options.size() == 1 && source.size() <= kLongestSourceBytes) return source;
+  return fail(Code::bad_request, "bad_option", "the only option is {}, of up to {} bytes", option, kLongestSourceBytes);
+}
+
+Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
+  const TableId table = TH_TRY(meant_table(parts, exchange));
+  std::string source = TH_TRY(source_in(exchange, "source"));
+  if (source.empty()) return fail(Code::bad_request, "bad_option", "name the mirror's source with ?source=");
+  return change_catalog(parts, exchange, SetMirror{exchange.parameters[0], table, std::move(source), ends});
+}
+
+}  // namespace
+
+Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
+  BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(parts, exchange))};
+  begin.version = TH_TRY(number_in(exchange, "tallyhost-table-version"));
+  begin.mirror = TH_TRY(source_in(exchange, "mirror"));
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  begin.holder = origin.key ? checksum(encode(origin.key->id)) : parts.env.loop.random();
+  const auto render = [&parts, name = begin.name, holder = begin.holder](const Unheard& /*the fence covers them*/) {
+    const StagedTable* stage = parts.cluster.catalog()->stage_of(name);
+    if (stage == nullptr || stage->holder != holder) return problem(stage_gone(name).error());
+    return json_response({{"stage", stage->table.id.value}, {"lease_ms", parts.env.limits.stage_lease / 1ms}});
+  };
+  parts.cluster.change(std::move(begin), exchange.answer<Unheard>(render), std::move(origin));
+  return {};
+}
+
+// Its key is not kept, as it would soon push out those of other changes.
+Result<> renew_stage(ApiParts& parts, Exchange& exchange) {
+  const RenewStage renew{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))};
+  ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  origin.key.reset();
+  parts.cluster.change(renew, exchange.answer<Unheard>(render_unheard), std::move(origin));
+  return {};
+}
+
+// Slices only save time, so a stage that this node does not know has nothing to wait for.
+Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
+  const TableId id = TH_TRY(meant_stage(parts, exchange));
+  const Catalog& catalog = *exchange.caller.catalog;
+  const StagedTable* stage = catalog.stage_of(exchange.parameters[0]);
+  std::vector<NodeId> hosts;
+  for (const auto& [node, info] : catalog.nodes) {
+    if (stage != nullptr && stage->table.id == id && info.up() && info.profile.role == NodeRole::data)
+      hosts.push_back(node);
+  }
+  const slices::PrepareSwap prepare{stage != nullptr ? stage->replaces : TableId(), id};
+  cluster::ask_all(
+      parts.bus, hosts, prepare, kPrepareTimeout, [respond = std::move(exchange.respond)](auto replies) mutable {
+        const bool preparing = std::ranges::any_of(replies, [](const auto& one) { return one.second.value_or(false); });
+        respond(json_response({{"preparing", preparing}}));
+      });
+  return {};
+}
+
+Result<> swap_stage(ApiParts& parts, Exchange& exchange) {
+  return change_catalog(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))});
+}
+
+Result<> abandon_stage(ApiParts& parts, Exchange& exchange) {
+  return change_catalog(parts, exchange, AbandonStage{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))});
+}
+
+Result<> set_mirror(ApiParts& parts, Exchange& exchange) { return change_mirror(parts, exchange, /*ends=*/false); }
+
+Result<> end_mirror(ApiParts& parts, Exchange& exchange) { return change_mirror(parts, exchange, /*ends=*/true); }
+
+Result<> reopen_table(ApiParts& parts, Exchange& exchange) {
+  const TableId table = TH_TRY(meant_table(parts, exchange));
+  const std::uint64_t losses = TH_TRY(number_in(exchange, kLossesHeader));
+  return change_catalog(parts, exchange, ReopenTable{exchange.parameters[0], table, losses});
+}
+
+}  // namespace th
