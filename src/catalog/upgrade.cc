@@ -21,6 +21,14 @@ std::vector<NodeId> nodes_to_upgrade(const Catalog& catalog) {
   return nodes;
 }
 
+ReplaceCatalog raise_stopped_cluster(const Catalog& catalog, Level oldest, std::uint64_t seed) {
+  ReplaceCatalog raise{catalog.version, catalog};
+  ++raise.catalog.version;
+  if (!catalog.lineage.empty()) raise.catalog.lineage.push_back(seed | 1U);
+  raise.catalog.level = oldest;
+  return raise;
+}
+
 Result<> run(Catalog& catalog, const FinishUpgrade& /*finish*/) {
   if (const std::vector<NodeId> behind = nodes_to_upgrade(catalog); !behind.empty()) {
     return fail(Code::conflict, "old_program", "the nodes [{}] still run an older release; upgrade them first",

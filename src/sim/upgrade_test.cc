@@ -90,13 +90,16 @@ TEST_P(Upgrading, ANodeThatWasGivenUpHoldsNothingBackAndIsRefusedWithItsOldProgr
   EXPECT_TRUE(bed.run_until_healthy(60s));
 }
 
-TEST_P(Upgrading, AProgramThatSkipsAReleaseIsRefusedAndChangesNothing) {
-  EXPECT_THAT(install(kLast, kNewest).error().detail, HasSubstr("too new"));
-  ASSERT_TRUE(install(kLast, kOld));
-  const NodeId added = bed.add_node();
-  ASSERT_TRUE(install(added, kNewest));
-  EXPECT_THAT(why_halted(added), HasSubstr("too new"));
-  EXPECT_TRUE(all_at(1));
+// Beside a node that runs the old program, the handshake halts the new one. See peer_network_test.cc.
+TEST_P(Upgrading, AStoppedClusterMaySkipARelease) {
+  write();
+  for (const NodeId node : bed.nodes()) bed.host(node).crash();
+  for (const NodeId node : bed.nodes()) ASSERT_TRUE(install(node, kNewest));
+  ASSERT_TRUE(bed.run_until_healthy(30s));
+  EXPECT_TRUE(all_at(kNewest.oldest));
+  write();
+  EXPECT_THAT(call(), HasStatus(200));
+  EXPECT_THAT(install(kLast, kOld).error().detail, HasSubstr("too old"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Upgrading, testing::Values(1, 2));

@@ -73,7 +73,7 @@ void Joiner::watch_own_address() {
 void Joiner::refresh() {
   refresher_.refresh(kStepTimeout, [this](const Result<>& refreshed) {
     if (!refreshed) search();
-    if (!refreshed || joined()) return rest();
+    if (!refreshed || joined() || context_.catalog->level < profile_.release.oldest) return rest();
     // The fresh catalog may show a successor. The join replaces only the disk whose address was tried.
     const NodeInfo* known = context_.catalog->find(context_.env.self);
     unless_twin([this, replaces = known != nullptr ? known->incarnation : Incarnation()] {

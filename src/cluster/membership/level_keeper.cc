@@ -19,7 +19,7 @@ Result<> load_level(Env& env) {
   const std::optional<Catalog> copy = read_catalog(env.disk, "catalog").value_or(std::nullopt);
   const Level level = std::max(marked, copy ? copy->level : 0);
   env.network.set_level(level);
-  return level == 0 ? Result<>() : check_level(env.release, level, "the data folder");
+  return check_level(env.release, std::max(level, env.release.oldest), "the data folder");
 }
 
 LevelKeeper::LevelKeeper(Context context) : context_(context), retry_(context.env.loop) {
@@ -30,7 +30,8 @@ void LevelKeeper::follow() {
   Env& env = context_.env;
   // A rescue can take the catalog back, and a node keeps what it may have written.
   const Level level = std::max<Level>(context_.catalog->level, env.level);
-  if (const Result<> fits = check_level(env.release, level, "the cluster"); !fits) return env.halt(fits.error());
+  if (const Result<> fits = check_level(env.release, std::max(level, env.release.oldest), "the cluster"); !fits)
+    return env.halt(fits.error());
   if (level == env.level) return env.network.set_level(level);
   if (std::exchange(storing_, true)) return;
   const auto mark = [&disk = env.disk, level]() -> Result<> {

@@ -4,8 +4,8 @@
 
 namespace th::cluster {
 
-// Sets Env::level from the data folder, or refuses a folder that this program must not touch. It comes before all else
-// at a start. Blocks.
+// Sets Env::level from the data folder, or refuses a folder that is too new for this program. It comes before all else
+// at a start. For one that is too old, see raise_stopped_cluster(). Blocks.
 Result<> load_level(Env& env);
 
 // Lets Env::level follow the catalog's, and stops a node whose program cannot. The folder is marked before the level

@@ -6,6 +6,7 @@
 #include "catalog/placement.h"
 #include "catalog/reconcile.h"
 #include "catalog/stages.h"
+#include "catalog/upgrade.h"
 #include "cluster/membership/departures.h"
 #include "cluster/routing/detour.h"
 
@@ -75,7 +76,7 @@ bool Governor::may_lack_changes() const {
 
 // Revocations wait for a node with a lease. Any other leader may owe its election to a declaration that ends tokens.
 bool Governor::may_lack_revocations() const {
-  return context_.env.level >= 2 && context_.replicas.hint(kCatalogGroup).term != settled_term_ && !lease_.recent();
+  return context_.replicas.hint(kCatalogGroup).term != settled_term_ && !lease_.recent();
 }
 
 void Governor::wake() {
@@ -189,6 +190,8 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   }
   if (notes.empty()) settled_term_ = term_;
   if (look_into_strangers(beats)) return;
+  if (const Level oldest = context_.env.release.oldest; context_.catalog->level < oldest)
+    return commit(raise_stopped_cluster(*context_.catalog, oldest, context_.env.loop.random()));
   if (const std::optional<EndTokens> ending = ending_due(context_, beats)) return commit(*ending);
   settled_term_ = term_;
   settled_notes_ = std::move(notes);

@@ -285,13 +285,16 @@ Result<> PeerNetwork::check(const Hello& hello, NodeId expected) const {
   if (expected && hello.node != expected) {
     return fail(Code::failed, "node_id", "it is node {}, not node {}", hello.node, expected);
   }
-  if (hello.release.newest < level_ || (hello.level == 0 && level_ != 0 && hello.release.oldest > level_)) {
+  // Programs that are both too new for their folders raise the level between them. See raise_stopped_cluster().
+  const Level least = std::min(release_.oldest, hello.release.oldest);
+  if (hello.release.newest < level_ ||
+      (hello.level == 0 && level_ != 0 && hello.release.oldest > std::max(level_, least))) {
     return fail(Code::failed, "peer_level", "its release {} cannot work at this cluster's level, {}",
                 hello.release.name, level_);
   }
   TH_TRY(check_marks(release_, hello.release));
   // A peer may not have heard of the latest upgrade, so its level is too low only for a node that knows no better.
-  if (hello.level != 0) return check_level(release_, std::max(hello.level, level_), "the cluster");
+  if (hello.level != 0) return check_level(release_, std::max({hello.level, level_, least}), "the cluster");
   return {};
 }
 
