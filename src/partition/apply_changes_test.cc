@@ -75,6 +75,7 @@ class Followed {
     write.has_no_source.set(2, true);
     ASSERT_TRUE(replica_.apply(write));
   }
+  bool serves_reads() { return replica_.partition().version()->check_whole(kTable).has_value(); }
   void restart() { ASSERT_TRUE(replica_.checkpoint() && replica_.restore(replica_.stored())); }
 
   Model rows() {
@@ -128,6 +129,52 @@ TEST(ApplyChanges, HoldsTheLongestStartOfTheLogHoweverThatIsCutAndRepeated) {
       if (random() % 5 == 0) table.restart();
       ASSERT_EQ(table.rows(), replay(std::span(log).first(reached))) << "seed " << seed;
     }
+  }
+}
+
+// A partition gets only its own changes of a batch, and none of a batch without any, unless that ends a transaction.
+TEST(ApplyChanges, ServesReadsExactlyWhileItHasNoPartOfAnUnfinishedTransaction) {
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    std::vector<Logged> log = draw_log(random);
+    for (Logged& one : log) one.change = {one.change.kind == erase ? erase : put, 0, one.change.position};
+    const auto is_commit = [&](std::size_t end) {
+      return end == 0 || end == log.size() || log[end - 1].change.position.major != log[end].change.position.major;
+    };
+    const auto own = [&](std::size_t first, std::size_t end) {
+      std::vector<Logged> share;
+      std::ranges::copy_if(std::span(log).subspan(first, end - first), std::back_inserter(share),
+                           [](const Logged& one) { return one.row[0] < 3; });
+      return share;
+    };
+    Followed table(/*has_versions=*/false);
+    std::vector<std::pair<std::vector<Logged>, ApplyChanges>> sent;
+    std::size_t sent_in_part = 0;  // As FeedState::sent.
+    for (std::size_t first = 0, reached = 0; first < log.size();) {
+      const std::size_t end = std::min(log.size(), first + 1 + random() % 12);
+      ApplyChanges command{kTable, {1, 1}, 1};
+      command.ends_in_transaction.set(3, !is_commit(end));
+      if (is_commit(end)) command.whole_through.set(3, log[end - 1].change.position);
+      const bool ends = is_commit(end) && sent_in_part != 0 && end > sent_in_part;
+      sent_in_part = ends ? 0 : is_commit(end) ? sent_in_part : std::max(sent_in_part, end);
+      if (ends || !own(first, end).empty()) sent.emplace_back(own(first, end), command);
+      if (ends || !own(first, end).empty()) ASSERT_TRUE(table.send(sent.back().first, command));
+      reached = std::max(reached, end);
+      if (!sent.empty() && random() % 3 == 0) {  // A late copy.
+        const auto& [share, late] = sent[random() % sent.size()];
+        ASSERT_TRUE(table.send(share, late));
+      }
+      if (random() % 10 == 0) table.restart();
+
+      std::size_t commit = reached;
+      while (!is_commit(commit)) --commit;
+      if (!own(commit, reached).empty()) ASSERT_FALSE(table.serves_reads());
+      if (sent_in_part == 0) ASSERT_TRUE(table.serves_reads());
+      if (table.serves_reads()) ASSERT_EQ(table.rows(), replay(own(0, commit)));
+      if (random() % 4 != 0) first = end;  // Otherwise the follower has died, and the next one cuts elsewhere.
+    }
+    EXPECT_TRUE(table.serves_reads());
   }
 }
 

@@ -71,6 +71,27 @@ TEST_F(Deletes, AnEntryOfAnEarlierReleaseKeepsItsOutcome) {
   EXPECT_EQ(write(3).inserted, 1);
 }
 
+TEST_F(Deletes, AStageInheritsOnlyTheVersionsSinceTheLastTruncation) {
+  ApplyChanges truncation{kTable, {1, 1}, 1, {{{RowChange::Kind::clear, 0, {1, 1}}}, row({}), /*by_version=*/true}};
+  truncation.version_by.set(2, kVersion);
+  const Bytes bytes = encode(PartitionCommand(truncation));
+  ASSERT_EQ(erase(std::int64_t{9}), WriteOutcome());
+  const Command entry{replica->partition().version()->index().next(), bytes};
+  ASSERT_TRUE(replica->partition().apply({&entry, 1}));
+  ASSERT_EQ(erase(std::int64_t{5}), WriteOutcome());
+
+  RaiseTableFloor fence{kTable, 2};
+  fence.stage.set(3, kOther);
+  ASSERT_TRUE(replica->apply(fence));
+  ASSERT_TRUE(replica->apply(DropTable{kTable}));
+  boot();
+  WriteRows staged{{}, kOther, OnConflict::replace, row(std::int64_t{5})};
+  staged.first_generation.set(3, kTable);
+  EXPECT_EQ(replica->apply(staged), WriteOutcome{.stale = 1});
+  staged.rows = row(std::int64_t{6});
+  EXPECT_EQ(replica->apply(staged), WriteOutcome{.inserted = 1});
+}
+
 TEST_F(Deletes, ANodeThatMayHaveDroppedTheVersionIsRefused) {
   const DeleteRows unaware{.table = kTable, .primary_keys = row({}), .version_by = ColumnId(), .keep_us = 1};
   EXPECT_EQ(replica->apply(unaware).error().reason, "newer_schema");

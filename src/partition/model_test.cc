@@ -1,5 +1,6 @@
 // Two replicas take the same random commands as a naive model, while each flushes, compacts, restarts and takes
-// snapshots on its own schedule. Every outcome and every scan must match. TH_SEEDS=n runs more seeds.
+// snapshots on its own schedule. Every outcome and every scan must match. The log begins with the entries of an earlier
+// release. From a random step on, it also has fills, ties, turns and swaps. TH_SEEDS=n runs more seeds.
 
 #include <gtest/gtest.h>
 
@@ -11,7 +12,7 @@
 namespace th::rig {
 namespace {
 
-constexpr TableId kTable(7);
+constexpr TableId kFirstGeneration(7);
 
 struct Node {
   Node(fake::World& world, NodeId id) : host(world.host(id)) { boot(); }
@@ -40,13 +41,15 @@ class Trial {
     nodes_.reserve(2);
     for (const std::uint32_t id : {1, 2}) nodes_.emplace_back(world_, NodeId(id));
     model_.schema = first_schema_ = draws_.schema();
-    expect_outcome(PutTable{kTable, ++schema_version_, model_.schema}, {});
+    expect_outcome(PutTable{table_, ++schema_version_, model_.schema}, {});
   }
 
   // Returns the counts of all writes.
   WriteOutcome run() {
     if (random_.chance(0.5)) change_version_by();
     for (int step = 0; step < (large_ ? 50 : 150) && !testing::Test::HasFailure(); ++step) {
+      if (random_.chance(large_ ? 0.06 : 0.02)) level_ = kStagingLevel;
+      model_.counts_ties = level_ == kStagingLevel;
       change();
       disturb(nodes_[random_.below(2)]);
       if (random_.chance(0.5)) compare_scan();
@@ -62,20 +65,84 @@ class Trial {
     }
     return seen_;
   }
+  std::uint32_t filled() const { return filled_; }
+  std::uint32_t stages() const { return last_table_.value - kFirstGeneration.value; }
 
  private:
   void change() {
     if (random_.chance(0.3)) update();
     if (random_.chance(0.02)) change_version_by();
+    if (level_ == kStagingLevel && random_.chance(0.02)) swap();
+    if (level_ == kStagingLevel && random_.chance(0.05)) overtake();
     const std::uint64_t kind = random_.below(100);
     if (kind < 75) return write();
     if (kind < 87) return erase();
     if (kind < 90) return expire();
     if (kind < 93) return add_column();
     if (!remembered_.empty()) {
-      const auto& [command, outcome] = remembered_[random_.below(remembered_.size())];
+      auto [command, outcome] = remembered_[random_.below(remembered_.size())];
+      std::visit(
+          [this](auto& one) {
+            if constexpr (requires { one.turns; }) one.table = table_;
+          },
+          command);
       expect_outcome(command, outcome);
     }
+  }
+
+  // As a node with the present catalog sends it.
+  template <class Write>
+  Write from_node(Write write) {
+    write.first_generation.set(level_, kFirstGeneration);
+    if (turn_ > 1 && random_.chance(0.5)) write.turns.set(level_, {{0, turn_}});
+    if constexpr (std::is_same_v<Write, DeleteRows>) {
+      write.catalog_version.set(level_, catalog_version_);
+    } else {
+      write.catalog_version = catalog_version_;
+      write.counts_ties.set(level_, true);
+    }
+    return write;
+  }
+
+  WriteRows one_write() {
+    return from_node(
+        WriteRows{write_id(), table_, OnConflict::replace, batch_of(model_.schema, {draws_.row(model_.schema)})});
+  }
+  DeleteRows one_delete() {
+    return from_node(DeleteRows{write_id(), table_, draws_.values(model_, model_.schema.columns[0], 2)});
+  }
+
+  // The stage starts empty, but keeps the deleted versions and the outcomes of writes.
+  void swap() {
+    const WriteRows late_write = one_write();
+    DeleteRows late_delete = one_delete();
+    if (random_.chance(0.5)) late_delete.catalog_version = {};  // Its node has missed the upgrade too.
+    const TableId stage(++last_table_.value);
+    RaiseTableFloor fence{table_, ++catalog_version_};
+    fence.stage.set(level_, stage);
+    expect_outcome(PutTable{stage, schema_version_, model_.schema}, {});
+    expect_outcome(fence, {});
+    disturb(nodes_[random_.below(2)]);
+    expect_refusal(late_write, kTableClosing);
+    expect_refusal(late_delete, kTableClosing);
+    compare_scan();
+    if (random_.chance(0.3)) return expect_outcome(DropTable{stage}, {});  // It is abandoned.
+    expect_outcome(DropTable{std::exchange(table_, stage)}, {});
+    model_.rows.clear();
+  }
+
+  // A piece of an earlier turn is refused, and may come again under its id.
+  void overtake() {
+    WriteRows early = one_write();
+    const Rows rows{draws_.row(model_.schema)};
+    early.rows = batch_of(model_.schema, rows);
+    early.turns.set(level_, {{0, turn_}});
+    WriteRows later = from_node(WriteRows{write_id(), table_});
+    later.turns.set(level_, {{0, ++turn_}});
+    expect_outcome(later, {});
+    expect_refusal(early, kOvertaken);
+    early.turns.set(level_, {{0, ++turn_}});
+    expect_once(early, model_.write(rows, OnConflict::replace));
   }
 
   WriteId write_id() {
@@ -97,6 +164,7 @@ class Trial {
     seen_.updated += expected.updated;
     seen_.replaced += expected.replaced;
     seen_.stale += expected.stale;
+    seen_.ties.set(3, *seen_.ties + *expected.ties);
     remembered_.emplace_back(std::move(command), std::move(expected));
   }
 
@@ -116,7 +184,8 @@ class Trial {
       rows.push_back(std::move(row));
     }
     const auto on_conflict = random_.one_of({OnConflict::reject, OnConflict::skip, OnConflict::replace});
-    expect_once(WriteRows{write_id(), kTable, on_conflict, batch_of(schema, rows)}, model_.write(rows, on_conflict));
+    expect_once(from_node(WriteRows{write_id(), table_, on_conflict, batch_of(schema, rows)}),
+                model_.write(rows, on_conflict));
   }
 
   // To just below, at or just above the value that it has.
@@ -147,7 +216,8 @@ class Trial {
     const Schema& schema = random_.chance(0.1) ? first_schema_ : model_.schema;
     const double strangers = random_.one_of({0.0, 0.0, 0.0, 0.02, 0.5});
     const double named = random_.one_of({0.2, 0.6, 0.6, 1.0});
-    UpdateRows command{write_id(), kTable};
+    UpdateRows command = from_node(UpdateRows{write_id(), table_});
+    command.fills.set(level_, random_.chance(0.4));
     command.most_bytes = random_.chance(0.1) ? random_.below(2000) : 1_GiB;
     Rows whole;
     Rows sent;
@@ -168,19 +238,20 @@ class Trial {
       command.given.append(given);
     }
     command.rows = batch_of(schema, sent);
-    const Result<WriteOutcome> expected = model_.update(batch, command.most_bytes);
+    const Result<WriteOutcome> expected = model_.update(batch, command.most_bytes, *command.fills);
+    if (expected && *command.fills) filled_ += expected->updated;
     if (expected) return expect_once(std::move(command), *expected);
-    expect_refusal(command, expected.error());
+    expect_refusal(command, expected.error().reason);
     command.most_bytes = 1_GiB;  // A late copy must not apply, even if it would fit by then.
-    expect_refusal(command, expected.error());
+    expect_refusal(command, expected.error().reason);
   }
 
-  void expect_refusal(const UpdateRows& command, const Error& expected) {
+  void expect_refusal(const PartitionCommand& command, std::string_view reason) {
     refused_.insert(log_.size());
-    log_.emplace_back(command);
+    log_.push_back(command);
     for (Node& node : nodes_) {
       const auto outcome = node.replica->apply(command);
-      EXPECT_EQ(outcome ? "stored" : outcome.error().reason, expected.reason);
+      EXPECT_EQ(outcome ? "stored" : outcome.error().reason, reason);
     }
   }
 
@@ -193,7 +264,7 @@ class Trial {
       if (validate(schema)) allowed.insert(allowed.end(), 3, column.id);
     }
     schema.version_by = random_.pick(allowed);
-    expect_outcome(PutTable{kTable, ++schema_version_, schema}, {});
+    expect_outcome(PutTable{table_, ++schema_version_, schema}, {});
   }
 
   void erase() {
@@ -208,14 +279,14 @@ class Trial {
       row[schema.version_by.value - 1] = ModelTable::cell(source, schema.version_by);
       move_version(schema, row);
     }
-    expect_once(
-        DeleteRows{write_id(), kTable, keys, batch_of(schema, rows), 0, schema.version_by, Duration(24h).count()},
-        model_.erase(keys, rows));
+    expect_once(from_node(DeleteRows{write_id(), table_, keys, batch_of(schema, rows), 0, schema.version_by,
+                                     Duration(24h).count()}),
+                model_.erase(keys, rows));
   }
 
   void expire() {
     const auto before = std::get<0>(draws_.values(model_, model_.schema.columns[2], 8)).front();
-    expect_outcome(ExpireRows{kTable, before}, model_.erase([&](const Row& row) {
+    expect_outcome(ExpireRows{table_, before}, model_.erase([&](const Row& row) {
       return model_.schema.order_by && std::get<std::int64_t>(row[2]) < before;
     }));
   }
@@ -223,7 +294,7 @@ class Trial {
   void add_column() {
     draws_.add_column(model_.schema, draws_.type(), true);
     for (auto& [key, row] : model_.rows) row.emplace_back();
-    expect_outcome(PutTable{kTable, ++schema_version_, model_.schema}, {});
+    expect_outcome(PutTable{table_, ++schema_version_, model_.schema}, {});
   }
 
   static void finish_checkpoint(Node& node) {
@@ -278,7 +349,7 @@ class Trial {
   }
 
   void compare_scan() {
-    ScanSpec spec = draws_.spec(kTable, model_);
+    ScanSpec spec = draws_.spec(table_, model_);
     spec.keys_ascend = spec.grouped && log_.size() % 2 == 0;
     const abi::Values listed = draws_.values(model_, model_.schema.columns[0], draws_.list_length());
     const abi::Values* keys = random_.chance(0.5) ? &listed : nullptr;
@@ -310,6 +381,12 @@ class Trial {
   Draws draws_;
   bool large_;  // Blocks get filters and dictionaries.
   std::vector<Node> nodes_;
+  Level level_ = 2;
+  TableId table_ = kFirstGeneration;
+  TableId last_table_ = kFirstGeneration;
+  std::uint64_t catalog_version_ = 1;
+  std::uint64_t turn_ = 1;
+  std::uint32_t filled_ = 0;
   ModelTable model_;
   Schema first_schema_;
   std::uint64_t schema_version_ = 0;
@@ -323,14 +400,21 @@ TEST(PartitionModel, ReplicasMatchANaiveTableWhateverTheirLayout) {
   const char* wanted = std::getenv("TH_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread runs.
   const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 60;
   WriteOutcome seen;
+  std::uint32_t ties = 0;
+  std::uint32_t filled = 0;
+  std::uint32_t stages = 0;
   for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    const WriteOutcome counts = Trial(seed).run();
+    Trial trial(seed);
+    const WriteOutcome counts = trial.run();
+    ties += *counts.ties;
+    filled += trial.filled();
+    stages += trial.stages();
     seen.updated += counts.updated;
     seen.replaced += counts.replaced;
     seen.stale += counts.stale;
   }
-  EXPECT_GT(std::min({seen.updated, seen.replaced, seen.stale}), seeds);
+  EXPECT_GT(std::min({seen.updated, seen.replaced, seen.stale, ties, filled, stages}), seeds);
 }
 
 }  // namespace

@@ -64,6 +64,30 @@ TEST_F(Senders, AnOldCatalogAddsNoRowAboveAFloorEvenAfterARestart) {
   EXPECT_EQ(note(), Cell("late"));
 }
 
+TEST_F(Senders, OnlyAStageKeepsOutTheDeletesOfAnEarlierLevel) {
+  const DeleteRows unversioned{.table = kTable, .partition_keys = std::vector<std::int64_t>{1}};
+  RaiseTableFloor fence{kTable, 7};
+  ASSERT_TRUE(replica->apply(fence));
+  EXPECT_TRUE(replica->apply(unversioned));
+  fence.stage.set(3, TableId(2));
+  ASSERT_TRUE(replica->apply(fence));
+  EXPECT_EQ(replica->apply(unversioned).error().reason, kTableClosing);
+}
+
+TEST_F(Senders, ATablesTurnsRiseWhateverTheClocksSay) {
+  const auto draw = [this](bool raises, std::int64_t now_us) {
+    const Bytes bytes = encode(PartitionCommand(DrawTurn{kTable, raises, now_us}));
+    const Command entry{replica->partition().version()->index().next(), bytes};
+    return decode<Result<std::uint64_t>>(replica->partition().apply({&entry, 1}).value().at(0)).value().value();
+  };
+  EXPECT_EQ(draw(/*raises=*/false, 100), 100);
+  EXPECT_EQ(draw(/*raises=*/false, 200), 100);
+  EXPECT_EQ(draw(/*raises=*/true, 200), 200);
+  boot();
+  EXPECT_EQ(draw(/*raises=*/true, -5), 201);
+  EXPECT_EQ(draw(/*raises=*/false, 900), 201);
+}
+
 TEST_F(Senders, ARetryThroughANodeWithALongerDeadlineProlongsThat) {
   ASSERT_TRUE(replica->apply(replace({.id = {1}, .keyed = true, .resend_us = Duration(1s).count()}, "first")));
   const WriteRows retry = replace({.id = {1}, .keyed = true, .resend_us = Duration(10min).count()}, "first");

@@ -15,6 +15,8 @@ struct ModelTable {
   std::map<Row, Row> rows;                                                  // By primary key.
   std::map<std::pair<ColumnId, Row>, std::optional<std::int64_t>> deleted;  // By version_by and primary key.
 
+  bool counts_ties = false;
+
   static const Cell& cell(const Row& row, ColumnId column) { return row[column.value - 1]; }
 
   static Row project(const Row& row, std::span<const ColumnId> columns) {
@@ -34,7 +36,7 @@ struct ModelTable {
       if (old != nullptr && *old == row) {
         ++outcome.duplicates;
       } else if (old == nullptr ? was_deleted(row) : on_conflict == OnConflict::replace && is_stale(row, *old)) {
-        ++outcome.stale;
+        count_stale(outcome, at, row, old);
       } else if (old == nullptr || on_conflict == OnConflict::replace) {
         ++(old == nullptr ? outcome.inserted : outcome.replaced);
         staged[key] = row;
@@ -52,7 +54,7 @@ struct ModelTable {
   // Positions of columns, with their new values.
   using Changes = std::map<std::size_t, Cell>;
 
-  Result<WriteOutcome> update(const std::vector<Changes>& batch, std::uint64_t most_bytes) {
+  Result<WriteOutcome> update(const std::vector<Changes>& batch, std::uint64_t most_bytes, bool fills = false) {
     WriteOutcome outcome;
     std::map<Row, Row> staged;
     for (std::uint32_t at = 0; at < batch.size(); ++at) {
@@ -60,14 +62,20 @@ struct ModelTable {
       for (const ColumnId column : schema.primary_key) key.push_back(batch[at].at(column.value - 1));
       const Row* old = staged.contains(key) ? &staged[key] : rows.contains(key) ? &rows[key] : nullptr;
       Row row = old != nullptr ? *old : Row(schema.columns.size());
+      if (fills && old != nullptr) {
+        if (fill(row, batch[at], outcome)) staged[key] = row;
+        continue;
+      }
       for (const auto& [position, value] : batch[at]) row[position] = value;
-      const auto lacks = [&](const Column& column) { return !column.nullable && cell(row, column.id).index() == 0; };
+      const auto lacks = [&](const Column& column) {
+        return (!column.nullable || (fills && column.id == schema.version_by)) && cell(row, column.id).index() == 0;
+      };
       if (std::ranges::any_of(schema.columns, lacks) && !was_deleted(row)) {
         if (++outcome.conflicts <= 10) outcome.conflicting_rows.push_back(at);
       } else if (old != nullptr && *old == row) {
         ++outcome.duplicates;
       } else if (old == nullptr ? was_deleted(row) : is_stale(row, *old)) {
-        ++outcome.stale;
+        count_stale(outcome, at, row, old);
       } else {
         ++(old == nullptr ? outcome.inserted : outcome.updated);
         staged[key] = row;
@@ -81,6 +89,28 @@ struct ModelTable {
       return WriteOutcome{.conflicts = outcome.conflicts, .conflicting_rows = outcome.conflicting_rows};
     for (auto& [key, row] : staged) rows[key] = std::move(row);
     return outcome;
+  }
+
+  // Returns whether the row has changed.
+  bool fill(Row& row, Changes changes, WriteOutcome& outcome) const {
+    std::erase_if(changes,
+                  [&](const auto& one) { return one.second == Cell() || one.first + 1 == schema.version_by.value; });
+    const Row before = row;
+    for (const auto& [position, value] : changes) {
+      if (row[position] == Cell()) row[position] = value;
+    }
+    const bool agrees = std::ranges::all_of(changes, [&](const auto& one) { return row[one.first] == one.second; });
+    ++(row != before ? outcome.updated : agrees ? outcome.duplicates : outcome.skipped);
+    return row != before;
+  }
+
+  void count_stale(WriteOutcome& outcome, std::uint32_t at, const Row& row, const Row* old) const {
+    ++outcome.stale;
+    if (!counts_ties || old == nullptr || version_of(row) != version_of(*old)) return;
+    outcome.ties.set(3, *outcome.ties + 1);
+    std::vector<std::uint32_t> listed = *outcome.tied_rows;
+    listed.push_back(at);
+    if (listed.size() <= 10) outcome.tied_rows.set(3, listed);
   }
 
   bool is_stale(const Row& row, const Row& old) const {
