@@ -11,42 +11,45 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from harness import Cluster, Response
 
+PASSED_ON = ("content-type", "idempotency-key", "tallyhost-")
+
 
 @contextlib.contextmanager
 def relay(
     cluster: Cluster,
     admit: Callable[[str, str, bytes], bool],
     copies: list[Callable[[], Response]] | None = None,
-    tells_level: bool = False,
 ) -> Iterator[str]:
     """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error.
 
-    `copies` collects a way to send each request again. Without `tells_level`, a command works as at level 1."""
+    `copies` collects a way to send each request again."""
     turn = threading.Lock()
 
     class Handler(BaseHTTPRequestHandler):
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            headers = {name: self.headers[name] for name in ("Content-Type", "Idempotency-Key") if name in self.headers}
+            headers = {name: value for name, value in self.headers.items() if name.lower().startswith(PASSED_ON)}
             send = functools.partial(cluster.request, self.command, self.path, body, headers=headers)
             if copies is not None:
                 copies.append(send)
             with turn:
                 admitted = admit(self.command, self.path, body)
             status, answer = 500, b'{"detail": "cut short", "retryable": false}'
-            level = None
+            told: dict[str, str] = {}
             if admitted:
                 try:
                     response = send()
                 except (OSError, http.client.HTTPException):
                     return
                 status, answer = response.status, response.body
-                level = response.headers.get("tallyhost-level")
+                told = {
+                    name: value for name, value in response.headers.items() if name.lower().startswith("tallyhost-")
+                }
             with contextlib.suppress(OSError):
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(answer)))
-                if tells_level and level:
-                    self.send_header("Tallyhost-Level", level)
+                for name, value in told.items():
+                    self.send_header(name, value)
                 self.end_headers()
                 self.wfile.write(answer)
 

@@ -3,8 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/load/file_sender.h"
-#include "cli/load/open_sources.h"
+#include "cli/load/loader.h"
 #include "cli/load/places.h"
 #include "cli/load/progress.h"
 #include "ingest/formats/schema_json.h"
@@ -16,13 +15,10 @@ namespace th {
 namespace {
 
 struct LoadOptions {
-  ClientOptions client;
+  load::Loading loading;
   std::string table;
   std::vector<std::string> files;
-  load::Reading reading;
-  std::string on_conflict = "reject";
-  load::Choices choices;
-  unsigned jobs = load::Sending().jobs;
+  bool replace = false;
   bool propose = false;
 };
 
@@ -45,7 +41,7 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
       (access(options.table.c_str(), F_OK) == 0 && !std::filesystem::is_directory(options.table)))
     paths.insert(paths.begin(), options.table);
   paths = TH_TRY(load::expand_folders(paths));
-  load::Reading reading = options.reading;
+  load::Reading reading = options.loading.reading;
   reading.file.live_files = true;  // A schema that holds removed rows too does no harm.
   SchemaProposer proposer(read);
   for (const std::string& path : paths) {
@@ -63,8 +59,27 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   return {};
 }
 
-Result<> run_load(const LoadOptions& options, bool reads_all_rows) {
-  const ReadOptions read = TH_TRY(parse_read_options(options.reading.file.read, find_system_zone));
+Result<> report(const std::string& table, const load::Sent& sent, std::chrono::duration<double> took) {
+  const load::Totals& totals = sent.totals;
+  if (!sent.outcome && !totals.counts.empty()) {
+    fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again, if they are read the same way.\n",
+               describe(totals));
+  }
+  TH_TRY(sent.outcome);
+  fmt::print("{}: {} ({:.1f} s)\n", table, describe(totals), took.count());
+  std::fflush(stdout);
+  TH_TRY(check_ties(totals));
+  if (totals.counts.contains("stale")) {
+    fmt::print(stderr,
+               "A stale row was not stored, as its key has the same or a greater version, or had when it was deleted. "
+               "To set columns that are null and keep the version, give --on-conflict=fill.\n");
+  }
+  return {};
+}
+
+Result<> run_load(const LoadOptions& options) {
+  load::Loading loading = options.loading;
+  const ReadOptions read = TH_TRY(parse_read_options(loading.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
   const std::vector<std::string> paths = TH_TRY(load::expand_folders(options.files));
@@ -73,56 +88,17 @@ Result<> run_load(const LoadOptions& options, bool reads_all_rows) {
   for (const std::string& path : paths) {
     if (path != "-" && !is_s3(path) && access(path.c_str(), R_OK) != 0) return system_failure("read", path, errno);
   }
-  Client client = TH_TRY(Client::open(options.client));
-  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  const bool is_partial = loading.choices.on_conflict == "update" || loading.choices.on_conflict == "fill";
+  if (is_partial) loading.reading.purpose = load::Purpose::update;
+  // Its writer may just have made the file. But a replacement must not rest on what a failed export has left.
+  loading.reading.takes_empty = loading.reading.file.last_line == "skip" && !options.replace;
+  Client client = TH_TRY(Client::open(loading.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
   client.outlast_restarts();
 
   const auto start = std::chrono::steady_clock::now();
-  load::Reading reading = options.reading;
-  if (options.on_conflict == "update") reading.purpose = load::Purpose::update;
-  reading.takes_empty = reading.may_be_rotated = options.choices.if_changed == load::IfChanged::rotated;
-  // A pipe could not be read a second time.
-  reads_all_rows =
-      reads_all_rows ||
-      (reading.may_be_rotated && std::ranges::any_of(paths, [](const auto& path) { return !load::name_of({}, path); }));
-  const auto check = [&](const std::string& path,
-                         const std::optional<SourceRecord>& earlier) -> Result<std::optional<load::CheckedFile>> {
-    if (earlier && !reads_all_rows) return load::CheckedFile::check_grown(table.schema(), reading, path, *earlier);
-    return load::CheckedFile::check(table.schema(), reading, path, earlier ? earlier->rows : 0);
-  };
-  const auto files = TH_TRY(check_files(client, table, reading, paths, load::UnknownFiles::refuse, check));
-  for (const load::NamedFile& named : files) {
-    if (const std::uint64_t lines = named.file.title_lines())
-      fmt::print(stderr, "{}: lines above the header that are taken for a title: {}\n", named.file.path(), lines);
-    if (named.file.skips_a_line())
-      fmt::print(stderr, "{}: its last line has no line end, and is left out\n", load::title_of(named.file.path()));
-  }
-  load::Choices choices = options.choices;
-  choices.skips = options.on_conflict == "skip";
-  choices.replaces = options.on_conflict == "replace";
-  choices.only_adds = !choices.resend && (options.on_conflict == "reject" || choices.skips);
-  load::ReadOtherwise read_otherwise;
-  const auto sources = TH_TRY(open_sources(client, table, files, choices, read_otherwise));
-  // With skip, replace and update, the order of the rows decides which values stay.
-  const unsigned jobs = options.on_conflict == "reject" ? options.jobs : 1;
-  const load::Sending sending{
-      .client = options.client, .jobs = jobs, .on_conflict = options.on_conflict, .only_adds = choices.only_adds};
-  const auto [totals, outcome] = send_files(table, sending, files, sources);
-  if (!outcome && !totals.counts.empty()) {
-    fmt::print(stderr, "Stopped after {}. It is safe to load the same rows again, if they are read the same way.\n",
-               describe(totals));
-  }
-  TH_TRY(outcome);
-  TH_TRY(close_sources(client, table, files, sources, totals.files_with_skips, choices.only_adds));
-  fmt::print("{}: {} ({:.1f} s)\n", options.table, describe(totals),
-             std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
-  if (totals.counts.contains("stale")) {
-    std::fflush(stdout);
-    fmt::print(stderr,
-               "A stale row was not stored, as its key has the same or a greater version, or had when it was "
-               "deleted. Give it a greater one.\n");
-  }
-  return {};
+  const load::Sent sent = (options.replace ? load::replace_rows : load::load_files)(client, table, loading, paths);
+  return report(options.table, sent, std::chrono::steady_clock::now() - start);
 }
 
 }  // namespace
@@ -145,23 +121,24 @@ void add_load_command(CLI::App& app) {
   command.add_option("FILE", options->files,
                      "Files, perhaps in gzip or zstd, or folders; both also under s3://. - is standard input");
   command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
-  command.add_option("--on-conflict", options->on_conflict, "For a primary key that is stored with other values")
-      ->check(CLI::IsMember({"reject", "skip", "replace", "update"}));
-  command.add_option("--format", options->reading.format, "If the name and the first bytes mislead")
+  load::Loading& loading = options->loading;
+  CLI::Option* replace =
+      command.add_flag("--replace", options->replace, "The files' rows take the place of all the table's, in one step");
+  command
+      .add_option("--on-conflict", loading.choices.on_conflict, "For a primary key that is stored with other values")
+      ->check(CLI::IsMember({"reject", "skip", "replace", "update", "fill"}));
+  command
+      .add_flag("--resend", loading.choices.resend, "Send the loaded rows again too, which brings deleted ones back")
+      ->excludes(replace);
+  command.add_option("--format", loading.reading.format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
-  command.add_option("--jobs", options->jobs, "Requests at a time; one with skip, replace or update")
+  command.add_option("--jobs", loading.jobs, "Requests at a time; one where the order of rows decides")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  options->choices.add_flags(command);
-  command
-      .add_flag("--resend", options->choices.resend, "Send the loaded rows again too, which brings deleted ones back")
-      ->group("Rows without a key");
-  options->reading.file.add_flags(command);
-  add_client_options(command, options->client);
-  on_run(command, [options] {
-    const Result<> loaded = run_load(*options, options->choices.resend);
-    return !loaded && loaded.error().reason == load::kNeedsAllRows ? run_load(*options, true) : loaded;
-  });
+  loading.choices.add_flags(command);
+  loading.reading.file.add_flags(command);
+  add_client_options(command, loading.client);
+  on_run(command, [options] { return run_load(*options); });
 }
 
 }  // namespace th

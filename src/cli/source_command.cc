@@ -1,7 +1,8 @@
-#include "cli/follow/follower.h"
 #include "cli/json_client.h"
-#include "cli/load/source_plan.h"
-#include "cli/load/stored_keys.h"
+#include "cli/load/adoption.h"
+#include "cli/load/loader.h"
+#include "cli/load/places.h"
+#include "cli/load/renaming.h"
 #include "cli/printing.h"
 
 namespace th {
@@ -11,10 +12,10 @@ struct SourceOptions {
   ClientOptions client;
   std::string table;
   std::vector<std::string> names;  // Of sources to forget, or of files to adopt.
+  std::string from;
+  std::string to;
   load::Reading reading;
-  std::uint64_t rows = 0;  // Zero for all.
-  bool none = false;
-  bool some_gone = false;
+  load::Adoption adoption;
   bool json = false;
 };
 
@@ -47,96 +48,84 @@ Result<> list(const SourceOptions& options) {
 
 Result<> forget(const SourceOptions& options) {
   Client client = TH_TRY(Client::open(options.client));
-  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
   SourceRecords sources;
   for (const std::string& name : options.names) sources.push_back(TH_TRY(load::find_named(client, table, name)));
   for (const SourceRecord& source : sources) {
     if (!source.is_correcting() || source.deleting) continue;
-    return fail(Code::conflict, "ambiguous_source",
-                "the correction of {0} has not ended, and only its record can find the old rows. First load the file "
-                "again, or delete both versions with `tallyhost table delete {1} --source={0}`. Nothing was forgotten",
-                load::shell_word(source.name), table.name());
+    return fail(
+        Code::conflict, "ambiguous_source",
+        "the correction of {0} has not ended, and only its record can find the old rows. First load the file "
+        "with --resend, or delete both versions with `tallyhost table delete {1} --source={0}`. Nothing was forgotten",
+        load::shell_word(source.name), table.name());
   }
-  for (SourceRecord& source : sources) {
-    if (source.feed) TH_TRY(table.fence_feed(client, source));
-    if (source.feed && table.may_be_copying(*source.feed))
-      TH_TRY(table.end_copy(client, source.name, source.ticket, table.next_era(*source.feed)));
-    std::vector<SourceChange> changes{{.expected = source}};
-    // A new copy would not remove the rows that the database deletes meanwhile. Only a database has eras.
-    const bool has_copied = source.feed && source.feed->era > 0;
-    if (has_copied) changes.push_back({.wanted = SourceRecord{follow::forgotten_mark(source.name)}});
-    TH_TRY(table.change_sources(client, changes));
+  for (const SourceRecord& source : sources) {
+    TH_TRY(table.forget(client, source));
     fmt::print("Forgot {}. Its rows stay{}.\n", printable(source.name),
                source.numbers_rows() && !source.copy_of
                    ? ", and another load of that file would store them a second time"
                    : "");
-    if (has_copied || (source.feed && source.name.starts_with("postgres:")))
+    if (source.feed && (source.feed->era > 0 || source.name.starts_with("postgres:")))
       fmt::print("PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot('tallyhost_{:016x}')\n",
                  source.ticket.id);
   }
   return {};
 }
 
-Result<SourceRecord> adopted(const load::NamedFile& named, std::uint64_t rows, Level level) {
-  SourceRecord record{named.name, named.file.numbered() ? load::new_ticket() : SourceTicket()};
-  named.file.describe(record, level);
-  const std::optional<RowRun> start = TH_TRY(named.file.start(rows > 0 ? rows : record.rows, record.columns));
-  if (!start) return fail(Code::bad_request, "usage", "{} has only {} rows", named.file.path(), record.rows);
-  if (start->rows < record.rows) {
-    record.bytes = {};
-    record.facts = {};
-  }
-  record.hash = start->hash;
-  record.rows = record.position = record.adopted_rows = start->rows;
-  return record;
+bool is_there(const std::string& name) {
+  std::error_code ignored;
+  return std::ranges::any_of(load::spellings_of(name),
+                             [&](const std::string& path) { return std::filesystem::exists(path, ignored); });
 }
 
-// The keys that a file's rows get now must be the stored ones, or its next load would store those rows again.
-Result<> check_keys(Client& client, const load::RemoteTable& table, std::span<const load::FileStart> starts) {
-  const std::vector<load::UnstoredRows> unstored = TH_TRY(find_unstored(client, table, starts));
-  for (std::size_t at = 0; at < starts.size(); ++at) {
-    const auto [count, first] = unstored[at];
-    if (count == 0) continue;
-    const bool may_have_grown = first > 1 && first + count - 1 == starts[at].rows;
-    return starts[at].file->explain(
-        {Code::conflict, "ambiguous_source",
-         fmt::format("{} of its {} rows, from row {} on, have keys that the table lacks. If the earlier release read "
-                     "them otherwise, give the options that read them so. {}If they have been deleted or have expired, "
-                     "give --some-gone. Nothing was adopted",
-                     count, starts[at].rows, first,
-                     may_have_grown ? fmt::format("If the file has grown, give --rows={}. ", first - 1) : "")});
+std::string as_folder(const std::string& path) { return std::filesystem::path(load::whole_path(path)) / ""; }
+
+Result<> rename(const SourceOptions& options) {
+  Client client = TH_TRY(Client::open(options.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  std::string from = as_folder(options.from);
+  std::string to = as_folder(options.to);
+  if (!options.from.ends_with('/')) {
+    const SourceRecord source = TH_TRY(load::find_named(client, table, options.from));
+    if (source.feed) return fail(Code::bad_request, "usage", "{} is followed", load::shell_word(source.name));
+    from = source.name;
+    const bool is_path = options.to.contains('/') || is_there(options.to);
+    to = is_path ? load::unpacked_name(load::whole_path(options.to)) : options.to;
+    if (std::filesystem::is_directory(options.to))
+      to = as_folder(options.to) + std::filesystem::path(from).filename().string();
   }
+  const load::Renaming renaming = TH_TRY(load::plan_renaming(TH_TRY(table.all_sources(client)), from, to, is_there));
+  TH_TRY(table.change_sources(client, renaming.changes));
+  fmt::print("{}: {} renamed{}\n", options.table, renaming.renamed,
+             renaming.left > 0 ? fmt::format(", {} left as their files have not moved", renaming.left) : "");
   return {};
 }
 
 Result<> adopt(const SourceOptions& options) {
-  if (options.none != options.names.empty())
-    return fail(Code::bad_request, "usage", "name the files that the table holds, or give --none");
-  if (options.names.size() != 1 && (options.rows > 0 || options.reading.file.read.contains("source")))
+  const std::vector<std::string> paths = TH_TRY(load::expand_folders(options.names));
+  if (paths.size() != 1 && (options.adoption.rows > 0 || options.reading.file.read.contains("source")))
     return fail(Code::bad_request, "usage", "--rows and --source are for one file, so adopt each by itself");
   Client client = TH_TRY(Client::open(options.client));
-  const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
-  const std::vector<load::NamedFile> files =
-      TH_TRY(check_files(client, table, options.reading, options.names, load::UnknownFiles::allow));
-  std::vector<load::FileStart> keyed;
-  std::vector<SourceChange> changes;
-  std::string report;
-  for (const load::NamedFile& named : files) {
-    // Until a load has gone on from it, an adoption can be put right by another.
-    const bool in_use = named.earlier && named.earlier->rows > named.earlier->adopted_rows;
-    if (in_use || named.file.rows() == 0) {
-      report += fmt::format("{}: {}\n", named.name, in_use ? "has a record already" : "has no rows");
-      continue;
-    }
-    const SourceRecord record = TH_TRY(adopted(named, options.rows, table.level()));
-    changes.push_back({named.earlier, record});
-    if (!record.numbers_rows() && !options.some_gone) keyed.push_back({&named.file, record.rows});
-    report += fmt::format("{}: its first {} rows count as loaded\n", named.name, record.rows);
-  }
-  TH_TRY(check_keys(client, table, keyed));
-  changes.push_back({.wanted = SourceRecord{std::string(kAdoptionMark)}});
-  TH_TRY(table.change_sources(client, changes));
-  fmt::print("{}Table {} takes any other file for a new one.\n", report, options.table);
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  load::Reading reading = options.reading;
+  reading.takes_empty = true;
+  const std::vector<load::NamedFile> files = TH_TRY(check_files(client, table, reading, paths));
+  for (const std::string& line : TH_TRY(adopt_files(client, table, files, options.adoption))) fmt::print("{}\n", line);
+  if (TH_TRY(standing_of(client, table)).closure != load::TableStanding::Closure::open)
+    fmt::print("Once all of its files are adopted, `tallyhost source open {}` lets new ones in.\n", options.table);
+  return {};
+}
+
+Result<> open(const SourceOptions& options) {
+  Client client = TH_TRY(Client::open(options.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  const load::TableStanding standing = TH_TRY(standing_of(client, table));
+  if (standing.closure == load::TableStanding::Closure::from_old_release)
+    TH_TRY(table.change_sources(client, std::array{SourceChange{.wanted = SourceRecord{std::string(kAdoptionMark)}}}));
+  if (table.is_closed()) TH_TRY(table.reopen(client));
+  fmt::print(
+      "All files of table {} count as adopted. It goes by its records, and takes any other file for a new one.\n",
+      options.table);
   return {};
 }
 
@@ -155,12 +144,20 @@ void add_source_command(CLI::App& app) {
   named("forget", "Forget sources and keep their rows", forget)
       .add_option("NAME", options->names, "As `source list` shows it, or the path of its file")
       ->required();
-  CLI::App& taking = named("adopt", "Say which files a release before 0.7.0 has loaded into a table", adopt);
-  taking.add_option("FILE", options->names, "Files that the table holds, and that may be loaded again");
-  taking.add_flag("--none", options->none, "None of the table's files will be loaded again");
-  taking.add_option("--rows", options->rows, "How many rows were loaded, if the file has grown since")
+  CLI::App& moving = named("rename", "Say that a loaded file, or a folder of them, has another name now", rename);
+  moving.add_option("FROM", options->from, "A source, or a folder with a slash at its end")
+      ->required()
+      ->check(not_empty());
+  moving.add_option("TO", options->to, "The file's new path or --source, or the new folder")
+      ->required()
+      ->check(not_empty());
+  named("open", "Say that all files are adopted, so that a closed table takes new ones", open);
+  CLI::App& taking = named("adopt", "Say which files a table holds, after a rescue or a release before 0.7.0", adopt);
+  taking.add_option("FILE", options->names, "Files or folders that the table holds, and that may be loaded again")
+      ->required();
+  taking.add_option("--rows", options->adoption.rows, "How many rows were loaded, if the file has grown since")
       ->check(CLI::PositiveNumber);
-  taking.add_flag("--some-gone", options->some_gone, "Rows whose keys the table lacks were deleted or have expired");
+  taking.add_flag("--some-gone", options->adoption.some_gone, "Go on without the rows that the table lacks");
   taking.add_option("--format", options->reading.format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
   options->reading.file.add_flags(taking);

@@ -11,8 +11,8 @@ from conftest import StartCluster
 from harness import Cluster, eventually
 from small_tables import create, refusal, stored
 from tills import (
+    CHANGED,
     CSV,
-    EDITED,
     SHORT_TEXTS,
     TILL_A,
     TILL_B,
@@ -109,7 +109,7 @@ def test_rows_with_short_texts_in_neighbouring_columns_get_two_digests(
     assert post(cluster, table, other, "?on_conflict=replace").ok() == {"inserted": rows, "duplicates": 0}
     assert delete(cluster, table, other).ok() == {"deleted": rows} and "changed" in items(cluster, table)
     load(cluster, table, write(tmp_path / "a.csv", first))
-    assert EDITED in refusal(cluster, table, write(tmp_path / "a.csv", other))
+    assert CHANGED in refusal(cluster, table, write(tmp_path / "a.csv", other))
 
 
 @pytest.mark.parametrize("source", ["", "&source="])

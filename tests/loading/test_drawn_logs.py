@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from small_tables import create
-from tills import COPY, ROTATED, items, schema
+from tills import items, schema
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("TALLYHOST_LOG_SEEDS", "0-11").split("-"))
 STEPS = 50

@@ -7,9 +7,23 @@ import pytest
 from harness import Cluster, tallyhost
 from relay import relay
 from small_tables import create, create_with, refusal, stored, values
-from tills import COPY, EDITED, ROTATED, TILL_A, TILL_B, TIMED, change, erase, items, load, post, schema, write
+from tills import (
+    CHANGED,
+    OTHER,
+    TILL_A,
+    TILL_B,
+    TIMED,
+    change,
+    erase,
+    items,
+    load,
+    post,
+    schema,
+    unload,
+    write,
+)
 
-JOB = (ROTATED, COPY, "--last-line=skip")
+JOB = ("--last-line=skip",)
 
 
 def test_an_empty_log_stops_no_job(cluster: Cluster, tmp_path: Path) -> None:
@@ -20,8 +34,8 @@ def test_an_empty_log_stops_no_job(cluster: Cluster, tmp_path: Path) -> None:
 def test_a_skipped_line_is_named_and_stored_once_it_is_packed(cluster: Cluster, tmp_path: Path) -> None:
     table, log = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,bun\n1,tea")
     assert "left out" in cluster.cli("load", table, log, *JOB).stderr
-    (tmp_path / "a.csv.1.gz").write_bytes(gzip.compress(log.read_bytes()))
-    load(cluster, table, tmp_path / "a.csv.1.gz", *JOB)
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress(log.read_bytes()))
+    load(cluster, table, tmp_path / "a.csv.gz", *JOB)
     assert items(cluster, table) == ["bun", "tea"]
 
 
@@ -89,7 +103,7 @@ def test_the_rotation_job_doubles_no_corrected_file(cluster: Cluster, tmp_path: 
 def test_a_moved_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, TIMED), write(tmp_path / "a.csv", "k,item,at\n1,tea,2026-03-24\n")
     load(cluster, table, file)
-    cluster.cli("load", table, file.rename(tmp_path / "b.csv"), COPY, "--timezone=+02:00", check=False)
+    cluster.cli("load", table, file.rename(tmp_path / "b.csv"), "--timezone=+02:00", check=False)
     assert items(cluster, table) == ["tea"]
 
 
@@ -97,7 +111,7 @@ def test_an_edit_undoes_no_update(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     load(cluster, table, file)
     change(cluster, table, 1, "update")
-    cluster.cli("load", table, write(file, TILL_B), EDITED, check=False)
+    assert CHANGED in refusal(cluster, table, write(file, TILL_B))
     assert "changed" in items(cluster, table)
 
 
@@ -105,8 +119,10 @@ def test_an_edit_of_a_gained_column_is_not_dropped(cluster: Cluster, tmp_path: P
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,tea\n")
     load(cluster, table, file)
     cluster.create_table(table, schema("note"))
-    done = cluster.cli("load", table, write(file, "k,item,note\n1,tea,hot\n"), EDITED, check=False)
-    assert done.returncode != 0 or stored(cluster, table)[0].get("note") == "hot"
+    done = cluster.cli("load", table, write(file, "k,item,note\n1,tea,hot\n"))
+    assert "--resend --on-conflict=replace" in done.stderr
+    load(cluster, table, file, "--resend", "--on-conflict=replace")
+    assert stored(cluster, table)[0]["note"] == "hot"
 
 
 @pytest.mark.parametrize("order", [1, -1])
@@ -114,19 +130,10 @@ def test_an_edit_of_a_gained_column_is_not_dropped(cluster: Cluster, tmp_path: P
 def test_logs_may_open_with_the_same_row(cluster: Cluster, tmp_path: Path, days: tuple[str, ...], order: int) -> None:
     table = create(cluster, schema())
     for today in range(len(days)):
-        texts = ["k,item\n" + "".join(f"1,{item}\n" for item in day) for day in days[today::-1]]
-        load(cluster, table, *[write(tmp_path / f"a.csv.{age}", text) for age, text in enumerate(texts)][::order], *JOB)
+        texts = ["k,item\n" + "".join(f"1,{item}\n" for item in day) for day in days[: today + 1]]
+        logs = [write(tmp_path / f"a.csv-{day}", text) for day, text in enumerate(texts)]
+        load(cluster, table, *logs[::order], *JOB, OTHER)
     assert items(cluster, table) == sorted("".join(days))
-
-
-@pytest.mark.xfail(reason="at level 1, the old rows go before the new ones come", raises=AssertionError, strict=True)
-def test_no_call_counts_a_half_corrected_file(cluster: Cluster, tmp_path: Path) -> None:
-    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
-    load(cluster, table, file)
-    with relay(cluster, lambda _method, path, _body: "/rows" not in path) as url:
-        tallyhost("load", table, write(file, TILL_B), EDITED, "--url", url, "--token", cluster.token, check=False)
-    answer = cluster.request("POST", "/v1/query", {"sql": f"select count(*) n from {table}"})
-    assert answer.status != 200 or answer.json()["rows"] == [{"n": 3}]
 
 
 def test_a_first_body_with_a_correction_is_no_repeat(cluster: Cluster) -> None:
@@ -141,7 +148,7 @@ def test_an_unpacked_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_
     table, file = create(cluster, TIMED), write(tmp_path / "a.csv", "k,item,at\n1,tea,2026-03-24\n")
     (tmp_path / "a.csv.gz").write_bytes(gzip.compress(file.read_bytes()))
     load(cluster, table, tmp_path / "a.csv.gz")
-    cluster.cli("load", table, file, COPY, "--timezone=+02:00", check=False)
+    cluster.cli("load", table, file, "--timezone=+02:00", check=False)
     assert items(cluster, table) == ["tea"]
 
 
@@ -160,13 +167,14 @@ def test_an_edit_undoes_no_update_of_a_row_that_brought_its_number(
 ) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item,_row\n1,tea,1\n1,pie,2\n")
     load(cluster, table, file)
-    assert load(cluster, table, write(file, f"k,item,_row\n1,tea,1\n1,bun,{second}\n"), EDITED) == (2, 0)
+    assert unload(cluster, table, file) == 2
+    assert load(cluster, table, write(file, f"k,item,_row\n1,tea,1\n1,bun,{second}\n")) == (2, 0)
     change(cluster, table, 1, "update")
-    assert "been updated" in refusal(cluster, table, write(file, "k,item,_row\n1,tea,1\n1,cake,2\n"), EDITED)
+    assert CHANGED in refusal(cluster, table, write(file, "k,item,_row\n1,tea,1\n1,cake,2\n"))
     assert items(cluster, table) == ["bun", "changed"]
 
 
-@pytest.mark.parametrize("mend", [[EDITED], ["--resend", "--on-conflict=replace"]])
+@pytest.mark.parametrize("mend", [["--replace"], ["--resend", "--on-conflict=replace"]])
 def test_an_edit_fills_the_gained_column_of_a_grown_file(cluster: Cluster, tmp_path: Path, mend: list[str]) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item,note\n1,tea,hot\n")
     ignore = "--unknown-columns=ignore"
@@ -176,4 +184,4 @@ def test_an_edit_fills_the_gained_column_of_a_grown_file(cluster: Cluster, tmp_p
         assert "new column" in cluster.cli("load", table, write(file, file.read_text() + "1,bun,hot\n"), ignore).stderr
     load(cluster, table, file, ignore, *mend)
     assert [row.get("note") for row in stored(cluster, table)] == ["hot"] * 3
-    assert load(cluster, table, file, ignore, EDITED) == (0, 3)
+    assert "new column" not in cluster.cli("load", table, file, ignore).stderr

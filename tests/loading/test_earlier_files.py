@@ -9,7 +9,7 @@ from format_fixtures import FIXTURES, OLD_FILES
 from harness import Cluster, eventually
 from small_tables import refusal, stored
 from tills import (
-    EDITED,
+    CHANGED,
     OTHER,
     TILL_A,
     TILL_B,
@@ -45,6 +45,7 @@ def upgraded(request: pytest.FixtureRequest, start_cluster: StartCluster, tmp_pa
     settings = cluster.dir / "cluster.json"
     settings.write_text(settings.read_text().replace(cluster.token, (tmp_path / "token").read_text()))
     eventually(lambda: cluster.request("GET", "/v1/tables").status == 200)
+    eventually(lambda: cluster.cli("upgrade", "finish", check=False).returncode == 0)
     return cluster
 
 
@@ -55,17 +56,19 @@ def test_no_file_is_loaded_until_the_old_ones_are_adopted(upgraded: Cluster, tmp
     assert upgraded.cli("source", "adopt", "tills", first, "--rows=5", check=False).returncode == 2
     assert "first 4 rows" in upgraded.cli("source", "adopt", "tills", first, second).stdout
     assert "first 3 rows" in upgraded.cli("source", "adopt", "tills", first, "--rows=3").stdout
+    assert "source open tills" in refusal(upgraded, "tills", write(tmp_path / "c.csv", "k,item\n1,pie\n"))
+    upgraded.cli("source", "open", "tills")
     assert OTHER in refusal(upgraded, "tills", write(tmp_path / "c.csv", TILL_A.replace("tea", "jam")))
     assert load(upgraded, "tills", first, write(second, TILL_B + "1,jam\n")) == (2, 6)
     assert load(upgraded, "tills", first, second, "--resend") == (0, 8)
     assert "has a record already" in upgraded.cli("source", "adopt", "tills", first).stdout
-    assert "an earlier release" in refusal(upgraded, "tills", write(first, TILL_B), EDITED)
+    assert CHANGED in refusal(upgraded, "tills", write(first, TILL_B))
     assert items(upgraded, "tills") == ["bun", "cake", *["coffee"] * 4, "jam"]
 
 
 def test_the_user_may_say_that_no_old_file_comes_again(upgraded: Cluster, tmp_path: Path) -> None:
     assert upgraded.cli("source", "adopt", "tills", check=False).returncode == 2
-    upgraded.cli("source", "adopt", "tills", "--none")
+    upgraded.cli("source", "open", "tills")
     assert load(upgraded, "tills", write(tmp_path / "a.csv", TILL_A)) == (3, 0)
     assert sources(upgraded, "tills") == {"a.csv": (3, 3)} and len(stored(upgraded, "tills")) == 8
     upgraded.create_table("later", schema())
@@ -151,6 +154,8 @@ def test_a_fork_at_a_deleted_row_is_seen_without_a_claim(upgraded: Cluster, tmp_
     first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
     assert "source adopt tills" in refusal(upgraded, "tills", second)
     upgraded.cli("source", "adopt", "tills", first)
+    assert "source adopt tills" in refusal(upgraded, "tills", second, OTHER)
+    upgraded.cli("source", "open", "tills")
     assert OTHER in refusal(upgraded, "tills", second)
     assert load(upgraded, "tills", first) == (0, 3)
     assert load(upgraded, "tills", second, OTHER) == (3, 0)

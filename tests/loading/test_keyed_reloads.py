@@ -45,6 +45,8 @@ def test_a_load_stores_what_a_cut_deletion_took(cluster: Cluster, tmp_path: Path
     with relay(cluster, lambda _method, _path, _body: bool(stored(cluster, table))) as url:
         cut = tallyhost("table", "delete", table, "--rows", file, "--url", url, "--token", cluster.token, check=False)
     assert cut.returncode != 0 and stored(cluster, table) == []
+    assert "has begun and not ended" in refusal(cluster, table, file)
+    cluster.cli("table", "delete", table, "--rows", file)
     assert load(cluster, table, file) == (1, 0)
 
 

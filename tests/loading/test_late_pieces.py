@@ -1,15 +1,17 @@
 """A piece of a file whose rows have keys never undoes a later command on that file."""
 
+import re
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import Cluster, Response, tallyhost
 from relay import relay
-from small_tables import create_with, values
+from small_tables import create_with, refusal, values
 from test_racing_loads import before
-from tills import load, sources, unload, write
+from tills import count, load, sources, unload, write
 
 FIRST, SECOND = "k,id,v\n1,1,1\n", "k,id,v\n1,1,2\n"
 
@@ -17,21 +19,16 @@ FIRST, SECOND = "k,id,v\n1,1,1\n", "k,id,v\n1,1,2\n"
 def run_through(
     cluster: Cluster, admit: Callable[[str, str, bytes], bool], *words: object, piped: str | None = None
 ) -> subprocess.CompletedProcess[str]:
-    with relay(cluster, admit, tells_level=True) as url:
+    with relay(cluster, admit) as url:
         return tallyhost(*words, "--url", url, "--token", cluster.token, check=False, input=piped)
 
 
 def late_piece(cluster: Cluster, *words: object, piped: str | None = None) -> Callable[[], Response]:
     """Ends the command at its first piece, and gives a way to let that arrive."""
-    held: list[tuple[str, bytes]] = []
-
-    def admit(_method: str, path: str, body: bytes) -> bool:
-        if "/rows?" in path or "/deletions?" in path:
-            held.append((path, body))
-        return not held
-
-    assert run_through(cluster, admit, *words, piped=piped).returncode == 1
-    return lambda: cluster.request("POST", *held[0], headers={"Content-Type": "text/csv"})
+    copies: list[Callable[[], Response]] = []
+    with relay(cluster, lambda _method, path, _body: not re.search(r"/(rows|deletions)\?", path), copies) as url:
+        assert tallyhost(*words, "--url", url, "--token", cluster.token, check=False, input=piped).returncode == 1
+    return copies[-1]
 
 
 @pytest.mark.parametrize("rule", ["--on-conflict=replace", "--on-conflict=update"])
@@ -43,13 +40,31 @@ def test_a_late_piece_does_not_undo_the_next_load(cluster: Cluster, tmp_path: Pa
     assert (arrive().status, values(cluster, table)) == (409, [2])
 
 
-def test_a_late_piece_of_a_pipe_does_not_undo_the_next_load(cluster: Cluster) -> None:
+@pytest.mark.parametrize("repeat", [SECOND, "k,id,v\n2,1,0\n1,1,2\n"], ids=["alike", "with another first key"])
+def test_a_late_piece_of_a_pipe_does_not_undo_the_next_load(cluster: Cluster, repeat: str) -> None:
     table = create_with(cluster, v="int64")
     words = "load", table, "-", "--format=csv", "--on-conflict=replace"
     arrive = late_piece(cluster, *words, piped=FIRST)
-    tallyhost(*words, "--dir", cluster.dir, input=SECOND)
-    arrive()
-    assert values(cluster, table) == [2]
+    tallyhost(*words, "--dir", cluster.dir, input=repeat)
+    assert (arrive().status, values(cluster, table)) == (409, [2])
+
+
+def test_a_late_piece_does_not_undo_the_load_of_another_file(cluster: Cluster, tmp_path: Path) -> None:
+    table, rule = create_with(cluster, v="int64"), "--on-conflict=replace"
+    arrive = late_piece(cluster, "load", table, write(tmp_path / "monday.csv", FIRST), rule)
+    load(cluster, table, write(tmp_path / "tuesday.csv", SECOND), rule)
+    assert (arrive().status, values(cluster, table)) == (409, [2])
+
+
+def test_replacing_loads_at_once_all_end_and_count_each_row_once(cluster: Cluster, tmp_path: Path) -> None:
+    def send(number: int) -> tuple[int, int]:
+        rows = "".join(f"{key},{number},{'x' * 4000}\n" for key in range(4500))
+        return load(cluster, table, write(tmp_path / f"{number}.csv", "k,id,v\n" + rows), "--on-conflict=replace")
+
+    table = create_with(cluster, v="string")
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(send, range(4))) == [(4500, 0)] * 4
+    assert count(cluster, table) == 4 * 4500
 
 
 def test_pipes_with_the_same_first_key_do_not_stop_each_other(cluster: Cluster) -> None:
@@ -60,7 +75,6 @@ def test_pipes_with_the_same_first_key_do_not_stop_each_other(cluster: Cluster) 
     assert (done.returncode, values(cluster, table)) == (0, [1, 3])
 
 
-@pytest.mark.xfail(reason="the counts of a fenced try are dropped", raises=AssertionError, strict=True)
 def test_a_pipe_counts_the_rows_of_a_piece_that_it_sent_again(cluster: Cluster) -> None:
     words = "load", create_with(cluster, v="int64"), "-", "--format=csv", "--on-conflict=replace"
     rival = before("/rows?", 0, lambda: tallyhost(*words, "--dir", cluster.dir, input=SECOND))
@@ -69,13 +83,17 @@ def test_a_pipe_counts_the_rows_of_a_piece_that_it_sent_again(cluster: Cluster) 
     assert "59 inserted, 0 already there, 1 replaced" in done.stdout
 
 
-def test_a_load_that_starts_during_a_deletion_ends_it(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_record", [True, False])
+def test_no_load_of_rows_with_keys_starts_during_their_deletion(
+    cluster: Cluster, tmp_path: Path, has_record: bool
+) -> None:
     table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", FIRST)
-    load(cluster, table, file)
-    rival = before("/deletions?", 0, lambda: load(cluster, table, file))
+    load(cluster, table, file, *([] if has_record else ["--source=other"]))
+    said: list[str] = []
+    rival = before("/deletions?", 0, lambda: said.append(refusal(cluster, table, file)))
     done = run_through(cluster, lambda _method, path, _body: rival(path), "table", "delete", table, "--rows", file)
-    assert done.returncode == 1 and "another command has since" in done.stderr
-    assert values(cluster, table) == [1] and sources(cluster, table) == {"a.csv": (1, 1)}
+    assert done.returncode == 0 and "has begun and not ended" in said[0]
+    assert not values(cluster, table) and not sources(cluster, table)
 
 
 def test_the_repeat_of_an_unchanged_file_fences_its_first_load(cluster: Cluster, tmp_path: Path) -> None:
@@ -102,6 +120,7 @@ def test_a_late_piece_of_a_deletion_spares_the_next_load(cluster: Cluster, tmp_p
     table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", FIRST)
     load(cluster, table, file)
     arrive = late_piece(cluster, "table", "delete", table, "--rows", file)
+    assert "has begun and not ended" in refusal(cluster, table, file) and unload(cluster, table, file) == 1
     load(cluster, table, file)
     assert (arrive().status, values(cluster, table)) == (409, [1])
 

@@ -17,7 +17,7 @@ import pytest
 from conftest import StartCluster
 from harness import TALLYHOST, Cluster
 from small_tables import create
-from tills import COPY, ROTATED, schema, sources
+from tills import schema, sources
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("TALLYHOST_LOAD_SEEDS", "1-3").split("-"))
 STEPS = 150

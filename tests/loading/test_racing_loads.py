@@ -14,10 +14,8 @@ from harness import Cluster, Response, eventually, tallyhost
 from relay import relay
 from small_tables import create, refusal, stored
 from tills import (
-    COPY,
     OTHER,
     PIECE_ROWS,
-    ROTATED,
     TILL_A,
     TILL_B,
     change,
@@ -32,6 +30,8 @@ from tills import (
     unload,
     write,
 )
+
+RECORDING = 4  # Among the requests for records, the number of the one that makes that of a new file.
 
 
 def load_through(cluster: Cluster, admit: Callable[[str], bool], *words: object) -> str:
@@ -59,19 +59,19 @@ def test_of_many_files_at_once_one_is_stored_and_nothing_of_the_others(
     cluster: Cluster, tmp_path: Path, start: str, partition_by: str
 ) -> None:
     def send(file: Path) -> int:
-        return cluster.cli("load", table, file, COPY, check=False).returncode
+        return cluster.cli("load", table, file, *name, check=False).returncode
 
     files = [write(tmp_path / name, start + "".join(f"{k},{name}\n" for k in range(1, 12))) for name in "abcdef"]
     for attempt in range(6):
-        table = create(cluster, schema(partition_by=partition_by))
-        if attempt % 2:
-            load(cluster, table, write(tmp_path / "start", start))  # Each has then grown from a stored file.
+        table, name = create(cluster, schema(partition_by=partition_by)), ["--source=till"] * (attempt % 2)
+        if name:
+            load(cluster, table, write(tmp_path / "start", start), *name)  # Each has then grown from a stored file.
         with ThreadPoolExecutor(len(files)) as pool:
             codes = list(pool.map(send, files))
         assert sorted(codes) == [0] + [1] * 5 and list(map(send, files)) == codes
         rows = start.count("\n") + 10
         assert max(sources(cluster, table).values()) == (rows, rows)
-        assert unload(cluster, table, files[codes.index(0)]) == rows
+        assert unload(cluster, table, files[codes.index(0)], *name) == rows
         assert not any(stored(cluster, table, key) for key in (1, 5, 11))
 
 
@@ -84,21 +84,23 @@ def test_loads_of_one_file_at_once_share_the_work(cluster: Cluster, tmp_path: Pa
 
 def test_a_file_is_refused_if_its_rival_comes_between_its_look_and_its_record(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, schema())
-    rival = before("/sources", 3, lambda: load(cluster, table, write(tmp_path / "a.csv", TILL_A)))
+    rival = before("/sources", RECORDING, lambda: load(cluster, table, write(tmp_path / "a.csv", TILL_A)))
     assert OTHER in load_through(cluster, rival, table, write(tmp_path / "b.csv", TILL_B))
     assert items(cluster, table) == ["coffee", "coffee", "tea"]
 
 
-def test_a_slow_load_does_not_take_a_file_that_has_grown_for_a_rotated_one(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_slow_load_does_not_take_a_file_that_has_grown_for_a_changed_one(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     overtaken = before("/sources", 1, lambda: load(cluster, table, write(file, TILL_A + "1,bun\n")))
-    assert "load it again" in load_through(cluster, overtaken, table, file, ROTATED)
+    assert "load it again" in load_through(cluster, overtaken, table, file)
     assert numbers(cluster, table) == [1, 2, 3, 4]
 
 
 def test_a_file_that_takes_the_name_of_a_checked_one_is_not_read_in_its_place(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
-    rotation = before("/sources", 3, lambda: write(tmp_path / "next", "k,item\n1," + "x" * 99 + "\n").rename(file))
+    rotation = before(
+        "/sources", RECORDING, lambda: write(tmp_path / "next", "k,item\n1," + "x" * 99 + "\n").rename(file)
+    )
     assert "has changed since it was checked" in load_through(cluster, rotation, table, file)
     assert not stored(cluster, table)
 
@@ -131,7 +133,7 @@ def test_a_position_passes_no_piece_that_is_missing(cluster: Cluster, tmp_path: 
 def test_rows_that_were_stored_and_erased_beyond_the_position_do_not_return(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     asked = itertools.count()
-    assert load_through(cluster, lambda path: "/sources" not in path or next(asked) < 4, table, file)
+    assert load_through(cluster, lambda path: "/sources" not in path or next(asked) <= RECORDING, table, file)
     assert len(stored(cluster, table)) == 3 and sources(cluster, table) == {"a.csv": (0, 3)}
     erase(cluster, table, 1)
     assert load(cluster, table, write(file, TILL_A + "1,bun\n")) == (1, 3)

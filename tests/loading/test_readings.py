@@ -10,10 +10,9 @@ from harness import Cluster, tallyhost
 from relay import relay
 from small_tables import create, refusal, stored
 from tills import (
-    COPY,
-    EDITED,
-    ROTATED,
+    RENAME,
     TIMED,
+    correct,
     delete,
     erase,
     items,
@@ -134,13 +133,13 @@ def test_a_file_is_not_doubled_by_another_option(
     table, file = create(cluster, with_texts("till")), write(tmp_path / name, text)
     load(cluster, table, file, *first.split())
     cluster.create_table(table, with_texts("till", "note"))
-    assert f"under other options ({first})" in refusal(cluster, table, file, *second.split(), ROTATED)
+    assert f"under other options ({first})" in refusal(cluster, table, file, *second.split())
     assert "Nothing was deleted" in refused_deletion(cluster, table, file, *second.split())
     assert load(cluster, table, file, *first.split()) == (0, 2)
     assert unload(cluster, table, file, *first.split()) == 2
     rows = 2 + ("keep" in second)
     assert [load(cluster, table, file, *second.split()) for _ in range(2)] == [(rows, 0), (0, rows)]
-    assert load(cluster, table, file, *first.split(), EDITED) == (2, 0) and len(stored(cluster, table)) == 2
+    assert correct(cluster, table, file, *first.split()) == (2, 0) and len(stored(cluster, table)) == 2
 
 
 @pytest.mark.parametrize(
@@ -196,7 +195,7 @@ def test_a_grown_file_is_seen_without_a_new_column(
     load(cluster, table, export(rows), "--unknown-columns=ignore")
     erase(cluster, table, 2)
     cluster.create_table(table, schema("till", "note", "unused"))
-    assert COPY in refusal(cluster, table, write(tmp_path / "copy.csv", export(rows).read_text()))
+    assert RENAME in refusal(cluster, table, write(tmp_path / "copy.csv", export(rows).read_text()))
     assert [load(cluster, table, export(rows + more)) for more in (10, 20)] == [(10, rows), (10, rows + 10)]
     notes = [row["note"] for row in sorted(stored(cluster, table), key=lambda row: row["_row"])]
     assert notes == [None] * (rows - gone) + ["hot"] * 20 and not stored(cluster, table, 2)

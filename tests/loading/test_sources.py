@@ -11,15 +11,15 @@ from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from small_tables import create, create_with, refusal, stored
 from tills import (
-    COPY,
-    EDITED,
+    CHANGED,
     OTHER,
     PIECE_ROWS,
-    ROTATED,
+    RENAME,
     TILL_A,
     TILL_B,
     TIMED,
     change,
+    correct,
     erase,
     items,
     load,
@@ -42,10 +42,10 @@ def test_a_file_that_starts_like_another_is_refused_until_the_user_says_which(
     table = create(cluster, schema(partition_by=partition_by))
     first, second = write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B)
     message = refusal(cluster, table, first, str(second))
-    assert f"b.csv: it has the first row of the source {first}" in message and OTHER in message
+    assert f"b.csv: it begins like the source {first}" in message and OTHER in message
     assert sources(cluster, table) == {}
     assert load(cluster, table, first) == (3, 0)
-    assert OTHER in refusal(cluster, table, second, "--source=b") and OTHER in refusal(cluster, table, second, COPY)
+    assert OTHER in refusal(cluster, table, second, "--source=b")
     assert "Nothing was deleted" in refused_deletion(cluster, table, second)
     assert load(cluster, table, second, "--source=b", OTHER) == (3, 0)
     assert load(cluster, table, second, "--source=b") == (0, 3)
@@ -60,78 +60,53 @@ def test_files_may_part_in_any_piece_or_between_two(cluster: Cluster, tmp_path: 
     load(cluster, table, long_file(tmp_path / "a.csv", shared))
     assert load(cluster, table, long_file(tmp_path / "a.csv", 5000)) == (5000 - shared, shared)
     assert OTHER in refusal(cluster, table, long_file(tmp_path / "b.csv", 5000, other_from=shared + 1))
-    assert EDITED in refusal(cluster, table, long_file(tmp_path / "a.csv", 5000, other_from=shared + 1))
+    assert CHANGED in refusal(cluster, table, long_file(tmp_path / "a.csv", 5000, other_from=shared + 1))
     assert numbers(cluster, table) == list(range(1, 5001))
 
 
-def test_a_copy_in_any_format_adds_only_what_it_has_more(cluster: Cluster, tmp_path: Path) -> None:
-    table, copy = create(cluster, schema()), tmp_path / "copy.ndjson.gz"
-    load(cluster, table, write(tmp_path / "a.csv", TILL_A))
+def test_a_file_may_change_its_format_with_its_name(cluster: Cluster, tmp_path: Path) -> None:
+    table, first, copy = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A), tmp_path / "copy.ndjson.gz"
+    load(cluster, table, first)
     lines = (json.dumps({"item": item, "k": "1"}) for item in ("coffee", "coffee", "tea", "bun"))
     copy.write_bytes(gzip.compress("\r\n".join(lines).encode()))
     message = refusal(cluster, table, copy)
-    assert COPY in message and OTHER in message and len(stored(cluster, table)) == 3
-    assert load(cluster, table, copy, COPY) == (1, 3)
-    assert load(cluster, table, write(tmp_path / "a.csv", TILL_A + "1,bun\n")) == (0, 4)
-    assert load(cluster, table, copy) == (0, 4)
+    assert RENAME in message and OTHER in message and len(stored(cluster, table)) == 3
+    cluster.cli("source", "rename", table, first, copy)
+    assert [load(cluster, table, copy) for _ in range(2)] == [(1, 3), (0, 4)]
+    assert sources(cluster, table) == {"copy.ndjson": (4, 4)} and RENAME in refusal(cluster, table, first)
     assert load(cluster, table, copy.rename(tmp_path / "other.ndjson.gz"), OTHER) == (4, 0)
 
 
-@pytest.mark.parametrize("if_changed", [ROTATED, EDITED])
-@pytest.mark.parametrize("together", [False, True])
-def test_a_file_that_its_copy_has_outgrown_has_not_changed(
-    cluster: Cluster, tmp_path: Path, if_changed: str, together: bool
-) -> None:
-    table, job = create(cluster, schema()), (if_changed, COPY)
-    days = [write(tmp_path / f"day{day}.csv", TILL_A + "1,bun\n" * 2 * day) for day in range(3)]
-    for files in [days] * 2 if together else [[day] for day in days * 2]:
-        load(cluster, table, *files, *job)
-    assert numbers(cluster, table) == list(range(1, 8))
-    for more in ("1,bun\n", "1,jam\n"):
-        assert "it has grown, but not to" in refusal(cluster, table, write(days[0], TILL_A + more), *job)
-    assert "correct that one" in refusal(cluster, table, write(days[0], TILL_B), EDITED)
-    assert "Nothing was deleted" in refused_deletion(cluster, table, days[0])
-    assert load(cluster, table, write(days[0], days[2].read_text() + "1,jam\n")) == (1, 7)
-    assert unload(cluster, table, days[0]) == 8
-    assert "source forget" in refusal(cluster, table, days[1], *job)
-    assert load(cluster, table, days[0]) == (8, 0)
-
-
-def test_a_file_that_its_copy_has_outgrown_is_deleted_and_then_corrected(cluster: Cluster, tmp_path: Path) -> None:
-    table, first = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
-    longer = write(tmp_path / "b.csv", TILL_A + "1,bun\n")
-    load(cluster, table, first, longer, COPY)
-    assert unload(cluster, table, first) == 3
-    assert items(cluster, table) == ["bun"]
-    assert load(cluster, table, write(longer, longer.read_text() + "1,jam\n")) == (1, 4)
-    assert load(cluster, table, write(first, TILL_B), OTHER) == (3, 0)
-    assert unload(cluster, table, longer) == 2
-    assert items(cluster, table) == ["cake", "coffee", "coffee"]
-
-
 @pytest.mark.parametrize("more", ["", "1,bun\n"])
-def test_a_file_that_has_moved_can_be_edited(cluster: Cluster, tmp_path: Path, more: str) -> None:
+def test_a_file_that_has_moved_can_be_corrected(cluster: Cluster, tmp_path: Path, more: str) -> None:
     table, first, moved = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A), tmp_path / "moved.csv"
     load(cluster, table, first)
-    load(cluster, table, write(moved, TILL_A + more), COPY)
-    assert EDITED in refusal(cluster, table, write(moved, "k,item\n1,latte\n1,tea\n"))
-    assert load(cluster, table, moved, EDITED) == (2, 0)
-    assert "source forget" in refusal(cluster, table, first, COPY)
-    assert items(cluster, table) == ["latte", "tea"]
+    cluster.cli("source", "rename", table, first, moved)
+    load(cluster, table, write(moved, TILL_A + more))
+    assert f"table delete {table} --source={moved}" in refusal(cluster, table, write(moved, "k,item\n1,latte\n1,tea\n"))
+    assert correct(cluster, table, moved) == (2, 0) and items(cluster, table) == ["latte", "tea"]
+
+
+def test_a_rename_takes_no_other_sources_name(cluster: Cluster, tmp_path: Path) -> None:
+    table, files = create(cluster, schema()), (write(tmp_path / "a.csv", TILL_A), write(tmp_path / "b.csv", TILL_B))
+    load(cluster, table, *files, OTHER)
+    assert "another source's name" in cluster.cli("source", "rename", table, *files, check=False).stderr
+    assert load(cluster, table, *files) == (0, 6)
 
 
 def test_a_file_may_be_edited_down_to_its_header(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
     load(cluster, table, file)
-    assert load(cluster, table, write(file, "k,item\n"), EDITED) == (0, 0)
+    assert CHANGED in refusal(cluster, table, write(file, "k,item\n"))
+    assert correct(cluster, table, file) == (0, 0)
     assert not stored(cluster, table) and not sources(cluster, table)
 
 
 def test_versions_keep_out_a_deleted_key_but_no_corrected_file_without_one(cluster: Cluster, tmp_path: Path) -> None:
     columns = [*schema()["columns"], {"name": "n", "type": "int64"}]
     table, file = create(cluster, {**schema(), "columns": columns, "version_by": "n"}), tmp_path / "a.csv"
-    for item in ("tea", "bun"):
-        assert load(cluster, table, write(file, f"k,item,n\n1,{item},1\n"), EDITED) == (1, 0)
+    load(cluster, table, write(file, "k,item,n\n1,tea,1\n"))
+    assert correct(cluster, table, write(file, "k,item,n\n1,bun,1\n")) == (1, 0)
     for words in (
         ["table", "delete", table, "--rows"],
         ["table", "delete", table, "--source"],
@@ -162,49 +137,29 @@ def test_a_pipe_has_a_new_name_each_time(cluster: Cluster) -> None:
         return done.stdout + done.stderr
 
     table = create(cluster, schema())
-    assert "3 inserted" in pipe(TILL_A) and COPY in pipe(TILL_A)
-    assert "0 inserted" in pipe(TILL_A, COPY) and "3 inserted" in pipe(TILL_A, OTHER)
+    assert "3 inserted" in pipe(TILL_A) and OTHER in pipe(TILL_A)
+    assert "3 inserted" in pipe(TILL_A, OTHER)
     assert "1 inserted" in pipe("k,item\n1,bun\n", "--source=bakery")
     assert "1 inserted, 1 already" in pipe("k,item\n1,bun\n1,bun\n", "--source=bakery")
     assert len(sources(cluster, table)) == 3 and len(stored(cluster, table)) == 8
 
 
-@pytest.mark.parametrize("order", [1, -1])
-def test_a_rotated_log_loses_no_tail_and_doubles_nothing(cluster: Cluster, tmp_path: Path, order: int) -> None:
-    table, log, older = create(cluster, schema()), tmp_path / "log.csv", tmp_path / "log.1.csv"
-    load(cluster, table, write(log, "k,item\n1,0a\n"))
-    for day in range(3):
-        write(older, f"{log.read_text()}1,{day}b\n")
-        assert load(cluster, table, write(log, "k,item\n")) == (0, 0)
-        message = refusal(cluster, table, write(log, f"k,item\n1,{day + 1}a\n"))
-        assert ROTATED in message and EDITED in message
-        assert [load(cluster, table, *[log, older][::order], ROTATED, COPY) for _ in range(2)] == [(2, 1), (0, 3)]
-    assert items(cluster, table) == ["0a", "0b", "1a", "1b", "2a", "2b", "3a"]
+def test_a_name_is_free_once_its_source_is_renamed(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A)
+    load(cluster, table, file)
+    assert RENAME in refusal(cluster, table, write(file, TILL_B), OTHER)
+    cluster.cli("source", "rename", table, file, "monday")
+    assert OTHER in refusal(cluster, table, file) and load(cluster, table, file, OTHER) == (3, 0)
+    assert sources(cluster, table) == {"monday": (3, 3), "a.csv": (3, 3)}
 
 
-def test_names_that_shift_with_each_rotation_keep_one_record_of_each_file(cluster: Cluster, tmp_path: Path) -> None:
-    table = create(cluster, schema())
-    for day in range(2, 6):
-        texts = [f"k,item\n1,{day}a\n", *(f"k,item\n1,{day - age}a\n1,{day - age}b\n" for age in (1, 2))]
-        load(cluster, table, *(write(tmp_path / f"log.{age}", text) for age, text in enumerate(texts)), ROTATED, COPY)
-    assert items(cluster, table) == [f"{day}{part}" for day in range(6) for part in "ab"][:-1]
-    assert cluster.cli("source", "list", table).stdout.count(" loaded ") == 6
-
-
-def test_a_rotated_file_may_start_like_the_last(cluster: Cluster, tmp_path: Path) -> None:
-    table, file = create(cluster, schema()), tmp_path / "a.csv"
-    assert [load(cluster, table, write(file, text), ROTATED) for text in (TILL_A, TILL_B)] == [(3, 0)] * 2
-    assert COPY in refusal(cluster, table, write(file, TILL_A), ROTATED)
-    assert load(cluster, table, file, ROTATED, OTHER) == (3, 0)
-
-
-def test_an_edited_file_replaces_its_own_rows_and_brings_back_none_unasked(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_corrected_file_replaces_its_own_rows_and_brings_back_none_unasked(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", TILL_A + "7,typo\n")
     load(cluster, table, file, write(tmp_path / "b.csv", TILL_B), OTHER)
-    assert load(cluster, table, write(file, "k,item\n1,coffee\n7,right\n"), EDITED) == (2, 0)
+    assert correct(cluster, table, write(file, "k,item\n1,coffee\n7,right\n"), OTHER) == (2, 0)
     assert (items(cluster, table), items(cluster, table, 7)) == (["cake", *["coffee"] * 3], ["right"])
     erase(cluster, table, 7)
-    assert "may bring them back" in refusal(cluster, table, write(file, "k,item\n1,tea\n7,right\n"), EDITED)
+    assert CHANGED in refusal(cluster, table, write(file, "k,item\n1,tea\n7,right\n"))
     assert (len(items(cluster, table)), items(cluster, table, 7)) == (4, [])
     assert "1 deleted" in cluster.cli("table", "delete", table, f"--source={file}").stdout
     assert load(cluster, table, file) == (2, 0)
@@ -215,7 +170,7 @@ def test_rows_that_trade_places_are_an_edit(cluster: Cluster, tmp_path: Path) ->
     first, second = ("k,item\n" + "".join(f"1,{(n.bit_count() + odd) % 2}\n" for n in range(4096)) for odd in (0, 1))
     table = create(cluster, schema())
     load(cluster, table, write(tmp_path / "a.csv", first))
-    assert EDITED in refusal(cluster, table, write(tmp_path / "a.csv", second))
+    assert CHANGED in refusal(cluster, table, write(tmp_path / "a.csv", second))
 
 
 @pytest.mark.parametrize("kind", ["int64", "string"])
@@ -265,7 +220,7 @@ def test_a_changed_row_lets_no_other_file_add_or_delete(
         erase(cluster, table, 7)
     before = items(cluster, table)
     for text in (second, second + "1,bun\n", first.removesuffix("1,tea\n")):
-        for other, choice in ((tmp_path / "b.csv", OTHER), (file, EDITED)):
+        for other, choice in ((tmp_path / "b.csv", OTHER), (file, CHANGED)):
             assert choice in refusal(cluster, table, write(other, text))
             assert "Nothing was deleted" in refused_deletion(cluster, table, other)
     assert items(cluster, table) == before
@@ -312,7 +267,7 @@ def test_a_long_file_grows_whichever_of_its_rows_have_gone(
     for rows in (4450, 4600):
         other = long_file(tmp_path / "b.csv", rows, other_from=updated)
         assert OTHER in refusal(cluster, table, other, "--on-conflict=replace")
-    assert EDITED in refusal(cluster, table, long_file(file, 4300))
+    assert CHANGED in refusal(cluster, table, long_file(file, 4300))
     assert load(cluster, table, long_file(file, 4600)) == (100, 4500)
     assert numbers(cluster, table) == [row for row in range(1, 4601) if row not in gone]
     assert "changed" in items(cluster, table)
@@ -324,7 +279,7 @@ def test_a_file_of_several_pieces_replaces_rows_only_if_it_is_sent_again(cluster
     load(cluster, table, file)
     for row in (10, 2200):
         change(cluster, table, row, "update")
-    assert EDITED in refusal(
+    assert CHANGED in refusal(
         cluster, table, long_file(file, 2500, other_from=2400), "--on-conflict=replace", "--resend"
     )
     assert items(cluster, table).count("changed") == 2

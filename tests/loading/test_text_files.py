@@ -29,15 +29,13 @@ def test_L5_a_file_without_a_key_keeps_every_row(cluster, tmp_path):
     file = write(tmp_path / "monday.csv", lines)
     table = create(cluster, propose(file))
     assert "4 inserted" in cluster.cli("load", table, file).stdout
-    again = tmp_path / "copy.gz"
+    again = tmp_path / "monday.csv.gz"
     again.write_bytes(gzip.compress("\r\n\r\n".join(["Sales", *lines]).replace(",", ";").encode()))
-    assert "0 inserted, 4 already there" in cluster.cli("load", table, again, "--if-alike=copy").stdout
+    assert "0 inserted, 4 already there" in cluster.cli("load", table, again).stdout
     assert "1 inserted, 4 already" in cluster.cli("load", table, write(file, [*lines, "4,soap,1"])).stdout
     # Another file, with equal rows in equal places.
-    assert (
-        "4 inserted"
-        in cluster.cli("load", table, write(file, [lines[0], "4,salt,1", *lines[2:]]), "--if-changed=rotated").stdout
-    )
+    file = write(tmp_path / "tuesday.csv", [lines[0], "4,salt,1", *lines[2:]])
+    assert "4 inserted" in cluster.cli("load", table, file).stdout
     assert len(stored(cluster, table, 4)) == 9
     assert "4 deleted" in cluster.cli("table", "delete", table, "--rows", file).stdout
 

@@ -7,9 +7,7 @@ import pytest
 from harness import Cluster
 from small_tables import create, create_with, refusal, values
 from tills import (
-    COPY,
-    EDITED,
-    ROTATED,
+    correct,
     items,
     load,
     schema,
@@ -62,16 +60,14 @@ def test_a_finished_file_may_end_with_a_quote(cluster: Cluster, tmp_path: Path) 
 
 
 @pytest.mark.parametrize(("more", "flags"), [("", ["--last-line=skip"]), ("cake\n1,jam\n", [])])
-def test_a_file_whose_last_line_reads_otherwise_is_not_taken_for_rotated(
+def test_a_file_whose_last_line_reads_otherwise_is_refused(
     cluster: Cluster, tmp_path: Path, more: str, flags: list[str]
 ) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "a.csv", "k,item\n1,bun\n1,tea")
     load(cluster, table, file, WHOLE)
-    assert "the last line was taken" in refusal(
-        cluster, table, write(file, file.read_text() + more), ROTATED, COPY, *flags
-    )
+    assert "the last line was taken" in refusal(cluster, table, write(file, file.read_text() + more), *flags)
     assert items(cluster, table) == ["bun", "tea"]
-    load(cluster, table, file, EDITED, *flags)
+    correct(cluster, table, file, *flags)
     assert items(cluster, table) == (["bun", "jam", "teacake"] if more else ["bun"])
 
 

@@ -11,8 +11,9 @@ from small_tables import stored
 CSV = {"Content-Type": "text/csv"}
 TILL_A = "k,item\n1,coffee\n1,coffee\n1,tea\n"
 TILL_B = "k,item\n1,coffee\n1,coffee\n1,cake\n"
-COPY, OTHER = "--if-alike=copy", "--if-alike=other"
-ROTATED, EDITED = "--if-changed=rotated", "--if-changed=edited"
+OTHER, REPLACE = "--if-alike=other", "--replace"
+RENAME = "tallyhost source rename"  # Refusals name it.
+CHANGED = "does not begin with"
 PIECE_ROWS = 2097  # Of a long_file().
 
 
@@ -51,6 +52,11 @@ def load(cluster: Cluster, table: str, *arguments: object) -> tuple[int, int]:
 
 def unload(cluster: Cluster, table: str, file: Path, *flags: str) -> int:
     return int(cluster.cli("table", "delete", table, "--rows", file, *flags).stdout.split()[1])
+
+
+def correct(cluster: Cluster, table: str, file: Path, *flags: str) -> tuple[int, int]:
+    cluster.cli("table", "delete", table, "--source", file)
+    return load(cluster, table, file, *flags)
 
 
 def refused_deletion(cluster: Cluster, table: str, file: Path, *flags: str) -> str:

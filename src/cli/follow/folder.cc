@@ -7,9 +7,8 @@
 
 #include "cli/follow/follower.h"
 #include "cli/follow/late_file.h"
-#include "cli/load/file_sender.h"
 #include "cli/load/lake_tables.h"
-#include "cli/load/open_sources.h"
+#include "cli/load/loader.h"
 #include "cli/load/places.h"
 #include "cli/printing.h"
 
@@ -25,8 +24,6 @@ constexpr int kPausesForAScan = 4;
 // A growing file is hashed from its start for a twentieth of the time at most, to find edits of its loaded rows.
 constexpr int kPausesForAHash = 20;
 constexpr std::size_t kFilesAtOnce = 256;
-// About one piece. Fewer rows need only one connection.
-constexpr std::uint64_t kManyRows = 100'000;
 
 struct Stamp {
   // When it was last changed, and when it was made: a log and its successor may be written in one tick of the clock.
@@ -74,7 +71,7 @@ struct Watched {
 // A file has been rotated or removed under the loader's hands, or another loader has come between.
 bool is_race(const Error& error) {
   return error.reason == "changed" || error.reason == kSourceChanged || error.reason == kSourceFenced ||
-         error.reason == load::kNeedsAllRows || (error.code == Code::not_found && error.reason != "unknown_table");
+         (error.code == Code::not_found && error.reason != "unknown_table");
 }
 
 std::unexpected<Error> replaced(const std::string& path) {
@@ -83,17 +80,15 @@ std::unexpected<Error> replaced(const std::string& path) {
 
 class Folder {
  public:
-  Folder(Follower& follower, load::TextEnds& ends, std::string path)
+  Folder(Follower& follower, std::string path)
       : follower_(follower),
-        ends_(ends),
         path_(std::move(path)),
         reading_(follower.options().reading),
         choices_(follower.options().choices) {
     reading_.follows = reading_.takes_empty = choices_.follows = true;
-    choices_.began_ns = absl::GetCurrentTimeNanos();
-    choices_.stray_rows = std::make_shared<std::optional<std::vector<EqualRow>>>();
-    choices_.follows_delta_logs = !reading_.file.live_files;
+    choices_.on_conflict = "replace";
     reading_.sifts = !follower.options().rejects.empty();
+    loader_.emplace(follower.client(), follower.table(), load::Loading{follower.options().client, reading_, choices_});
   }
 
   Result<> run() {
@@ -199,7 +194,7 @@ class Folder {
 
   // No row may be sent over that of a newer file. A refusal changes no record, so the next start repeats it.
   Result<> check_order(std::span<const load::NamedFile> batch) {
-    const auto applied = TH_TRY(find_applied(follower_.client(), follower_.table(), batch, choices_, ends_));
+    const auto applied = TH_TRY(find_applied(batch));
     for (std::size_t at = 0; at < batch.size(); ++at) files_.at(batch[at].file.path()).applied = applied[at];
     for (std::size_t at = 0; at < batch.size(); ++at) {
       const CheckedFile& file = batch[at].file;
@@ -232,9 +227,9 @@ class Folder {
       return TH_TRY(std::move(checked));
     };
     const std::vector<load::NamedFile> files =
-        TH_TRY(check_files(follower_.client(), table, reading_, {&path, 1}, load::UnknownFiles::refuse, check_one));
+        TH_TRY(check_files(follower_.client(), table, reading_, {&path, 1}, check_one));
     if (files.empty()) return Applied();
-    return TH_TRY(find_applied(follower_.client(), table, files, choices_, ends_)).front();
+    return TH_TRY(find_applied(files)).front();
   }
 
   void note_sent(const CheckedFile& sent) {
@@ -288,8 +283,7 @@ class Folder {
       return std::nullopt;
     };
     const load::RemoteTable& table = follower_.table();
-    std::vector<load::NamedFile> files =
-        TH_TRY(check_files(follower_.client(), table, reading_, paths, load::UnknownFiles::refuse, check_one));
+    std::vector<load::NamedFile> files = TH_TRY(check_files(follower_.client(), table, reading_, paths, check_one));
     if (!all_good || std::ranges::any_of(files, [](const auto& named) { return named.file.has_bad_rows(); }))
       TH_TRY(confirm_schema());
     if (files.empty()) return all_good;
@@ -299,21 +293,13 @@ class Folder {
       return {};
     }
     if (is_ordered()) TH_TRY(check_order(files));
-    const auto sources = TH_TRY(open_sources(follower_.client(), table, files, choices_, read_otherwise_, ends_));
+    const std::vector<load::OpenFile> opened = TH_TRY(loader_->open(files));
     std::uint64_t new_rows = 0;
     for (std::size_t at = 0; at < files.size(); ++at) {
-      const std::uint64_t passed = sources[at].value_or(SourceRecord()).position;
-      TH_TRY(reject(files[at].file, passed));
-      if (passed < files[at].file.rows() || files[at].file.passed_bytes() != load::TextSum() || at + 1 == files.size())
-        ends_.keep(files[at].file);
-      files[at].file.drop_last_bytes();
-      new_rows += files[at].file.rows() - std::min(passed, files[at].file.rows());
+      TH_TRY(reject(files[at].file, opened[at].passed_rows));
+      new_rows += files[at].file.rows() - opened[at].passed_rows;
     }
-    // Where rows have a key, their order decides which values stay.
-    const bool in_any_order = std::ranges::all_of(files, [](const auto& named) { return named.file.numbered(); });
-    load::Sending sending{.client = follower_.options().client, .on_conflict = "replace", .resumes_all = true};
-    if (!in_any_order || new_rows < kManyRows) sending.jobs = 1;
-    TH_TRY(send_files(table, sending, files, sources).outcome);
+    TH_TRY(loader_->send(opened).outcome);
     state_.changes += new_rows;
     for (const load::NamedFile& named : files) note_sent(named.file);
     return all_good;
@@ -374,8 +360,7 @@ class Folder {
   }
 
   Follower& follower_;
-  load::TextEnds& ends_;
-  load::ReadOtherwise read_otherwise_;
+  std::optional<load::Loader> loader_;
   const std::string path_;
   load::Reading reading_;
   load::Choices choices_;
@@ -402,9 +387,8 @@ Result<> follow_folder(const Options& options) {
   TH_TRY(follower.take_over());
   fmt::print(stderr, "Following {}.\n", name);
   follower.begin_with_a_copy();
-  load::TextEnds ends;
   return follower.keep_trying([&] {
-    Result<> outcome = Folder(follower, ends, options.place).run();
+    Result<> outcome = Folder(follower, options.place).run();
     if (!outcome && is_race(outcome.error())) outcome.error().code = Code::unavailable;
     return outcome;
   });

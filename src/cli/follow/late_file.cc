@@ -2,14 +2,10 @@
 
 namespace th::follow {
 
-Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
-                                          std::span<const load::NamedFile> files, const load::Choices& choices,
-                                          const load::TextEnds& ends) {
-  load::SourcePlan plan(TH_TRY(find_related(client, table, files)), choices, table, ends);
-  TH_TRY(plan.add_all(files));
+Result<std::vector<Applied>> find_applied(std::span<const load::NamedFile> files) {
   std::vector<Applied> applied;
-  for (const std::optional<SourceRecord>& source : plan.sources())
-    applied.push_back({source ? source->position : 0, plan.passed_ns(files[applied.size()])});
+  for (const load::NamedFile& named : files)
+    applied.push_back({TH_TRY(rows_known(named)), named.earlier ? named.earlier->origin->modified_ns : 0});
   return applied;
 }
 

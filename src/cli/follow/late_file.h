@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/load/source_plan.h"
+#include "cli/load/match.h"
 
 namespace th::follow {
 
@@ -15,9 +15,7 @@ struct Applied {
 };
 
 // For each file. It changes no record.
-Result<std::vector<Applied>> find_applied(Client& client, const load::RemoteTable& table,
-                                          std::span<const load::NamedFile> files, const load::Choices& choices,
-                                          const load::TextEnds& ends);
+Result<std::vector<Applied>> find_applied(std::span<const load::NamedFile> files);
 
 struct FileRows {
   const load::CheckedFile& file;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cli/load/source_plan.h"
+#include "cli/load/named_files.h"
+#include "cli/load/plan.h"
 
 namespace th::follow {
 

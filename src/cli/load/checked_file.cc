@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "cli/export/layout.h"
+#include "cli/load/remote_table.h"
 #include "ingest/formats/csv_records.h"
 #include "ingest/formats/encoding.h"
 #include "sandbox/time_zones.h"
@@ -92,7 +93,6 @@ Result<> CheckedFile::settle_options(const Input& input) {
   parquet_ = input.parquet;
   packed_ = input.packed;
   query_ = TH_TRY(reading_.file.query_for(path(), input, schema_));
-  if (parquet_ && path() != "-") in_delta_ = TH_TRY(DeltaFile::at(path()));
   options_ = TH_TRY(parse_read_options(query_, find_system_zone));
   options_.partial_rows = reading_.purpose == Purpose::update;
   options_.keys_suffice = reading_.purpose == Purpose::erase;
@@ -128,14 +128,8 @@ Result<> CheckedFile::survey(std::uint64_t likely_rows) {
 }
 
 Result<> CheckedFile::sum_bytes() {
-  const std::uint64_t end = snapshot_->size_bytes();
-  const bool keeps_end = reading_.follows && end_.mark && snapshot_->changed_lately();
-  const std::uint64_t kept_bytes = keeps_end ? std::min<std::uint64_t>(end - bytes_.size_bytes, kKeptEndBytes) : 0;
-  bytes_.crc = TH_TRY(snapshot_->extend_crc(bytes_.crc, bytes_.size_bytes, end - kept_bytes));
-  last_bytes_ = TH_TRY(TH_TRY(snapshot_->open_bytes(end - kept_bytes)).text->read(kept_bytes));
-  if (last_bytes_.size() < kept_bytes) return changed();
-  bytes_.crc = extend_crc(bytes_.crc, last_bytes_);
-  bytes_.size_bytes = end;
+  bytes_.crc = TH_TRY(snapshot_->extend_crc(bytes_.crc, bytes_.size_bytes, snapshot_->size_bytes()));
+  bytes_.size_bytes = snapshot_->size_bytes();
   return {};
 }
 
@@ -146,14 +140,12 @@ CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns
   std::optional<RowHasher> hasher(std::in_place, *schema_, columns);
   RowSink hash = [&](const ReadRow& row) {
     if (hasher->run().rows < most_rows) hasher->add(row);
-    if (surveyed.opening.size() < LoadFacts::kOpeningRows) surveyed.opening.push_back(hasher->run());
     if (surveyed.first_row.empty()) surveyed.first_row = hashes_by_columns(*schema_, row);
   };
   surveyed.survey = survey_rows(*schema_, format_, options, piece.body, hash);
   if (!surveyed.survey && reading_.sifts) {
     Result<std::vector<BadRow>> bad_rows = sift(piece);
     hasher.emplace(*schema_, columns);
-    surveyed.opening.clear();
     surveyed.survey =
         bad_rows ? survey_rows(*schema_, format_, options, piece.body, hash) : std::unexpected(bad_rows.error());
     if (bad_rows) surveyed.bad_rows = *std::move(bad_rows);
@@ -179,12 +171,6 @@ Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
     return fail(Code::bad_request, "bad_row", "{}; and over {} more rows are bad", bad_rows_.front().cause.detail,
                 kMostBadRows - 1);
   if (run_.rows == 0) first_row_ = std::move(piece.first_row);
-  for (const RowRun& more : piece.opening) {
-    RowRun run = run_;
-    run.append(more);
-    if (run.rows == opening_.size() + 1 && run.rows <= LoadFacts::kOpeningRows)
-      opening_.push_back(static_cast<std::uint32_t>(run.hash));
-  }
   if (run_.rows < likely_rows && likely_rows < run_.rows + piece.run.rows) {
     likely_start_ = run_;
     likely_start_.append(survey_piece(std::move(piece.piece), kMaxColumns, likely_rows - run_.rows).run);
@@ -241,20 +227,13 @@ Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t
 Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
   if (source.columns > schema_->columns.size())
     return explain({Code::conflict, kSourceChanged, "the table has just gained a column; run this command again"});
-  return !parts_from(source) && TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
+  if (!pieces_.empty() && !passed_ && rows() > 0 && first_row(source.columns) != source.first_row) return false;
+  return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
 }
 
-bool CheckedFile::parts_from(const SourceRecord& source) const {
-  const auto [own, other] = std::ranges::mismatch(opening_, source.facts->opening);
-  return source.columns == schema_->columns.size() && own != opening_.end() && other != source.facts->opening.end();
-}
-
-Result<std::uint64_t> CheckedFile::unstored_hash(const SourceRecord& source) const {
-  RowRun unstored{source.rows, source.facts->unstored_hash};
-  if (source.columns < schema_->columns.size())
-    unstored.merge(hash_difference(TH_TRY(start(source.rows, kMaxColumns)).value_or(RowRun()).hash, source.hash));
-  unstored.append({rows() - source.rows, 0});
-  return unstored.hash;
+Result<bool> CheckedFile::has_values_beyond(const SourceRecord& source) const {
+  return source.columns < schema_->columns.size() &&
+         TH_TRY(start(source.rows, kMaxColumns)) != RowRun{source.rows, source.hash};
 }
 
 Result<bool> CheckedFile::needs_options_of(const SourceRecord& source) const {
@@ -302,7 +281,7 @@ std::set<std::uint64_t> CheckedFile::first_rows() const {
   return hashes;
 }
 
-void CheckedFile::describe(SourceRecord& source, Level level) const {
+void CheckedFile::describe(SourceRecord& source) const {
   source.options = reading_.file.recorded();
   source.columns = static_cast<std::uint32_t>(schema_->columns.size());
   source.first_row = first_row(source.columns);
@@ -311,12 +290,9 @@ void CheckedFile::describe(SourceRecord& source, Level level) const {
   source.half_numbered = whole_.half_numbered;
   source.bytes = bytes_;
   source.bytes.end = reading_end();
-  if (numbered() && !passed_) source.facts.set(level, &LoadFacts::notes_own_numbers, true);
-  source.facts.set(level, &LoadFacts::opening, numbered() ? opening_ : std::vector<std::uint32_t>());
-  if (in_delta_ && reading_.file.read.contains("source"))
-    source.facts.set(level, &LoadFacts::delta_path, in_delta_->path());
-  source.facts.set(level, &LoadFacts::unpacked_bytes, end_.unpacked.size_bytes);
-  source.facts.set(level, &LoadFacts::unpacked_crc, end_.unpacked.crc);
+  if (numbered() && !passed_) source.facts.set(kLevel, &LoadFacts::notes_own_numbers, true);
+  source.facts.set(kLevel, &LoadFacts::unpacked_bytes, end_.unpacked.size_bytes);
+  source.facts.set(kLevel, &LoadFacts::unpacked_crc, end_.unpacked.crc);
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {

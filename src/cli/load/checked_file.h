@@ -3,20 +3,17 @@
 #include <set>
 
 #include "cli/load/file_options.h"
-#include "cli/load/lake_tables.h"
 #include "cli/load/snapshot.h"
 #include "ingest/formats/cutter.h"
 #include "ingest/formats/records.h"
 #include "ingest/sources/row_run.h"
+#include "partition/source_record.h"
 
 namespace th::load {
 
 enum class Purpose : std::uint8_t { insert, update, erase };
 
 inline constexpr const char* kBeingWritten = "being_written";
-
-// How much of a followed text's end is kept. See TextEnds.
-inline constexpr std::size_t kKeptEndBytes = 2_MiB;
 
 struct TextSum {
   std::uint64_t size_bytes = 0;
@@ -39,7 +36,6 @@ struct Reading {
   bool follows = false;      // What a file's writer has not finished is left for later. If that is all: kBeingWritten.
   bool sifts = false;        // A bad row is left out, and does not count as a row.
   bool takes_empty = false;  // A file without any text has no rows, like the log of a quiet day.
-  bool may_be_rotated = false;  // A file that has replaced the loaded one may have to send all its rows.
 
   std::size_t piece_bytes() const;
   Format format_of(const std::string& path, const Input& input, std::string_view start) const;
@@ -80,12 +76,8 @@ class CheckedFile {
   Result<std::optional<RowRun>> start(std::uint64_t rows, std::size_t columns) const;
   // Whether it begins with all of the source's rows.
   Result<bool> begins_with(const SourceRecord& source) const;
-  // Whether one of its first rows is known not to be the source's.
-  bool parts_from(const SourceRecord& source) const;
-  bool may_be_start_of(const SourceRecord& source) const { return rows() < source.rows && !parts_from(source); }
-  // For a file that begins with the source's rows: LoadFacts::unstored_hash once its new rows are loaded. It is zero
-  // unless the loaded ones have values in columns that the table gained after them.
-  Result<std::uint64_t> unstored_hash(const SourceRecord& source) const;
+  // For a file that begins with the source's rows: whether those have values in columns that the table gained later.
+  Result<bool> has_values_beyond(const SourceRecord& source) const;
   // Whether it begins with them only if it is read with the source's options.
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
@@ -97,23 +89,19 @@ class CheckedFile {
   const FileBytes& bytes() const { return bytes_; }
   TextSum text_sum() const { return packed_ ? end_.unpacked : sum_of(bytes_); }
   bool can_send_all() const { return !passed_; }
-  // Those that check_rest() has passed over.
+  // Those that check_grown() or check_rest() has passed over.
+  std::uint64_t passed_rows() const { return passed_ ? passed_->rows : 0; }
   TextSum passed_bytes() const { return passed_bytes_; }
-  // The last of the others, if it is a followed text that has changed lately.
-  const Bytes& last_bytes() const { return last_bytes_; }
-  void drop_last_bytes() { Bytes().swap(last_bytes_); }
   // Gives the rows after so many and up to so many again. They are ones that it can send.
   Result<> visit(std::uint64_t after, std::uint64_t through, RowSink sink) const;
   // Sets all that the record says of the rows and of their reading.
-  void describe(SourceRecord& source, Level level) const;
+  void describe(SourceRecord& source) const;
 
   std::unexpected<Error> explain(Error error) const { return load::explain(path(), parquet_, std::move(error)); }
   const std::string& path() const { return snapshot_->path(); }
   const Snapshot& snapshot() const { return *snapshot_; }
   Query options() const { return reading_.file.recorded(); }
   bool parquet() const { return parquet_; }
-  const std::optional<DeltaFile>& in_delta() const { return in_delta_; }
-  bool is_followed() const { return reading_.follows; }
   bool packed() const { return packed_; }
   Format format() const { return format_; }
   const RowRun& run() const { return run_; }
@@ -145,7 +133,6 @@ class CheckedFile {
     Result<Survey> survey;
     std::uint64_t checksum = 0;
     std::vector<std::uint64_t> first_row;
-    std::vector<RowRun> opening;
     RowRun run;
     std::vector<BadRow> bad_rows;
   };
@@ -176,18 +163,15 @@ class CheckedFile {
   std::shared_ptr<const Snapshot> snapshot_;
   bool parquet_ = false;
   bool packed_ = false;
-  std::optional<DeltaFile> in_delta_;
   Format format_ = Format::csv;
   Query query_;
   ReadOptions options_;
   Survey whole_;
   std::vector<Checked> pieces_;
   std::vector<std::uint64_t> first_row_;  // By the number of columns, from none to all.
-  std::vector<std::uint32_t> opening_;    // See LoadFacts.
   RowRun likely_start_;
   RowRun run_;
   FileBytes bytes_;
-  Bytes last_bytes_;
   std::vector<BadRow> bad_rows_;
   End end_;
   // What lies before the snapshot, after check_grown() or check_rest().

@@ -2,24 +2,24 @@
 
 #include "base/limits.h"
 #include "cli/load/file_sender.h"
-#include "cli/load/source_plan.h"
 #include "cli/load/whole_file.h"
 #include "cli/settling.h"
 
 namespace th::load {
 namespace {
 
+std::unexpected<Error> is_a_copy(const SourceRecord& copy) {
+  const std::string first_name = copy.copy_of.value();
+  return fail(Code::bad_request, "usage",
+              "{} is a copy; give only --source with its source, which `tallyhost source list` shows as {} or {}",
+              shell_word(copy.name), shell_word(first_name), shell_word(retired_name(first_name, copy.ticket.id)));
+}
+
 // Nothing if no record has its name or its first row. Equal rows may be another till's, so only the name proves it.
 Result<std::optional<SourceRecord>> source_of(const NamedFile& named, const SourceRecords& related) {
   const std::string title = title_of(named.file.path());
-  auto own = std::ranges::find(related, named.name, &SourceRecord::name);
-  if (own != related.end() && own->copy_of) {
-    own = std::ranges::find_if(
-        related, [id = own->ticket.id](const auto& other) { return !other.copy_of && other.ticket.id == id; });
-    if (own == related.end())
-      return fail(Code::not_found, "rows_missing",
-                  "{}: it is a copy of a source that has been deleted, replaced or forgotten", title);
-  }
+  const auto own = std::ranges::find(related, named.name, &SourceRecord::name);
+  if (own != related.end() && own->copy_of) return is_a_copy(*own);
   if (own != related.end()) {
     if (TH_TRY(named.file.begins_with(*own))) return *own;
     return fail(
@@ -37,18 +37,6 @@ Result<std::optional<SourceRecord>> source_of(const NamedFile& named, const Sour
               title, shell_word(named.name), shell_word((equal != related.end() ? *equal : related.front()).name));
 }
 
-// The source of a file that a copy has outgrown, if all of the file's rows have been stored under its numbers. Those
-// can go while the source stays, like any other rows that are erased.
-Result<std::optional<SourceRecord>> longer_source_of(const NamedFile& named, const SourceRecords& related) {
-  const auto own = std::ranges::find(related, named.name, &SourceRecord::name);
-  if (own == related.end() || !own->copy_of || named.file.rows() != own->rows) return std::nullopt;
-  const auto source = std::ranges::find_if(related, [&](const SourceRecord& other) {
-    return !other.copy_of && other.ticket.id == own->ticket.id && other.rows > own->rows;
-  });
-  const bool is_stored = source != related.end() && source->position >= own->rows && source->adopted_rows == 0;
-  return is_stored && TH_TRY(named.file.begins_with(*own)) ? std::optional(*source) : std::nullopt;
-}
-
 // Rows that came over HTTP, or by an earlier release, are known by their whole body.
 Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, const FileOptions& options,
                                      const NamedFile& named) {
@@ -59,31 +47,16 @@ Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, c
     const Result<HttpResponse> answer = client.send_retrying(
         table.post("deletions?" + as_query(whole->query), whole->content_type, std::move(whole->body)), kPatience);
     if (!answer && answer.error().code != Code::conflict) return named.file.explain(answer.error());
-    if (const std::uint64_t deleted = answer ? TH_TRY(parse_counts(*answer, "deleted")).at("deleted") : 0)
+    if (const std::uint64_t deleted = answer ? TH_TRY(parse_answer(*answer, "deleted")).counts.at("deleted") : 0)
       return deleted;
   }
-  return fail(Code::not_found, "rows_missing",
-              "{}: its {} rows are not stored under the source {}, or a release before 0.7.0 loaded them. `tallyhost "
-              "source list {}` shows the names that --source takes. Any rows can be deleted as `tallyhost table rows` "
-              "prints them",
-              title_of(named.file.path()), named.file.rows(), shell_word(named.name), table.name());
-}
-
-// If the deletion is cut short, the next load must not pass over the rows that have gone.
-Result<Turns> rewind_keyed(Client& client, const RemoteTable& table, SourceRecords& sources) {
-  Turns turns;
-  std::vector<SourceChange> changes;
-  for (SourceRecord& source : sources) {
-    if (source.rows == 0) continue;
-    const SourceRecord before = source;
-    source.position = 0;
-    ++source.ticket.generation;
-    source.turn.set(table.level(), next_turn(*source.turn));
-    if (!source.turn.is_left_out()) turns.push_back(source.turn->ticket);
-    changes.push_back({before, source});
-  }
-  TH_TRY(table.change_sources(client, changes));
-  return turns;
+  return fail(
+      Code::not_found, "rows_missing",
+      "{}: its {} rows are not stored under the source {}, or a release before 0.7.0 loaded them. `tallyhost "
+      "source list {}` shows the names that --source takes. Any rows can be deleted as `tallyhost table rows` "
+      "prints them{}",
+      title_of(named.file.path()), named.file.rows(), shell_word(named.name), table.name(),
+      table.losses() != 0 ? ". If a rescue has lost the file's record, `tallyhost source adopt` makes it again" : "");
 }
 
 Result<> forget(Client& client, const RemoteTable& table, const SourceRecords& sources) {
@@ -94,46 +67,46 @@ Result<> forget(Client& client, const RemoteTable& table, const SourceRecords& s
   return !changed && changed.error().reason == kSourceChanged ? Result<>() : changed;
 }
 
-}  // namespace
+Result<Deleted> delete_numbered(Client& client, const RemoteTable& table, const Sending& sending,
+                                const FileOptions& options, const NamedFile& named, const SourceRecords& related) {
+  std::optional<SourceRecord> source = TH_TRY(source_of(named, related));
+  if (!source) return Deleted{TH_TRY(delete_as_body(client, table, options, named))};
+  const std::uint64_t adopted =
+      source->adopted_rows > 0 && !source->deleting ? TH_TRY(delete_as_body(client, table, options, named)) : 0;
+  TH_TRY(table.begin_deletion(client, *source));
+  Sent sent = send_files(table, sending, std::array{OpenFile{&named.file, source}});
+  TH_TRY(sent.outcome);
+  TH_TRY(forget(client, table, {*source}));
+  return Deleted{adopted + sent.totals.counts["deleted"], sent.totals.counts["stale"]};
+}
 
-Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& table_name, const FileOptions& options,
-                            const std::string& path) {
-  Client client = TH_TRY(Client::open(cluster));
-  const RemoteTable table = TH_TRY(RemoteTable::open(client, table_name));
-  const std::vector<NamedFile> files =
-      TH_TRY(check_files(client, table, {.file = options, .purpose = Purpose::erase}, {&path, 1}, UnknownFiles::allow));
-  const NamedFile& named = files.front();
-  SourceRecords related = TH_TRY(find_related(client, table, files));
-  std::erase_if(related, [&](const SourceRecord& other) { return other.numbers_rows() != named.file.numbered(); });
-
-  std::optional<SourceRecord> source = TH_TRY(longer_source_of(named, related));
-  std::uint64_t deleted = 0;
-  Sending sending{cluster};
-  if (source) {
-    std::erase_if(related, [&](const SourceRecord& other) { return other.name != named.name; });
-  } else if (named.file.numbered()) {
-    source = TH_TRY(source_of(named, related));
-    if (!source) return Deleted{TH_TRY(delete_as_body(client, table, options, named))};
-    if (source->adopted_rows > 0 && !source->deleting) deleted = TH_TRY(delete_as_body(client, table, options, named));
-    TH_TRY(table.begin_deletion(client, *source));
-    std::erase_if(related, [&](const SourceRecord& other) { return !other.copy_of || other.name != named.name; });
-    related.push_back(*source);
-  } else {
-    if (named.earlier && !named.earlier->numbers_rows() && TH_TRY(named.file.needs_options_of(*named.earlier))) {
-      return fail(
-          Code::conflict, "ambiguous_source",
-          "{}: it was loaded under other options ({}), which gave its rows other keys. Give those. Nothing was deleted",
-          title_of(path), spell_options(named.earlier->options));
-    }
-    if (named.earlier) TH_TRY(check_keys_unchanged(named, *named.earlier));
-    std::erase_if(related, [&](const SourceRecord& other) { return !named.file.begins_with(other).value_or(false); });
-    sending.turns = TH_TRY(rewind_keyed(client, table, related));
+// The records of all files with these keys go too, or their next loads would pass over the rows that have gone.
+Result<Deleted> delete_keyed(Client& client, const RemoteTable& table, const Sending& sending, const NamedFile& named,
+                             SourceRecords related) {
+  const CheckedFile& file = named.file;
+  if (named.earlier && named.earlier->rows > 0 && !named.earlier->numbers_rows() &&
+      TH_TRY(file.needs_options_of(*named.earlier))) {
+    return fail(
+        Code::conflict, "ambiguous_source",
+        "{}: it was loaded under other options ({}), which gave its rows other keys. Give those. Nothing was deleted",
+        title_of(file.path()), spell_options(named.earlier->options));
   }
-  Sent sent = send_files(table, sending, files, {&source, 1});
+  std::erase_if(related, [&](const SourceRecord& other) {
+    return other.name != named.name && !file.begins_with(other).value_or(false);
+  });
+  for (SourceRecord& source : related) TH_TRY(table.begin_deletion(client, source));
+  if (!named.earlier && !named.made_up_name && std::ranges::count(related, named.name, &SourceRecord::name) == 0) {
+    related.push_back({.name = named.name, .deleting = true});
+    TH_TRY(table.change_sources(client, std::array{SourceChange{.wanted = related.back()}}));
+  }
+  OpenFile open{.file = &file, .supersedes = true};
+  if (const auto own = std::ranges::find(related, named.name, &SourceRecord::name); own != related.end())
+    open.source = *own;
+  Sent sent = send_files(table, sending, {&open, 1});
   TH_TRY(sent.outcome);
   TH_TRY(forget(client, table, related));
   Counts& counts = sent.totals.counts;
-  if (source || counts["missing"] == 0) return Deleted{deleted + counts["deleted"], counts["stale"]};
+  if (counts["missing"] == 0) return Deleted{counts["deleted"], counts["stale"]};
   return fail(
       Code::not_found, "rows_missing",
       "{} rows are deleted, and {} were not stored. If they should be, give their {} exactly as `tallyhost table "
@@ -141,14 +114,27 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
       counts["deleted"], counts["missing"], kDigestColumn);
 }
 
+}  // namespace
+
+Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& table_name, const FileOptions& options,
+                            const std::string& path) {
+  Client client = TH_TRY(Client::open(cluster));
+  const RemoteTable table = TH_TRY(RemoteTable::open_to_write(client, table_name));
+  const std::vector<NamedFile> files =
+      TH_TRY(check_files(client, table, {.file = options, .purpose = Purpose::erase}, {&path, 1}));
+  const NamedFile& named = files.front();
+  SourceRecords related = TH_TRY(find_related(client, table, files));
+  std::erase_if(related,
+                [&](const SourceRecord& other) { return other.feed || other.numbers_rows() != named.file.numbered(); });
+  return named.file.numbered() ? delete_numbered(client, table, {cluster}, options, named, related)
+                               : delete_keyed(client, table, {cluster}, named, std::move(related));
+}
+
 Result<Deleted> delete_source(const ClientOptions& cluster, const std::string& table_name, const std::string& name) {
   Client client = TH_TRY(Client::open(cluster));
-  const RemoteTable table = TH_TRY(RemoteTable::open(client, table_name));
+  const RemoteTable table = TH_TRY(RemoteTable::open_to_write(client, table_name));
   SourceRecord source = TH_TRY(find_named(client, table, name));
-  if (source.copy_of)
-    return fail(Code::bad_request, "usage",
-                "{} is a copy; name its source, which `tallyhost source list` shows as {} or {}", shell_word(name),
-                shell_word(*source.copy_of), shell_word(retired_name(*source.copy_of, source.ticket.id)));
+  if (source.copy_of) return is_a_copy(source);
   if (!source.numbers_rows() || source.half_numbered)
     return fail(Code::bad_request, "usage", "the rows of {} bring keys or numbers, so name them with --rows",
                 shell_word(name));

@@ -31,10 +31,9 @@ Result<CheckedFile> CheckedFile::check_grown(const Schema& schema, const Reading
 Result<> CheckedFile::pass_over(Snapshot& snapshot, const SourceRecord& source) {
   const FileBytes& loaded = source.bytes;
   const bool is_stored = source.numbers_rows() && source.position == source.rows && !source.deleting && !source.copy_of;
-  if (!is_stored || !loaded.end || source.columns != schema_->columns.size() || source.facts->unstored_hash != 0 ||
+  if (!is_stored || !loaded.end || source.columns != schema_->columns.size() ||
       loaded.size_bytes > snapshot.size_bytes())
     return not_grown();
-  if (reading_.may_be_rotated && snapshot.replaces(*source.origin, loaded.size_bytes)) return not_grown();
   const ReadingEnd& end = *loaded.end;
   const Input input = TH_TRY(snapshot.open(schema_, reading_.file.parquet()));
   TH_TRY(settle_options(input));
@@ -52,7 +51,6 @@ Result<> CheckedFile::pass_over(Snapshot& snapshot, const SourceRecord& source) 
   whole_.half_numbered = source.half_numbered;
   first_row_.assign(schema_->columns.size() + 1, source.first_row);
   passed_ = likely_start_ = run_ = RowRun{source.rows, source.hash};
-  opening_ = source.facts->opening;
   passed_lines_ = end.lines;
   bytes_ = loaded;
   end_ = {mark, end.lines};

@@ -2,6 +2,7 @@
 
 #include "cli/load/checked_file.h"
 #include "cli/load/remote_table.h"
+#include "cli/load/source_names.h"
 
 namespace th::load {
 
@@ -15,31 +16,21 @@ struct NamedFile {
   std::optional<SourceRecord> earlier;
 };
 
-// Links are followed, so that one file has one name. Nothing for what is no file in a folder.
-std::optional<std::string> name_of(const Reading& reading, const std::string& path);
-
-enum class UnknownFiles : std::uint8_t { refuse, allow };
-
 // Takes a path and its record. Nothing leaves the file out. Only that of a follower is called on one thread, in order.
 using CheckFile =
     std::function<Result<std::optional<CheckedFile>>(const std::string&, const std::optional<SourceRecord>&)>;
 
-// Names and checks the files of one command. A table of an earlier release may hold files that have no record.
+// Names and checks the files of one command.
 Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
-                                           std::span<const std::string> paths, UnknownFiles unknown_files,
-                                           const CheckFile& check = {});
+                                           std::span<const std::string> paths, const CheckFile& check = {});
 
 // The records that have these files' names or first rows, and the sources of the copies among them.
-Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files,
-                                   bool of_logs = false);
-
-// What a source is called once the file of its first name no longer has all of its rows.
-std::string retired_name(const std::string& first_name, std::uint64_t id);
+Result<SourceRecords> find_related(Client& client, const RemoteTable& table, std::span<const NamedFile> files);
 
 // The record of this name, or else of the file with this path.
 Result<SourceRecord> find_named(Client& client, const RemoteTable& table, const std::string& name);
 
-// As an argument that can be pasted into a shell.
-std::string shell_word(std::string_view text);
+// The first ticket of a source whose rows have no key.
+SourceTicket new_ticket();
 
 }  // namespace th::load

@@ -1,5 +1,6 @@
 #include "cli/load/progress.h"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,6 +36,15 @@ ProgressBar::ProgressBar(std::function<Progress()> look) {
 
 void print_note(std::string_view text) {
   fmt::print(stderr, "{}{}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", text);
+}
+
+Result<> check_ties(const Totals& totals) {
+  if (!totals.counts.contains("ties")) return {};
+  return fail(Code::conflict, "ties",
+              "{} rows have the version that is stored for their keys, but other values, and were left out: {}. To set "
+              "only columns that are null, and keep the version, give --on-conflict=fill. Any other change needs a "
+              "greater version, from the source that numbers them",
+              totals.counts.at("ties"), fmt::join(totals.tied, "; "));
 }
 
 std::string describe(const Totals& totals) {

@@ -25,6 +25,9 @@ class ProgressBar {
 // A line on standard error, in the place of any bar.
 void print_note(std::string_view text);
 
+// Fails, and names some, if rows were left out that have the stored version but other values.
+Result<> check_ties(const Totals& totals);
+
 // Such as "120 inserted, 3 already there".
 std::string describe(const Totals& totals);
 

@@ -215,93 +215,76 @@ Result<> RemoteTable::advance(Client& client, const SourceRecord& source, std::u
   return {};
 }
 
+// Releases up to 0.8.0 stayed below the leap.
+SourceTicket RemoteTable::next_ticket(SourceTicket last) const {
+  constexpr std::uint64_t kLeap = std::uint64_t{1} << 61U;
+  return {last.id,
+          std::max<std::uint64_t>(last.generation + 1, losses_ != 0 ? kLeap + absl::ToUnixMicros(absl::Now()) : 0)};
+}
+
 Result<> RemoteTable::delete_earlier_versions(Client& client, const SourceRecord& source) const {
   std::vector<SourceTicket> replaced = source.facts->replaced;
-  if (source.ticket.has_seen(rescues_))
-    replaced.erase(replaced.begin(), replaced.end() - (source.is_correcting() ? 1 : 0));
+  if (losses_ == 0) replaced.erase(replaced.begin(), replaced.end() - (source.is_correcting() ? 1 : 0));
   if (replaced.empty()) return {};
   // --resend may have given such rows to another file.
   for (const SourceRecord& other : TH_TRY(all_sources(client)))
     std::erase_if(replaced, [&](SourceTicket ticket) { return !other.copy_of && other.ticket.id == ticket.id; });
-  for (const SourceTicket ticket : replaced) std::ignore = TH_TRY(delete_rows_of(client, {.ticket = ticket}));
+  for (const SourceTicket ticket : replaced)
+    std::ignore = TH_TRY(delete_rows_of(client, {.ticket = next_ticket(ticket)}));
   return {};
-}
-
-Result<Corrected> RemoteTable::correct(Client& client, const CorrectionRequest& request) const {
-  const Settling settling;
-  return ask<Corrected>(client, "corrections", encode(request));
-}
-
-Result<SourceTraces> RemoteTable::find_traces(Client& client, std::span<const std::uint64_t> keys) const {
-  SourceTraces traces;
-  while (!keys.empty() && level_ != kFirstLevel) {
-    std::ranges::copy(TH_TRY(ask<SourceTraces>(client, "traces", encode(AskTraces{.keys = take_some(keys)}))),
-                      std::back_inserter(traces));
-  }
-  return traces;
 }
 
 Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const {
   TH_TRY(delete_earlier_versions(client, source));
-  if (source.deleting) return {};
+  if (source.deleting && *source.losses == losses_) return {};
   const SourceRecord before = source;
   source.deleting = true;
-  ++source.ticket.generation;
+  source.ticket = next_ticket(source.ticket);
+  source.losses.set(kLevel, losses_);
   return change_sources(client, std::array{SourceChange{before, source}});
 }
 
+Result<> RemoteTable::forget(Client& client, SourceRecord source) {
+  if (source.feed) {
+    TH_TRY(fence_feed(client, source));
+    const FeedState state = source.feed.value_or(FeedState());
+    if (state.era > 0) TH_TRY(end_copy(client, source.name, source.ticket, next_era(state)));
+    if (mirror_ == source.name) TH_TRY(end_mirror(client, source.name));
+  }
+  return change_sources(client, std::array{SourceChange{.expected = source}});
+}
+
 Result<std::uint64_t> RemoteTable::count_rows_of(Client& client, const SourceRecord& source) const {
-  return TH_TRY(sweep(client, {source.ticket})).rows;
+  return sweep(client, {source.ticket});
 }
 
 Result<std::uint64_t> RemoteTable::delete_rows_of(Client& client, const SourceRecord& source) const {
-  return TH_TRY(sweep(client, {.ticket = source.ticket, .deletes = true})).rows;
+  return sweep(client, {.ticket = source.ticket, .deletes = true});
 }
 
-Result<bool> RemoteTable::has_changed_rows_of(Client& client, const SourceRecord& source) const {
-  SweepSource request{source.ticket};
-  const std::uint64_t stored_hash = hash_difference(source.hash, source.facts->unstored_hash);
-  request.hashed_rows.set(level_, source.rows);
-  if (request.hashed_rows.is_left_out() || TH_TRY(sweep(client, request)).hash == stored_hash) return false;
-  request.hashes_row.set(level_, true);
-  return !source.half_numbered || TH_TRY(sweep(client, request)).hash != stored_hash;
-}
-
-Result<std::vector<EqualRow>> RemoteTable::find_equal_rows(Client& client, std::vector<SoughtRow> sought) const {
-  std::ranges::sort(sought);
+Result<std::vector<EqualRow>> RemoteTable::find_equal_rows(Client& client, const std::set<SoughtRow>& sought) const {
+  const std::vector sorted(sought.begin(), sought.end());
   std::vector<EqualRow> equal;
-  for (std::span rest(sought); !rest.empty() && level_ != kFirstLevel;) {
+  for (std::span rest(sorted); !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), kMostSoughtRows));
     SweepSource request;
-    request.sought.set(level_, std::vector(some.begin(), some.end()));
+    request.sought.set(kLevel, std::vector(some.begin(), some.end()));
     std::ignore = TH_TRY(sweep(client, std::move(request), &equal));
     rest = rest.subspan(some.size());
   }
   return equal;
 }
 
-Result<std::vector<EqualRow>> RemoteTable::find_stray_rows(Client& client,
-                                                           const std::set<std::uint64_t>& known_ids) const {
-  std::vector ids(known_ids.begin(), known_ids.end());
-  ids.resize(std::min(ids.size(), kMostKnownIds));
-  SweepSource request;
-  request.known_ids.set(level_, std::move(ids));
-  std::vector<EqualRow> rows;
-  if (level_ != kFirstLevel) std::ignore = TH_TRY(sweep(client, std::move(request), &rows));
-  return rows;
-}
-
-Result<RowRun> RemoteTable::sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal) const {
-  RowRun found;
+Result<std::uint64_t> RemoteTable::sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal) const {
+  std::uint64_t rows = 0;
   for (std::optional next = PartitionId(0); next;) {
     request.partition = *next;
     const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(request)));
-    found.rows += swept.rows;
-    found.merge(*swept.hash);
+    rows += swept.rows;
     if (equal != nullptr) equal->insert(equal->end(), swept.equal->begin(), swept.equal->end());
     next = swept.next;
   }
-  return found;
+  return rows;
 }
 
 }  // namespace th::load

@@ -4,9 +4,7 @@
 #include <span>
 
 #include "cli/client.h"
-#include "ingest/sources/correction_protocol.h"
 #include "ingest/sources/feed_protocol.h"
-#include "ingest/sources/row_run.h"
 #include "ingest/sources/source_protocol.h"
 #include "ingest/sources/sources.h"
 #include "rows/column/schema.h"
@@ -82,29 +80,25 @@ class RemoteTable {
   // Very many are made in parts, in their order.
   Result<> change_sources(Client& client, std::span<const SourceChange> changes) const;
   Result<> advance(Client& client, const SourceRecord& source, std::uint64_t position) const;
+  // For rows without a key: a generation above any that a partition can know, though a rescue has put the record back.
+  SourceTicket next_ticket(SourceTicket last) const;
   // Fences the source's loads, and marks its record so that no other begins.
   Result<> begin_deletion(Client& client, SourceRecord& source) const;
-  // Deletes what a rescue or an unfinished correction may have left of the versions that its file has replaced.
+  // Deletes what a rescue or an unfinished correction may have left of a file's versions that 0.8.0 has replaced.
   Result<> delete_earlier_versions(Client& client, const SourceRecord& source) const;
-  Result<Corrected> correct(Client& client, const CorrectionRequest& request) const;
-  // It finds nothing before level 2.
-  Result<SourceTraces> find_traces(Client& client, std::span<const std::uint64_t> keys) const;
+  // Keeps its rows. A feed is fenced first, and its table is a mirror no longer.
+  Result<> forget(Client& client, SourceRecord source);
 
   // These three scan the table. The first two give a number of rows.
   Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;
   Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const;
-  // Whether the stored rows may have other values than were loaded. It is false before level 2, when no node can tell.
-  Result<bool> has_changed_rows_of(Client& client, const SourceRecord& source) const;
-  // It scans the table too, and finds nothing before level 2.
-  Result<std::vector<EqualRow>> find_equal_rows(Client& client, std::vector<SoughtRow> sought) const;
-  // Likewise. See SweepSource::known_ids.
-  Result<std::vector<EqualRow>> find_stray_rows(Client& client, const std::set<std::uint64_t>& known_ids) const;
+  Result<std::vector<EqualRow>> find_equal_rows(Client& client, const std::set<SoughtRow>& sought) const;
 
  private:
   HttpRequest request(const char* method, std::string_view path) const;
   template <class Answer>
   Result<Answer> ask(Client& client, std::string_view path, Bytes request, Duration patience = kPatience) const;
-  Result<RowRun> sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal = nullptr) const;
+  Result<std::uint64_t> sweep(Client& client, SweepSource request, std::vector<EqualRow>* equal = nullptr) const;
 
   std::string name_;
   Schema schema_;

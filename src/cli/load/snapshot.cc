@@ -52,11 +52,6 @@ std::optional<bool> has_writer(const Descriptor& file) {
 
 bool has_changed_lately(const struct stat& status) { return std::time(nullptr) - status.st_mtime < kLatelyS; }
 
-template <class Time>
-std::int64_t nanoseconds_of(const Time& time) {
-  return absl::ToInt64Nanoseconds(absl::Seconds(time.tv_sec) + absl::Nanoseconds(time.tv_nsec));
-}
-
 }  // namespace
 
 Result<Snapshot> Snapshot::take(const std::string& path) {
@@ -74,26 +69,13 @@ Result<Snapshot> Snapshot::take(const std::string& path) {
     if (fstat(taken.kept_.get(), &status) != 0) return system_failure("read", "it", errno);
   }
   taken.inode_ = status.st_ino;
-  taken.modified_ns_ = nanoseconds_of(status.st_mtim);
-  struct statx birth{};
-  if (statx(taken.kept_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &birth) != 0) return system_failure("read", "it", errno);
-  taken.born_ns_ = nanoseconds_of(birth.stx_btime);
+  taken.modified_ns_ = absl::ToUnixNanos(absl::TimeFromTimespec(status.st_mtim));
   taken.size_bytes_ = status.st_size;
   taken.may_go_on_ = taken.may_go_on_ || std::time(nullptr) - status.st_mtime <= kJustNowS ||
                      (status.st_size % kWritersBlockBytes == 0 && has_changed_lately(status));
   // An object appears only when it is whole.
   taken.changed_lately_ = !is_s3(path) && has_changed_lately(status);
   return taken;
-}
-
-FileOrigin Snapshot::origin() const {
-  if (!has_path_ || is_s3(path_)) return {};
-  return {.modified_ns = modified_ns_, .born_ns = born_ns_, .inode = inode_};
-}
-
-bool Snapshot::replaces(const FileOrigin& other, std::uint64_t other_bytes) const {
-  if (other.inode == 0 || origin().inode == 0) return false;
-  return !is(other) || (size_bytes() == other_bytes && modified_ns_ != other.modified_ns);
 }
 
 Result<Snapshot::Mark> Snapshot::mark(Bytes opening, std::size_t left_bytes) const {

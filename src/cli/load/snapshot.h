@@ -1,13 +1,8 @@
 #pragma once
 
 #include "cli/load/input.h"
-#include "partition/source_record.h"
 
 namespace th::load {
-
-inline bool is_same_second(std::int64_t one_ns, std::int64_t other_ns) {
-  return one_ns / std::nano::den == other_ns / std::nano::den;
-}
 
 // An input as it was at one moment, so that it can be read twice. Of a file that grows, it is the bytes that it had
 // then. What comes from a pipe is kept in a temporary file without a name.
@@ -42,16 +37,6 @@ class Snapshot {
   const std::string& path() const { return path_; }
   std::uint64_t inode() const { return inode_; }
   std::int64_t modified_ns() const { return modified_ns_; }
-  // Zero if the file system does not say.
-  std::int64_t born_ns() const { return born_ns_; }
-
-  // What shows later that a file is this very one. It is empty for a pipe or an object.
-  FileOrigin origin() const;
-  bool is(const FileOrigin& other) const {
-    return other.inode != 0 && origin().inode == other.inode && born_ns_ == other.born_ns;
-  }
-  // Whether it is known not to be that file, of so many bytes, with at most something appended.
-  bool replaces(const FileOrigin& other, std::uint64_t other_bytes) const;
 
   bool changed_lately() const { return changed_lately_; }
   // Whether its writer has it open, may have it open, has just written, or has lately stopped at the end of a block.
@@ -66,7 +51,6 @@ class Snapshot {
   bool has_path_ = false;
   std::uint64_t inode_ = 0;
   std::int64_t modified_ns_ = 0;
-  std::int64_t born_ns_ = 0;
   std::int64_t size_bytes_ = 0;
   bool changed_lately_ = false;
   bool may_go_on_ = false;

@@ -2,29 +2,31 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/load/remote_table.h"
+#include "cli/load/file_options.h"
 #include "cli/settling.h"
 
 namespace th::load {
 namespace {
 
-Result<Counts> send(Client& client, Upload& upload, const char* main_count) {
+constexpr std::size_t kMostNamedTies = 10;
+
+Result<Answer> send(Client& client, Upload& upload, const char* main_count) {
   const Settling settling;
-  if (!upload.target_if_fenced.empty()) {
-    const Result<HttpResponse> answer = client.send_retrying(upload.request, kPatience);
-    if (answer || answer.error().reason != kSourceFenced) return parse_counts(TH_TRY(answer), main_count);
-    upload.request.target = upload.target_if_fenced;
-  }
-  return parse_counts(TH_TRY(client.send_retrying(std::move(upload.request), kPatience)), main_count);
+  return parse_answer(TH_TRY(upload.turn != nullptr ? upload.turn->send(client, std::move(upload.request))
+                                                    : client.send_retrying(std::move(upload.request), kPatience)),
+                      main_count);
 }
 
 }  // namespace
 
-Result<Counts> parse_counts(const HttpResponse& success, const char* main_count) {
+Result<Answer> parse_answer(const HttpResponse& success, const char* main_count) {
   try {
-    Counts counts = nlohmann::json::parse(success.body).get<Counts>();
-    if (!counts.contains(main_count)) return not_from_a_node();
-    return counts;
+    nlohmann::json body = nlohmann::json::parse(success.body);
+    Answer answer{.tied = body.value("tied", std::vector<std::string>())};
+    body.erase("tied");
+    answer.counts = body.get<Counts>();
+    if (!answer.counts.contains(main_count)) return not_from_a_node();
+    return answer;
   } catch (const nlohmann::json::exception&) {
     return not_from_a_node();
   }
@@ -52,14 +54,6 @@ void Uploader::count_duplicates(std::uint64_t rows) {
   if (rows > 0) totals_.counts["duplicates"] += rows;
 }
 
-void Uploader::count_as_inserted(std::uint64_t rows) {
-  if (rows == 0) return;
-  const std::scoped_lock lock(mutex_);
-  totals_.counts["inserted"] += rows;
-  std::uint64_t& duplicates = totals_.counts["duplicates"];
-  duplicates -= std::min(duplicates, rows);
-}
-
 std::optional<Failure> Uploader::finish() {
   {
     const std::scoped_lock lock(mutex_);
@@ -78,6 +72,15 @@ Totals Uploader::totals() const {
   return totals_;
 }
 
+void Uploader::count(const Upload& upload, const Answer& answer) {
+  for (const auto& [name, count] : answer.counts) totals_.counts[name] += count;
+  if (answer.counts.contains("skipped")) totals_.files_with_skips.insert(upload.file);
+  for (const std::string& row : answer.tied) {
+    if (totals_.tied.size() < kMostNamedTies)
+      totals_.tied.push_back(explain(upload.file, upload.parquet, {.detail = row}).error().detail);
+  }
+}
+
 void Uploader::work(Client& client) {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -88,11 +91,10 @@ void Uploader::work(Client& client) {
     const std::uint64_t number = taken_++;
     changed_.notify_all();
     lock.unlock();
-    const Result<Counts> counts = send(client, upload, main_count_);
-    const Result<> outcome = !counts ? std::unexpected(counts.error()) : upload.then ? upload.then(client) : Result<>();
+    const Result<Answer> answer = send(client, upload, main_count_);
+    const Result<> outcome = !answer ? std::unexpected(answer.error()) : upload.then ? upload.then(client) : Result<>();
     lock.lock();
-    for (const auto& [name, count] : counts.value_or(Counts())) totals_.counts[name] += count;
-    if (counts && counts->contains("skipped")) totals_.files_with_skips.insert(upload.file);
+    if (answer) count(upload, *answer);
     if (outcome) totals_.share += upload.share;
     if (!outcome) failures_.emplace(number, Failure{upload.file, upload.parquet, outcome.error()});
     changed_.notify_all();

@@ -7,28 +7,34 @@
 #include <set>
 #include <thread>
 
-#include "cli/client.h"
+#include "cli/load/turn.h"
 
 namespace th::load {
 
 // As the cluster names them: inserted, duplicates and so on.
 using Counts = std::map<std::string, std::uint64_t>;
 
+struct Answer {
+  Counts counts;
+  std::vector<std::string> tied;  // Some of the rows that have the stored version but other values.
+};
+
 // Refuses a success that is not a node's answer, which has this count.
-Result<Counts> parse_counts(const HttpResponse& success, const char* main_count);
+Result<Answer> parse_answer(const HttpResponse& success, const char* main_count);
 
 struct Upload {
   std::string file;  // For messages.
   bool parquet = false;
   HttpRequest request;
-  std::string target_if_fenced;  // If set, it is sent there after a refusal with kSourceFenced.
-  double share = 0;              // Of the whole load.
-  Fn<Result<>(Client&)> then;    // If set, it runs on the same thread once the request has succeeded.
+  Turn* turn = nullptr;        // If its rows have keys.
+  double share = 0;            // Of the whole load.
+  Fn<Result<>(Client&)> then;  // If set, it runs on the same thread once the request has succeeded.
 };
 
 struct Totals {
   Counts counts;
   std::set<std::string> files_with_skips;
+  std::vector<std::string> tied;  // The first few, with their files.
   double share = 0;
 };
 
@@ -50,8 +56,6 @@ class Uploader {
   bool add(Upload upload);
   // For rows that need not be sent.
   void count_duplicates(std::uint64_t rows);
-  // For such rows, if this command has stored them in another way.
-  void count_as_inserted(std::uint64_t rows);
   // Waits for all that were added. Of those that failed, gives the one that was added first.
   std::optional<Failure> finish();
   // Safe from any thread.
@@ -59,6 +63,7 @@ class Uploader {
 
  private:
   void work(Client& client);
+  void count(const Upload& upload, const Answer& answer);
 
   std::vector<Client> clients_;
   const char* main_count_;

@@ -1,0 +1,60 @@
+#include "cli/load/renaming.h"
+
+#include <set>
+
+#include "cli/load/source_names.h"
+
+namespace th::load {
+
+Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& from, const std::string& to,
+                               const std::function<bool(const std::string&)>& is_there) {
+  const std::map<std::string, SourceRecord> stored = by_name(records);
+  const bool is_folder = from.ends_with('/');
+  Renaming renaming;
+  std::vector<SourceChange> forgotten;
+  std::map<std::uint64_t, std::string> new_names;  // By id.
+  for (const auto& [name, record] : stored) {
+    const bool is_below = name.starts_with(from) && !(to.starts_with(from) && name.starts_with(to));
+    if (record.feed || from == to || (is_folder ? !is_below : name != from)) continue;
+    SourceRecord moved = record;
+    moved.name = to + name.substr(from.size());
+    if (is_folder && is_there(name) && !is_there(moved.name)) {
+      ++renaming.left;
+      continue;
+    }
+    SourceChange change{.wanted = moved};
+    for (const std::string& spelling : spellings_of(moved.name)) {
+      const auto other = stored.find(spelling);
+      if (other == stored.end() || other->second == moved || spelling == name) continue;
+      if (!other->second.copy_of || other->second.ticket.id != record.ticket.id) {
+        return fail(Code::conflict, "ambiguous_source", "{} is another source's name. Nothing was renamed",
+                    shell_word(spelling));
+      }
+      if (spelling == moved.name) change.expected = other->second;
+    }
+    if (record.numbers_rows() && !record.copy_of) new_names[record.ticket.id] = moved.name;
+    renaming.changes.push_back(std::move(change));
+    forgotten.push_back({.expected = record});
+    ++renaming.renamed;
+  }
+
+  // The record of a copy names its source.
+  const auto repoint = [&](SourceRecord& copy) {
+    if (copy.copy_of && new_names.contains(copy.ticket.id)) copy.copy_of = new_names.at(copy.ticket.id);
+  };
+  std::set<std::string> changed;
+  for (SourceChange& change : renaming.changes) {
+    repoint(change.wanted.value());
+    changed.insert(change.wanted.value().name);
+  }
+  for (const SourceChange& change : forgotten) changed.insert(change.expected.value().name);
+  for (const auto& [name, record] : stored) {
+    SourceRecord copy = record;
+    repoint(copy);
+    if (copy != record && !changed.contains(name)) renaming.changes.push_back({record, copy});
+  }
+  renaming.changes.insert(renaming.changes.end(), forgotten.begin(), forgotten.end());
+  return renaming;
+}
+
+}  // namespace th::load
