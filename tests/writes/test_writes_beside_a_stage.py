@@ -1,0 +1,213 @@
+"""No acknowledged write vanishes in a swap, and no erased row returns, whatever a client sends meanwhile."""
+
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from conftest import StartCluster
+from harness import Cluster, Response
+from small_tables import create
+
+SCHEMA = {
+    "columns": [{"name": "k", "type": "int64"}, {"name": "version", "type": "int64"}],
+    "partition_by": "k",
+    "primary_key": ["k"],
+    "version_by": "version",
+}
+
+
+class Table:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.path = f"/v1/tables/{create(cluster, SCHEMA)}"
+
+    def send(self, path: str, keys: Any, version: int = 1, node: int | None = None, **headers: str) -> Response:
+        rows = [{"k": key, "version": version} for key in keys]
+        named = {name.replace("_", "-"): value for name, value in headers.items()}
+        return self.cluster.request("POST", f"{self.path}/{path}", rows, headers=named, node=node)
+
+    def begin(self, query: str = "") -> str:
+        described = self.cluster.retrying("GET", self.path).headers
+        headers = {name: described[name] for name in ("tallyhost-table-id", "tallyhost-table-version")}
+        return str(self.cluster.retrying("POST", f"{self.path}/stages{query}", headers=headers).ok()["stage"])
+
+    def swap(self, stage: str) -> Response:
+        return self.cluster.retrying("POST", f"{self.path}/stages/{stage}/swap")
+
+    def replace_with(self, keys: Any, query: str = "") -> Any:
+        stage = self.begin(query)
+        answer = self.send("rows", keys, tallyhost_table_id=stage).ok()
+        self.swap(stage).ok()
+        return answer
+
+    def keys(self) -> list[int]:
+        sql = f"select k, count(*) as n from {self.path.rpartition('/')[2]} group by k order by k limit 1000"
+        return [row["k"] for row in self.cluster.retrying("POST", "/v1/query", {"sql": sql}).ok()["rows"]]
+
+
+def refusal(response: Response) -> tuple[int, str]:
+    return response.status, response.json().get("reason", "")
+
+
+@pytest.mark.parametrize("rule", ["reject", "skip", "replace", "update", "fill"])
+def test_a_staged_table_refuses_other_rows_and_spends_no_key(cluster: Cluster, rule: str) -> None:
+    table = Table(cluster)
+    table.send("rows", [1]).ok()
+    stage = table.begin()
+    for node, key in itertools.product(cluster.ids, [{}, {"idempotency_key": "one"}]):
+        assert refusal(table.send(f"rows?on_conflict={rule}", [2], node=node, **key)) == (409, "being_replaced")
+    table.send("rows", [3], tallyhost_table_id=stage).ok()
+    assert table.keys() == [1]
+    table.swap(stage).ok()
+    assert table.send(f"rows?on_conflict={rule}", [4], idempotency_key="one").ok()["inserted"] == 1
+    assert table.keys() == [3, 4]
+
+
+@pytest.mark.parametrize("by", ["primary key", "partition key"])
+def test_a_delete_voids_the_stage_unless_it_is_refused(cluster: Cluster, by: str) -> None:
+    table = Table(cluster)
+    table.send("rows", [1, 2]).ok()
+    stage = table.begin()
+    assert table.send("deletions", ["no number"]).status == 400
+    table.send("rows", [1, 2, 3], version=2, tallyhost_table_id=stage).ok()
+    deleted = (
+        table.send("deletions", [1]) if by == "primary key" else cluster.request("DELETE", f"{table.path}/rows?key=1")
+    )
+    assert deleted.ok() == {"deleted": 1}
+    assert refusal(table.swap(stage)) == (409, "stage_gone")
+    assert table.send("rows", [4]).ok()["inserted"] == 1
+    assert table.keys() == [2, 4]
+
+
+def test_deleted_versions_and_keys_outlast_swaps(cluster: Cluster) -> None:
+    table = Table(cluster)
+    keyed = [("rows", range(20)), ("rows?on_conflict=replace", range(20, 40)), ("deletions", [50])]
+    table.send("rows", [50, 51]).ok()
+    first = [table.send(path, keys, idempotency_key=path[:4] + path[-1]).ok() for path, keys in keyed]
+    table.send("deletions", [51]).ok()
+
+    def repeat(count: int = len(keyed)) -> None:
+        again = [table.send(path, keys, idempotency_key=path[:4] + path[-1]).ok() for path, keys in keyed[:count]]
+        assert again == first[:count]
+
+    for _ in range(2):
+        stage = table.begin()
+        repeat(2)
+        assert table.send("rows", [51, 52], tallyhost_table_id=stage).ok() == {
+            "inserted": 1,
+            "duplicates": 0,
+            "stale": 1,
+        }
+        table.send("rows", [50], version=2, tallyhost_table_id=stage).ok()
+        table.swap(stage).ok()
+        repeat()
+        assert table.send("rows", [51]).ok()["stale"] == 1
+        assert refusal(table.send("rows", [60], idempotency_key="rowss")) == (422, "key_reused")
+        assert table.keys() == [50, 52]
+
+
+def test_two_stages_share_no_key(cluster: Cluster) -> None:
+    table = Table(cluster)
+    for _ in range(2):
+        stage = table.begin()
+        table.send("rows", [1], tallyhost_table_id=stage, idempotency_key="piece").ok()
+        table.swap(stage).ok()
+        assert table.keys() == [1]
+
+
+def test_a_mirror_serves_deletes_and_no_other_writer(cluster: Cluster) -> None:
+    table = Table(cluster)
+    first = table.send("rows", [1], idempotency_key="early").ok()
+    table.replace_with([2, 3], "?mirror=orders")
+    refused = table.send("rows", [4])
+    assert refusal(refused) == (409, "mirror")
+    assert "--end" in refused.json()["detail"]
+    assert table.send("rows", [1], idempotency_key="early").ok() == first
+    assert table.send("deletions", [2]).ok() == {"deleted": 1}
+    cluster.retrying("DELETE", f"{table.path}/mirror?source=orders").ok()
+    table.send("rows", [4]).ok()
+    assert table.keys() == [3, 4]
+
+
+def test_an_old_command_is_told_the_way_on(cluster: Cluster) -> None:
+    table = Table(cluster)
+    for refused in (table.send("rows", [1], tallyhost_rescues="0"), table.send("rows?place=1.2.3.0", [1])):
+        assert refusal(refused) == (409, "other_level")
+        assert "upgrade finish" in refused.json()["detail"]
+    assert table.keys() == []
+
+
+def test_an_overtaken_piece_is_sent_again_under_its_key_and_counted_once(cluster: Cluster) -> None:
+    table = Table(cluster)
+
+    def piece(keys: Any, turn: int, key: str) -> Response:
+        return table.send(f"rows?on_conflict=replace&turn={turn}", keys, tallyhost_losses="0", idempotency_key=key)
+
+    piece([0], 20, "rival").ok()
+    assert refusal(piece(range(1, 60), 10, "slow")) == (409, "overtaken")
+    assert 1 < len(table.keys()) < 60
+    assert piece(range(1, 60), 30, "slow").ok() == {"inserted": 59, "duplicates": 0}
+
+
+def test_writes_that_race_a_replacement_are_refused_or_kept(cluster: Cluster) -> None:
+    """Only those from before the stage opened are replaced. None gets an error that asks for a retry."""
+    table, is_open, numbers = Table(cluster), threading.Event(), itertools.count(1)
+
+    def write(node: int) -> list[int]:
+        later: list[int] = []
+        end = time.monotonic() + 30
+        while len(later) < 3 and time.monotonic() < end:
+            key, was_open = next(numbers), is_open.is_set()
+            response = table.send("rows", [key], node=node)
+            assert response.status == 200 or refusal(response) == (409, "being_replaced"), response.body
+            if response.status == 200 and was_open:
+                later.append(key)
+        return later
+
+    for _ in range(8):
+        is_open.clear()
+        with ThreadPoolExecutor() as pool:
+            writers = [pool.submit(write, node) for node in cluster.ids]
+            stage = table.begin()
+            is_open.set()
+            table.swap(stage).ok()
+            later = {key for writer in writers for key in writer.result()}
+        assert len(later) == 3 * len(cluster.ids)
+        assert later <= set(table.keys())
+
+
+def test_a_node_that_missed_a_whole_replacement_writes_to_the_new_table(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=3, gateways=1)
+    table, late = Table(cluster), cluster.ids[-1]
+    table.send("rows", [1, 2], node=late).ok()
+    key = {"Idempotency-Key": "late"}
+
+    cluster.pause(late)
+    stage = table.begin()
+    table.send("rows", [1, 2], tallyhost_table_id=stage).ok()
+    with cluster.queued(late, "POST", f"{table.path}/rows", [{"k": 9, "version": 1}], key) as answer:
+        cluster.resume(late)
+        assert refusal(answer()) == (409, "being_replaced")
+    assert table.keys() == [1, 2]
+
+    cluster.pause(late)
+    table.replace_with([1, 2, 3])
+    with (
+        cluster.queued(late, "POST", f"{table.path}/rows", [{"k": 9, "version": 1}], key) as inserted,
+        cluster.queued(late, "POST", f"{table.path}/deletions", [{"k": 3}], {"Idempotency-Key": "erase"}) as deleted,
+    ):
+        cluster.resume(late)
+        assert (inserted().ok()["inserted"], deleted().ok()) == (1, {"deleted": 1})
+    assert table.keys() == [1, 2, 9]
+
+    cluster.pause(late)
+    stage = table.begin()
+    table.send("rows", [1], version=5, tallyhost_table_id=stage).ok()
+    with cluster.queued(late, "POST", f"{table.path}/deletions", [{"k": 1}], {"Idempotency-Key": "again"}) as deleted:
+        cluster.resume(late)
+        assert deleted().ok() == {"deleted": 1}
+    assert refusal(table.swap(stage)) == (409, "stage_gone")
+    assert table.keys() == [2, 9]
