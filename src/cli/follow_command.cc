@@ -16,31 +16,32 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
       .add_option("--rejects", options->rejects,
                   "Append bad records to this file and go on; by default one stops the command")
       ->type_name("FILE");
-  command.add_flag("--end", options->end, "Follow it no more: forget its position, and drop its slot in PostgreSQL");
-  command.add_flag("--erase-other-rows", options->erase_other_rows,
-                   "Let a truncation or a new copy also erase the rows that other clients wrote");
+  command.add_flag("--end", options->end,
+                   "Follow it no more: forget its position, let others write, and drop its slot in PostgreSQL");
+  CLI::Option* const copy_again = command.add_flag("--copy-again", options->copy_again,
+                                                   "Copy the source beside TABLE, and then replace all its rows");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");
   command
       .add_option("--publication", options->publication, "One that has the table; by default the command makes its own")
       ->group("PostgreSQL");
-  command.add_flag("--copy-again", options->copy_again, "Delete all rows of TABLE, and start with a new copy")
-      ->group("PostgreSQL");
   command
       .add_option("--kafka-config", options->kafka_config,
                   "librdkafka's settings, as for TLS and SASL: NAME=VALUE on each line")
       ->type_name("FILE")
       ->group("Kafka");
-  command.add_flag("--skip-lost", options->skip_lost,
-                   "Go on though changes may be lost, as when a topic has dropped unread messages");
+  command.add_flag("--keep-rows", options->keep_rows, "Let TABLE become the topic's mirror with the rows that it has")
+      ->excludes(copy_again)
+      ->group("Kafka");
+  command
+      .add_flag("--skip-lost", options->skip_lost,
+                "Go on without changes that are lost or lack a value, until the table has caught up")
+      ->group("Kafka");
   command
       .add_option_function<std::string>(
-          "--replica-identity",
-          [options](const std::string& word) {
-            options->replica_identity = word == "full" ? ReplicaIdentity::full : ReplicaIdentity::key;
-          },
-          "Whether Debezium's `before` is the whole old row, or only its key; by default only the key is trusted")
+          "--replica-identity", [options](const std::string& word) { options->full_identity = word == "full"; },
+          "Whether Debezium's `before` is the whole old row, or only its key, which is the default")
       ->check(CLI::IsMember({"full", "key"}))
       ->group("Kafka");
   options->choices.add_flags(command);

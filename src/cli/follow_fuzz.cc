@@ -1,7 +1,7 @@
 // Reads any bytes as a message of PostgreSQL, a line of its COPY, and a message of a topic.
 
 #include "base/check.h"
-#include "cli/follow/json_events.h"
+#include "cli/follow/message_rules.h"
 #include "cli/follow/pg_messages.h"
 
 namespace th::follow {
@@ -19,16 +19,17 @@ Schema every_type() {
 }
 
 // What a follower makes of a message is a batch that a node takes.
-void check_event(const Schema& schema, std::string_view key, std::optional<std::string_view> value) {
+void check_event(Schema schema, std::string_view key, std::optional<std::string_view> value) {
+  const std::size_t luck = key.size() + value.value_or("").size();
+  if (luck % 3 == 0) schema.version_by = schema.columns.back().id;
   const ReadOptions options;
-  JsonEvents events(schema, options, key.size() % 2 == 0 ? ReplicaIdentity::full : ReplicaIdentity::key,
-                    /*envelopes=*/false);
+  JsonEvents events(schema, options, /*full_identity=*/luck % 2 == 0, /*envelopes=*/false);
+  const Circumstances given{.order = order_of(schema), .is_compacted = luck % 5 == 0};
   ChangeBatch batch;
   RowBatchBuilder rows(schema);
-  for (auto& [kind, row, kept] : events.read(key, value).value_or(std::span<JsonEvents::Change>())) {
-    row.resize(schema.columns.size());
+  for (const auto& [kind, row] : meaning_of(events, schema, given, key, value).value_or(Meaning()).changes) {
     TH_CHECK(std::ranges::equal(schema.columns, row, can_hold));
-    batch.changes.push_back({.kind = kind, .kept = kept});
+    batch.changes.push_back({.kind = kind});
     rows.append(row);
   }
   batch.rows = std::move(rows).finish();

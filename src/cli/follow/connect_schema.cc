@@ -6,10 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/contains.h"
-#include "cli/follow/feed_options.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cells.h"
-#include "ingest/formats/timestamps.h"
 
 namespace th::follow {
 namespace {
@@ -105,10 +103,7 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
   if (is_instant) format += 'Z';
   field.kind = JsonField::Kind::string;
   field.text = times_.emplace_back(absl::FormatTime(format, *time, absl::UTCTimeZone()));
-  if (!options.may_go_back || is_instant || !is_key_or_version(table, column)) return {};
-  const Result<std::int64_t> time_us = parse_timestamp(field.text, options);
-  const bool is_shifted = time_us && absl::AbsDuration(absl::FromUnixMicros(*time_us) - *time) >= absl::Seconds(1);
-  return is_shifted ? needs_finish(column) : Result<>();
+  return {};
 }
 
 }  // namespace th::follow

@@ -383,7 +383,7 @@ Result<> follow_folder(const Options& options) {
       fs::weakly_canonical(fs::absolute(options.rejects, ignored), ignored).string().starts_with(name))
     return fail(Code::bad_request, "usage", "put the file of rejects outside the folder that is followed");
   Follower follower = TH_TRY(Follower::open(options, name));
-  if (options.end) return follower.forget();
+  if (options.end) return follower.end();
   TH_TRY(follower.take_over());
   fmt::print(stderr, "Following {}.\n", name);
   follower.begin_with_a_copy();

@@ -1,6 +1,5 @@
 #include "cli/follow/follower.h"
 
-#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -8,15 +7,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/contains.h"
-#include "cli/cluster_view.h"
+#include "base/check.h"
+#include "catalog/staging.h"
 #include "cli/descriptors.h"
 #include "cli/follow/feed_options.h"
-#include "cli/follow/stored_values.h"
 #include "cli/load/named_files.h"
 #include "cli/printing.h"
-#include "ingest/write/partition_key.h"
-#include "sandbox/time_zones.h"
+#include "ingest/sources/source_protocol.h"
 
 namespace th::follow {
 namespace {
@@ -28,21 +25,10 @@ constexpr int kMostTries = 16;
 
 std::atomic<bool> stopping = false;
 
-bool has_rows(const FeedState& state) { return state.changes > 0 || !state.sent.empty(); }
-
-load::Query options_of(const SourceRecord& record, const Schema& schema) {
-  const bool has_stored = record.feed && has_rows(*record.feed);
-  return has_stored ? options_in_force(schema, record.options, record.ticket.generation) : record.options;
-}
-
-// A partition that a rescue has taken back lacks changes that the record counts as stored.
-Result<> check_rescues(const load::Query& recorded, const load::RemoteTable& table) {
-  if (recorded.empty()) return {};
-  if ((recorded.contains(kRescues) ? recorded.at(kRescues) : "0") == std::to_string(table.rescues())) return {};
-  return fail(Code::conflict, "source_gap",
-              "nodes have been declared lost, so the table may lack changes that it had stored. From PostgreSQL, give "
-              "--copy-again once. From Kafka, run this command once with --end to read the topic from its start, or "
-              "give --skip-lost once to go on without them");
+// A table that has gone may be a stage. If not, the next reading of the table says so.
+bool may_pass(const Error& error) {
+  return error.retryable() || error.reason == kBeingReplaced || error.reason == kStageGone ||
+         error.reason == "unknown_table";
 }
 
 }  // namespace
@@ -68,250 +54,231 @@ void pause_for(Duration time) {
 
 Result<Follower> Follower::open(const Options& options, std::string name) {
   Client client = TH_TRY(Client::open(options.client));
-  load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
+  load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
   client.outlast_restarts();
   Follower follower(options, std::move(client), std::move(table), std::move(name));
+  follower.owes_copy_ = options.copy_again;
   if (!options.rejects.empty()) {
-    follower.rejects_ = Descriptor(::open(options.rejects.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-    if (!follower.rejects_) return system_failure("open", options.rejects, errno);
+    Descriptor file(::open(options.rejects.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    if (!file) return system_failure("open", options.rejects, errno);
+    follower.rejects_ = std::make_shared<Descriptor>(std::move(file));
   }
-  std::ignore = TH_TRY(follower.read_record());
+  TH_TRY(follower.read_record());
   return follower;
 }
 
-Result<std::optional<SourceRecord>> Follower::read_record() {
+Result<> Follower::read_record() {
   const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
-  ticket_ = {};
-  state_ = {};
-  if (found.empty()) return std::nullopt;
-  const SourceRecord& record = found.front();
-  if (!record.feed)
+  record_ = found.empty() ? std::nullopt : std::optional(found.front());
+  if (record_ && !record_->feed)
     return fail(Code::conflict, "bad_source", "{} is the name of a loaded file; give another --source", name_);
-  ticket_ = record.ticket;
-  state_ = *record.feed;
-  return record;
+  ticket_ = record_ ? record_->ticket : SourceTicket();
+  state_ = record_ ? *record_->feed : FeedState();
+  is_closed_ = record_ ? *record_->losses != table_.losses() : table_.is_closed();
+  return {};
 }
 
-Result<> Follower::take_over() {
+bool Follower::is_old_feed() const {
+  return record_ && state_.changes > 0 && is_of_old_feed(options_in_force(table_.schema(), *record_));
+}
+
+// Release 0.8.0 left such a record at --end, with the options by which the stored rows were read.
+Result<> Follower::check_not_ended_earlier() {
+  const SourceRecords marks = TH_TRY(table_.find_sources(client_, std::array{"ended:" + name_}));
+  if (marks.empty()) return {};
+  return fail(Code::conflict, "bad_source",
+              "an earlier release has ended {}, and its rows stay. Read with other options, or if release 0.7.0 stored "
+              "them, they may get other keys and be stored twice. To read it all the same, run: tallyhost source "
+              "forget {} {}",
+              printable(name_), table_.name(), load::shell_word(marks.front().name));
+}
+
+Result<ReadOptions> Follower::choose_reading() {
+  // An option that is left out keeps its value, also where another value would be taken.
+  load::Query given = options_->reading.file.read;
+  if (record_) given.merge(kept_options(record_->options));
+  if (!record_ && !owes_copy_) TH_TRY(check_not_ended_earlier());
+  std::optional<load::Query> before;
+  // The count of changes is saved only after their batch.
+  if (record_ && !owes_copy_ &&
+      (state_.changes > 0 || !state_.sent.empty() || (!record_->options.empty() && TH_TRY(table_.has_rows(client_)))))
+    before = options_in_force(table_.schema(), *record_);
+  reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
+  return options_to_read_with(given, reading_);
+}
+
+Result<> Follower::take_ticket() {
   for (int tries = 1;; ++tries) {
     TakeFeed take = table_.next_take(name_, ticket_);
     if (ticket_.id == 0) take.ticket = load::new_ticket();
     const auto taken = table_.use(client_, take);
     if (taken && taken->size() != 1) return not_from_a_node();
     if (taken) {
-      const SourceTicket last = std::exchange(ticket_, take.ticket);
+      record_ = taken->front();
+      ticket_ = take.ticket;
       state_ = taken->front().feed.value_or(FeedState());
       saves_ = state_.saves;
       current_us_ = state_.current_us;
-      return is_heeded_by(taken->front().options, last.generation) ? note_heeded(taken->front()) : Result<>();
+      return {};
     }
     if (taken.error().reason != kSourceChanged || tries == kMostTries) return std::unexpected(taken.error());
-    std::ignore = TH_TRY(read_record());
+    TH_TRY(read_record());
   }
 }
 
-Result<> Follower::note_heeded(const SourceRecord& taken) {
+// One that was killed may have left a swap on its way. So its stage is voided, unless that has just become the table.
+Result<> Follower::fence_predecessors() {
+  for (int tries = 1;; ++tries) {
+    Result<> taken = take_ticket();
+    if (stage_ || (!taken && !may_pass(taken.error()))) return taken;
+    load::RemoteTable now = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+    const bool is_own = now.mirror() == name_;
+    if (!is_own || tries == kMostTries || (now.id() == table_.id() && !now.stage_id())) return taken;
+    if (now.stage_id()) std::ignore = load::Replacement::begin(client_, now, name_);
+    table_ = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+    TH_TRY(read_record());
+  }
+}
+
+Result<> Follower::take_over() {
+  if (is_closed_ && !owes_copy_ && !options_->skip_lost) {
+    return fail(Code::conflict, kSourceClosed,
+                "nodes have been declared lost, so table {} may lack changes that it had stored. To copy a mirror "
+                "anew, give --copy-again once. To go on with a topic without them, give --skip-lost once; after a run "
+                "with --end, that reads it from its start",
+                table_.name());
+  }
+  TH_TRY(fence_predecessors());
+  if (owes_copy_) return {};  // The choice of reading is for the copy alone.
+  const SourceRecord taken = record_.value_or(SourceRecord());
   SourceRecord wanted = taken;
-  wanted.options[kHeededBy] = std::to_string(taken.ticket.generation);
+  wanted.options = reading_;
+  if (options_->skip_lost) wanted.losses.set(table_.level(), table_.losses());
+  is_closed_ = *wanted.losses != table_.losses();
+  if (wanted == taken) return {};
   const Result<> changed = table_.change_sources(client_, std::vector<SourceChange>{{taken, wanted}});
   return !changed && changed.error().reason == kSourceChanged ? feed_fenced() : changed;
 }
 
-Result<SourceRecords> Follower::find_ended_mark() {
-  return table_.find_sources(client_, std::array{ended_mark(name_)});
-}
-
-Result<ReadOptions> Follower::choose_reading(bool anew) {
-  const std::optional<SourceRecord> record = TH_TRY(read_record());
-  // An option that is left out keeps its value, also where another value would be taken.
-  load::Query given = options_->reading.file.read;
-  if (record) given.merge(kept_options(record->options));
-  load::Query earlier = record ? record->options : load::Query();
-  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) {
-    given.merge(kept_options(mark.options));
-    if (earlier.empty()) earlier = mark.options;
-  }
-  std::optional<load::Query> before;
-  if (record && !anew && has_rows(state_)) before = options_of(*record, table_.schema());
-  if (before && !options_->skip_lost) TH_TRY(check_rescues(*before, table_));
-  // The rows of an old feed outlast its end, so their keys are still read in its way.
-  const bool inherits = !before && !anew && is_of_old_feed(earlier);
-  if (inherits && numbering_columns(table_.schema())) {
-    return fail(Code::conflict, "bad_source",
-                "an earlier release has stored rows of {}, and without a key they would be stored twice. If they are "
-                "gone, or the source has only other rows now, run: tallyhost source forget {} {}",
-                printable(name_), table_.name(), load::shell_word(ended_mark(name_)));
-  }
-  if (inherits) before.emplace();
-  const bool lacks_zone = !anew && (!before || before->empty());
-  // After --end, or a release that kept no options, only the rows show that the zone is new.
-  load::Query others = given;
-  const std::optional<absl::TimeZone> zone = TH_TRY(parse_read_options(others, find_system_zone)).timezone;
-  if (zone && lacks_zone && TH_TRY(holds_date_keys_in_utc(*this, *zone))) {
-    others.erase("timezone");
-    before = TH_TRY(options_to_record(table_.schema(), others, before));
-  }
-  reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
-  if (inherits) inherit_old_version(reading_, earlier);
-  if (!zone && lacks_zone && TH_TRY(may_hold_date_keys_elsewhere(*this))) reading_[kUnknownZone] = "true";
-  reading_.erase(kHeededBy);
-  if (level() == kFirstLevel && !is_of_old_feed(reading_)) reading_[kHeededBy] = std::to_string(ticket_.generation + 1);
-  reading_.erase(kRescues);
-  if (table_.rescues() != 0) reading_[kRescues] = std::to_string(table_.rescues());
-  ReadOptions chosen = TH_TRY(options_to_read_with(given, reading_));
-  TH_TRY(check_added_zone(table_.schema(), chosen));
-  return chosen;
-}
-
-Result<> Follower::record_reading(const load::Query& more) {
-  for (const auto& [entry, value] : more) reading_[entry] = value;
-  const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
-  if (found.empty() || found.front().ticket != ticket_) return feed_fenced();
-  SourceRecord wanted = found.front();
-  if (std::exchange(wanted.options, reading_) == reading_) return {};
-  std::vector<SourceChange> changes{{found.front(), wanted}};
-  for (const SourceRecord& mark : TH_TRY(find_ended_mark())) changes.push_back({.expected = mark});
-  return table_.change_sources(client_, changes);
-}
-
-Result<> Follower::forget(bool leaves_mark, load::Query more) {
+Result<> Follower::end() {
   const SourceTicket own = ticket_;
-  if (std::optional<SourceRecord> record = TH_TRY(read_record())) {
-    if (record->ticket != own)
+  TH_TRY(read_record());
+  if (record_) {
+    if (record_->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
-    const load::Query recorded = options_of(*record, table_.schema());
-    TH_TRY(table_.fence_feed(client_, *record));
-    ticket_ = record->ticket;
-    if (leaves_mark && table_.may_be_copying(state_))
-      TH_TRY(table_.end_copy(client_, name_, ticket_, table_.next_era(state_)));
-    std::vector<SourceChange> changes{{.expected = record}};
-    SourceRecord mark{ended_mark(name_)};
-    mark.options = options_of_mark(table_.schema(), recorded, has_rows(state_));
-    mark.options.merge(more);
-    const bool lacks_mark = TH_TRY(find_ended_mark()).empty();
-    if (lacks_mark && (leaves_mark || !mark.options.empty())) changes.push_back({.wanted = mark});
-    TH_TRY(table_.change_sources(client_, changes));
+    TH_TRY(table_.fence_feed(client_, *record_));
+    TH_TRY(table_.change_sources(client_, std::vector<SourceChange>{{.expected = record_}}));
   }
+  TH_TRY(set_mirror(false));
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));
   return {};
 }
 
-Result<> Follower::check_sole_source(std::span<const std::string> given_up, WatchStep watch) {
-  for (const SourceRecord& other : TH_TRY(table_.use(client_, ListSources()))) {
-    if (other.name == name_ || other.name == ended_mark(name_) || other.name == kAdoptionMark) continue;
-    if (contains(given_up, other.name) || is_forgotten_mark(other)) continue;
-    return fail(
-        Code::bad_request, "other_sources",
-        "to empty the table would also erase the rows of {}. If it may, run `tallyhost source forget` for that source",
-        printable(other.name));
+Result<> Follower::check_may_copy() {
+  if (has_mirror()) return {};
+  for (const SourceRecord& other : options_->copy_again ? TH_TRY(table_.all_sources(client_)) : SourceRecords()) {
+    if (!other.feed || other.name == name_) continue;
+    return fail(Code::conflict, "other_sources",
+                "table {} also follows {}, and a mirror has one source. Run the command of that one with --end",
+                table_.name(), printable(other.name));
   }
-  FeedRequest question = bare_request();
-  question.asks_for_writers.set(level(), !options_->erase_other_rows);
-  question.watch_step.set(level(), watch);
-  if (!*question.asks_for_writers) return {};
-  std::ignore = TH_TRY(table_.apply(client_, question));
+  if (options_->copy_again || !TH_TRY(table_.has_rows(client_))) return {};
+  return fail(Code::conflict, "has_rows",
+              "table {} has rows, and a mirror has only those of its source. To replace them with a new copy while "
+              "calls go on, give --copy-again once{}",
+              table_.name(), options_->place.starts_with("kafka:") ? ". To keep them, give --keep-rows" : "");
+}
+
+Result<> Follower::set_mirror(bool wanted) {
+  if (wanted == has_mirror()) return {};
+  return wanted ? table_.set_mirror(client_, name_) : table_.end_mirror(client_, name_);
+}
+
+Result<Follower> Follower::begin_copy() {
+  TH_CHECK(!stage_);
+  TH_TRY(check_may_copy());
+  load::Replacement stage = TH_TRY(load::Replacement::begin(client_, table_, name_));
+  TH_TRY(check_may_copy());  // Only now are other writers shut out.
+  TH_TRY(save(state_));      // A successor may have looked for a stage already.
+  Follower copier(*options_, TH_TRY(Client::open(options_->client)), stage.table(), name_);
+  copier.client_.outlast_restarts();
+  copier.stage_ = std::move(stage);
+  copier.reading_ = reading_;
+  copier.rejects_ = rejects_;
+  TH_TRY(copier.take_over());
+  copier.begin_with_a_copy();
+  return copier;
+}
+
+Result<> Follower::swap(Follower stage) {
+  std::optional<load::Replacement> replacement = std::exchange(stage.stage_, std::nullopt);
+  TH_CHECK(replacement.has_value());
+  successor_ = std::make_unique<Follower>(std::move(stage));
+  TH_TRY(replacement->swap(client_));
+  become_successor();
   return {};
 }
 
-FeedRequest Follower::bare_request() const {
-  return {{hash_of_source_name(name_), ticket_, {.era = state_.era}},
-          static_cast<std::uint32_t>(table_.schema().columns.size())};
-}
+void Follower::become_successor() { *this = std::move(*std::exchange(successor_, nullptr)); }
 
-Result<> Follower::learn_level() {
-  if (level() == kFirstLevel) learned_level_ = TH_TRY(load::RemoteTable::open(client_, table_.name())).level();
+Result<> Follower::read_table_again() {
+  load::RemoteTable now = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+  if (successor_ && now.id() == successor_->table_.id()) become_successor();
+  if (now.id() != table_.id())
+    return fail(Code::not_found, "table_gone", "table {} has been dropped or replaced", table_.name());
+  table_ = std::move(now);
   return {};
 }
 
-Result<> Follower::prepare_clear() {
-  TH_TRY(learn_level());
-  FeedRequest watch = bare_request();
-  watch.watch_step.set(level(), WatchStep::begin);
-  if (!watch.watch_step.is_left_out()) std::ignore = TH_TRY(table_.apply(client_, watch));
-  return check_sole_source({}, WatchStep::check);
-}
-
-Result<bool> Follower::finish_clear(ChangeBatch clear) {
-  TH_TRY(learn_level());
-  if (level() == kFirstLevel) return false;  // No partition would spare the rows of others.
-  // The watch may be from a try whose listing refused or never came. The partitions know of clients' rows themselves.
-  if (const Result<> sole = check_sole_source(); !sole && sole.error().reason != kOtherWriters) {
-    if (sole.error().code == Code::bad_request) return false;
-    return std::unexpected(sole.error());
+Result<> Follower::send(ChangeBatch batch, FeedState next, TransactionStep step) {
+  if (is_closed_ && owes_copy_ && batch.changes.empty()) {  // Its record takes nothing more.
+    state_ = std::move(next);
+    return {};
   }
-  const Result<ChangesOutcome> outcome = send(std::move(clear), state_);
-  if (!outcome && outcome.error().reason != kOtherWriters) return std::unexpected(outcome.error());
-  return outcome.has_value();
-}
-
-Result<std::uint32_t> Follower::partitions() {
-  if (partitions_ == 0)
-    partitions_ = static_cast<std::uint32_t>(TH_TRY(view_cluster(client_, load::kPatience)).partitions);
-  return partitions_;
-}
-
-Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next) {
   state_.saves = saves_ + 1;
-  state_.sent = next.sent;
-  const bool begins_copy = state_.copying && !batch.by_version && !batch.changes.empty() &&
-                           batch.changes.front().kind == RowChange::Kind::clear &&
-                           batch.changes.front().position.major == 0;
-  const bool empties = batch.clears() > 0;
+  if (step == TransactionStep::goes_on) state_.sent = next.sent;
   FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
                       static_cast<std::uint32_t>(table_.schema().columns.size()),
                       std::move(batch)};
-  if (begins_copy) request.copy_step.set(table_.level(), CopyStep::begin);
-  request.spares_other_rows.set(level(), empties && !options_->erase_other_rows);
-  if (empties) request.watch_step.set(level(), WatchStep::check);
+  request.transaction_step.set(table_.level(), step);
   while (true) {
-    Result<ChangesOutcome> outcome = table_.apply(client_, request);
-    if (outcome) {
-      ++saves_;
-      current_us_ = next.current_us;
-      state_ = std::move(next);
-      return outcome;
-    }
-    if (!outcome.error().retryable() || stopping) return outcome;
+    const Result<ChangesOutcome> outcome = table_.apply(client_, request);
+    if (outcome) break;
+    if (!outcome.error().retryable() || stopping) return std::unexpected(outcome.error());
     fmt::print(stderr, "Still waiting for the cluster: {}\n", outcome.error().detail);
   }
+  ++saves_;
+  current_us_ = next.current_us;
+  state_ = std::move(next);
+  return {};
 }
 
 Result<> Follower::save(FeedState state) {
   state_ = std::move(state);
-  std::ignore = TH_TRY(send({}, state_));
-  return {};
+  return send({}, state_);
 }
 
 Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
   std::string told;
   for (Duration pause = kShortestRetryPause; !stopping; pause = std::min(2 * pause, kLongestRetryPause)) {
     const auto began = Clock::now();
+    Result<> outcome = read_table_again();
+    if (!outcome && !outcome.error().retryable()) return outcome;
     // A follower that has been fenced must learn that before it takes anything from its successor.
-    Result<> outcome = save(state_);
+    if (outcome) outcome = save(state_);
     if (outcome) outcome = session();
     if (outcome) break;
     if (outcome.error().reason == kTableAltered) {
       state_.current_us = current_us_;  // Nothing says that a new column is current too.
-      TH_TRY(table_.read_again(client_));
-      TH_TRY(check_rescues(reading_, table_));
       continue;
     }
-    if (!outcome.error().retryable()) return outcome;
+    if (!may_pass(outcome.error())) return outcome;
     if (Clock::now() - began > kLongestRetryPause) pause = kShortestRetryPause;
     if (std::exchange(told, outcome.error().detail) != outcome.error().detail || pause == kShortestRetryPause)
       fmt::print(stderr, "Trying again: {}\n", printable(told));
     pause_for(pause);
   }
   return {};
-}
-
-Result<> Follower::keep_reading(ReadOptions& reading, const std::function<Result<>()>& session) {
-  Result<> outcome = keep_trying(session);
-  if (outcome || outcome.error().reason != kNeedsFinish) return outcome;
-  TH_TRY(learn_level());
-  if (level() == kFirstLevel) return outcome;
-  reading.may_go_back = false;
-  return keep_trying(session);
 }
 
 Result<> Follower::reject(std::span<const BadRecord> records) const {
@@ -330,9 +297,9 @@ Result<> Follower::reject(std::span<const BadRecord> records) const {
     lines += line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
   }
   if (lines.empty()) return {};
-  TH_TRY(write_fully(rejects_, lines, options_->rejects));
+  TH_TRY(write_fully(*rejects_, lines, options_->rejects));
   // A pipe or a terminal has nothing to sync.
-  if (fdatasync(rejects_.get()) != 0 && errno != EINVAL) return system_failure("sync", options_->rejects, errno);
+  if (fdatasync(rejects_->get()) != 0 && errno != EINVAL) return system_failure("sync", options_->rejects, errno);
   return {};
 }
 

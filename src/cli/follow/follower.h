@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/follow/options.h"
+#include "cli/load/replacement.h"
 #include "ingest/sources/feed_protocol.h"
 
 namespace th::follow {
@@ -16,14 +17,7 @@ void pause_for(Duration time);
 // While nothing changes, the record is told so this often. That is the lag of an idle source.
 inline constexpr Duration kReportInterval = 1s;
 
-// The name of a record that only says that the table has rows of this source, which has been ended.
-inline std::string ended_mark(std::string_view source) { return fmt::format("ended:{}", source); }
-// The same for a database that has been forgotten. Other sources may erase its rows.
 inline std::string forgotten_mark(std::string_view source) { return fmt::format("forgotten:{}", source); }
-// --source can give a file or a feed such a name too.
-inline bool is_forgotten_mark(const SourceRecord& record) {
-  return record.name.starts_with(forgotten_mark("")) && record == SourceRecord{record.name};
-}
 
 struct BadRecord {
   std::string position;  // As the source's own tools spell it.
@@ -32,6 +26,9 @@ struct BadRecord {
 };
 
 // The one follower of a feed: it holds the latest ticket of the feed's record. One thread at a time.
+//
+// A record belongs to one table id. So a copy has a follower of its own, with a record in the stage, and the rows and
+// their position take the table's place together.
 class Follower {
  public:
   // The options outlive it.
@@ -44,83 +41,74 @@ class Follower {
   std::uint64_t id() const { return ticket_.id; }
   // As of the last batch that is stored. It is empty for a feed without a record.
   const FeedState& state() const { return state_; }
+  // Whether release 0.7.0 has stored rows of the feed, which would be read otherwise without its record.
+  bool is_old_feed() const;
   // A new feed counts as copying from its first save on.
   void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
-  // From the clear of a source that is copied anew, no call reads the table until this.
-  Result<> end_copy() { return table_.end_copy(client_, name_, ticket_, state_.era); }
   // The next request saves this note before it stores any row.
   void set_note(Bytes note) { state_.note = std::move(note); }
 
-  // Whether the table is this source's mirror.
-  bool has_mirror() const;
-  // Whether a rescue may have taken changes that the record counts as stored. Only a copy or the user's word goes on.
-  bool is_closed() const;
-  // The stop for a first start: unless the table is this source's mirror, it must be empty or --copy-again be given.
-  Result<> check_may_copy();
-  // Gives the follower of a new stage, with a new record that has the same options. Its destruction abandons the stage.
-  // It checks check_may_copy() again once other writers are shut out.
-  Result<Follower> begin_copy();
-  // The stage takes the table's place as this source's mirror, and this follower goes on with the stage's record. If
-  // the answer is lost, keep_trying() finds out which of the two tables has the name before it runs the session again.
-  Result<> swap(Follower stage);
-  // True from a start with --copy-again until a swap.
-  bool owes_copy() const;
-  // For --end: fences the source's followers, ends its mirror and forgets its record.
+  // How to read the feed's values. It changes nothing.
+  Result<ReadOptions> choose_reading();
+  // Makes the record if there is none, fences every earlier follower, and makes the choice of reading last. If
+  // is_closed(), that takes --copy-again or --skip-lost.
+  Result<> take_over();
+  // Whether a rescue may have taken changes that count as stored.
+  bool is_closed() const { return is_closed_; }
+  // Fences the source's followers, forgets its record and ends its mirror.
   Result<> end();
 
-  // Makes the record if there is none, and fences every earlier follower.
-  Result<> take_over();
-  // With `leaves_mark`, or if it has kept options, a record of the name ended_mark() stays for its rows.
-  // That also gets the entries of `more`.
-  Result<> forget(bool leaves_mark = false, load::Query more = {});
-  // How to read the feed's values. `anew` is for a feed whose stored rows are about to go. It changes nothing.
-  Result<ReadOptions> choose_reading(bool anew);
-  // Makes that choice last. It follows take_over(), and comes before any row. The entries of `more` are kept with it.
-  Result<> record_reading(const load::Query& more = {});
-  // For what erases all rows of the table. The rows of the sources in `given_up` may go.
-  Result<> check_sole_source(std::span<const std::string> given_up = {}, WatchStep watch = WatchStep::none);
-  // The same, just before a clear. From level 2 on, no partition that others write to afterwards is emptied.
-  Result<> prepare_clear();
-  // Sends a clear again that some partitions may have applied. It is true if all have by now.
-  Result<bool> finish_clear(ChangeBatch clear);
-  Result<std::uint32_t> partitions();
+  // Whether the table is this source's mirror.
+  bool has_mirror() const { return table_.mirror() == name_; }
+  // Unless the table is this source's mirror, it must be empty or --copy-again be given.
+  Result<> check_may_copy();
+  // Shuts other writers out, or lets them in again. The rows stay.
+  Result<> set_mirror(bool wanted);
+  // Gives the follower of a new stage, which abandons that when it goes. It fails as check_may_copy() does.
+  Result<Follower> begin_copy();
+  // The stage takes the table's place as this source's mirror, and this follower goes on with the stage's record. If
+  // the answer is lost, keep_trying() finds out which of the two has the name.
+  Result<> swap(Follower stage);
+  // True from a start with --copy-again until a swap.
+  bool owes_copy() const { return owes_copy_; }
 
   // Saves state() in the record, and stores the batch, after which the state is `next`. It waits for as long as the
   // cluster is away.
-  Result<ChangesOutcome> send(ChangeBatch batch, FeedState next);
+  Result<> send(ChangeBatch batch, FeedState next, TransactionStep step = TransactionStep::none);
   // Saves this state at once.
   Result<> save(FeedState state);
 
-  // Runs the session until it succeeds: again if the table is altered, or after an error that may pass.
+  // Runs the session until it succeeds: again if the table is altered, or after an error that may pass. Between two
+  // runs, table() is read anew.
   Result<> keep_trying(const std::function<Result<>()>& session);
-  // The same for a session that reads with these options. Once an upgrade has finished, it lifts their `may_go_back`.
-  Result<> keep_reading(ReadOptions& reading, const std::function<Result<>()>& session);
   // Appends them to the file of rejects, durably. Without one, the first is the error.
   Result<> reject(std::span<const BadRecord> records) const;
 
  private:
   Follower(const Options& options, Client client, load::RemoteTable table, std::string name)
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
-  Result<std::optional<SourceRecord>> read_record();
-  Result<> note_heeded(const SourceRecord& taken);  // See kHeededBy.
-  Result<SourceRecords> find_ended_mark();
-  Result<> learn_level();
-  Level level() const { return std::max(table_.level(), learned_level_); }
-  // It has no batch, and changes nothing in the record.
-  FeedRequest bare_request() const;
+  Result<> read_record();
+  Result<> take_ticket();
+  Result<> fence_predecessors();
+  Result<> read_table_again();
+  void become_successor();
+  Result<> check_not_ended_earlier();
 
   const Options* options_;
   Client client_;
   load::RemoteTable table_;
   std::string name_;
+  std::optional<SourceRecord> record_;  // As it was last read or taken.
   SourceTicket ticket_;
   FeedState state_;
   load::Query reading_;          // For the record.
   std::uint64_t saves_ = 0;      // That the record has taken.
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
-  std::uint32_t partitions_ = 0;
-  Level learned_level_ = kFirstLevel;  // An upgrade may have finished since `table_` was read.
-  Descriptor rejects_;
+  bool is_closed_ = false;
+  bool owes_copy_ = false;
+  std::shared_ptr<const Descriptor> rejects_;
+  std::optional<load::Replacement> stage_;  // If it is the follower of one.
+  std::unique_ptr<Follower> successor_;     // That of the last stage whose swap may have happened.
 };
 
 }  // namespace th::follow

@@ -1,8 +1,6 @@
 #pragma once
 
 #include "cli/follow/connect_schema.h"
-#include "cli/follow/feed_options.h"
-#include "cli/follow/options.h"
 #include "ingest/formats/json_rows.h"
 #include "partition/change_batch.h"
 
@@ -16,31 +14,27 @@ namespace th::follow {
 class JsonEvents {
  public:
   struct Change {
-    RowChange::Kind kind = RowChange::Kind::put;
+    RowChange::Kind kind = RowChange::Kind::put;  // Or an erase, whose row has only its key and maybe its version.
     std::vector<Value> row;
-    std::vector<std::uint32_t> kept;
   };
+  enum class Shape : std::uint8_t { changes, tombstone, truncation };
 
   // `envelopes` is whether the topic has had any. The options outlive it.
-  JsonEvents(const Schema& schema, const ReadOptions& options, ReplicaIdentity identity, bool envelopes);
+  JsonEvents(const Schema& schema, const ReadOptions& options, bool full_identity, bool envelopes);
 
-  // Up to two changes, which last until the next call. In a table without a key, the caller numbers the row.
-  // Code::conflict if the message can be read only on the user's word, and Code::bad_request for a bad record.
-  Result<std::span<Change>> read(std::string_view key, std::optional<std::string_view> value);
-  // After a bad record, what holds of it all the same: a row has left its old key, which no later message will name.
-  std::span<Change> salvage();
-  // That of the last message's new row as a text, if it can be read, as it often can in a bad record.
-  std::optional<std::string> primary_key();
-  // That row with only its primary key and version, or no values if they cannot be read. They last until the next call.
-  std::vector<Value> key_and_version();
+  // Code::bad_request for a bad record, and kChangesLost if the message lacks a value. Any other Code::conflict asks
+  // for an option.
+  Result<Shape> read(std::string_view key, std::optional<std::string_view> value);
   bool has_seen_envelopes() const { return envelopes_; }
-  // Whether a delete of the last message's row would leave no version behind.
-  bool deletes_drop_versions() const { return (envelopes_ || has_mark_) && identity_ != ReplicaIdentity::full; }
-  // A hash of all but the values of a message's key. It is 0 unless that has only columns of the primary key, so two
-  // keys of one row that have the same spelling are the same bytes.
-  std::uint32_t spelling_of(std::string_view key);
-  // A column of the primary key that the message's key lacks, or null.
-  const Column* missing_from(std::string_view key);
+
+  // All that follows is about the last message, and lasts until the next.
+  // Up to two: a move is an erase and a put. In a table without a key, the caller numbers the row.
+  std::span<Change> changes() { return changes_; }
+  // After an error, makes the changes those that hold all the same: a row has left its old key, which no later message
+  // will name. With `removes_row`, the row that could not be read goes too, if its key can be read.
+  void salvage(bool removes_row);
+  // Whether the message's key is the primary key of each change.
+  bool is_keyed_by_its_row();
 
  private:
   // The fields of an object, with the buffers that they point into.
@@ -57,34 +51,36 @@ class JsonEvents {
     std::vector<JsonField> fields;
   };
 
+  enum class Version : std::uint8_t { counts, may_be_a_filler };
+
+  // A column of the primary key that the object or the message's key lacks, or null.
   const Column* missing_from(const Object& object) const;
+  const Column* missing_from_key();
   Result<bool> is_envelope() const;
   Result<> interpret(std::span<JsonField> fields, ConnectSchema& described) const;
-  Result<> read_tombstone(std::string_view key);
-  Result<> read_plain(std::string_view key);
-  Result<> read_envelope(std::string_view operation, std::string_view key);
-  Result<> read_before(const JsonField& before, std::string_view key, RowChange::Kind kind);
+  Result<> read_tombstone();
+  Result<> read_plain();
+  Result<> read_envelope(std::string_view operation);
+  Result<> read_before(const JsonField& before, bool is_delete);
   Result<> read_row(Object& object);
-  Result<> check_old_feeds_delete();
-  enum class Version : std::uint8_t { counts, may_be_a_filler };
   // It fails unless the primary key of that row is sure to be no filler.
-  Result<Version> version_of_old_row(std::string_view key);
+  Result<Version> version_of_old_row();
+  Result<std::vector<Value>> read_message_key(Version version);
   Result<std::vector<Value>> read_key(JsonRows& reader, const Object& object, ConnectSchema& described,
                                       Version version);
 
   const Schema schema_;
   const Schema of_keys_;
-  const ReplicaIdentity identity_;
+  const ReadOptions& options_;
+  const bool full_identity_;
   const bool numbered_;
   const ColumnNames names_;
-  const ZoneDoubt zone_doubt_;
-  ReadOptions partial_;
   JsonRows rows_;
-  JsonRows patches_;
-  JsonRows keys_;
+  JsonRows old_keys_;
   JsonRows new_keys_;
+  JsonRows message_keys_;
   bool envelopes_;
-  bool has_mark_ = false;  // The last message says by `__deleted` whether it is a delete.
+  std::string_view key_text_;
   Object key_;
   Object value_;
   Object before_;

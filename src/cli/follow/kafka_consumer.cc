@@ -33,7 +33,6 @@ Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::open(KafkaSettings setting
                      {"enable.auto.commit", "false"},
                      {"topic.auto.commit.enable", "false"},
                      {"enable.partition.eof", "true"},
-                     {"consume.callback.max.messages", "1"},
                      {"isolation.level", sees == Sees::all ? "read_uncommitted" : "read_committed"}})
     settings[name] = value;
   settings.erase("group.id");
@@ -71,7 +70,7 @@ Result<std::string> KafkaConsumer::cluster_id() {
   return copy;
 }
 
-Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
+Result<std::uint32_t> KafkaConsumer::partitions() {
   const struct rd_kafka_metadata* described = nullptr;
   if (const auto code = rd_kafka_metadata(client_.get(), /*all_topics=*/0, topic_.get(), &described, kAskTimeoutMs))
     return failure(code);
@@ -79,11 +78,15 @@ Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
   if (metadata->topic_cnt != 1) return failure(RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC);
   const rd_kafka_metadata_topic_t& topic = *metadata->topics;
   if (topic.err != RD_KAFKA_RESP_ERR_NO_ERROR || topic.partition_cnt == 0) return failure(topic.err);
+  return static_cast<std::uint32_t>(topic.partition_cnt);
+}
 
+Result<std::vector<std::uint64_t>> KafkaConsumer::offsets(Edge edge) {
+  const auto count = static_cast<int>(TH_TRY(partitions()));
   const Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy> list(
-      rd_kafka_topic_partition_list_new(topic.partition_cnt));
-  for (int partition = 0; partition < topic.partition_cnt; ++partition)
-    rd_kafka_topic_partition_list_add(list.get(), topic.topic, partition)->offset =
+      rd_kafka_topic_partition_list_new(count));
+  for (int partition = 0; partition < count; ++partition)
+    rd_kafka_topic_partition_list_add(list.get(), rd_kafka_topic_name(topic_.get()), partition)->offset =
         edge == Edge::first ? RD_KAFKA_OFFSET_BEGINNING : RD_KAFKA_OFFSET_END;
   if (const auto code = rd_kafka_offsets_for_times(client_.get(), list.get(), kAskTimeoutMs)) return failure(code);
   std::vector<std::uint64_t> found(static_cast<std::size_t>(list->cnt));
@@ -177,39 +180,6 @@ Result<std::map<std::uint32_t, KafkaConsumer::Trace>> KafkaConsumer::peek(const 
     stop(partition);
   }
   return found;
-}
-
-// The library hands out no marker, but moves its position past each. Only this call of it returns after a single one.
-Result<KafkaConsumer::Stretch> KafkaConsumer::unbroken_stretch(std::uint32_t partition, std::uint64_t first,
-                                                               std::uint64_t end) {
-  const auto number = static_cast<std::int32_t>(partition);
-  if (rd_kafka_consume_start(topic_.get(), number, static_cast<std::int64_t>(first)) != 0)
-    return failure(rd_kafka_last_error());
-  const absl::Cleanup stop = [&] { rd_kafka_consume_stop(topic_.get(), number); };
-  const Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy> list(
-      rd_kafka_topic_partition_list_new(1));
-  const std::int64_t& position =
-      rd_kafka_topic_partition_list_add(list.get(), rd_kafka_topic_name(topic_.get()), number)->offset;
-  rd_kafka_position(client_.get(), list.get());
-  Stretch stretch{first};
-  while (stretch.end < end) {
-    std::optional<rd_kafka_resp_err_t> event;  // A marker has none.
-    const auto note = [](rd_kafka_message_t* message, void* out) {
-      *static_cast<decltype(event)*>(out) = message->err;
-    };
-    if (rd_kafka_consume_callback(topic_.get(), number, kAskTimeoutMs, note, &event) <= 0)
-      return failure(RD_KAFKA_RESP_ERR__TIMED_OUT);
-    if (event == RD_KAFKA_RESP_ERR__PARTITION_EOF || event == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) break;
-    if (event && *event != RD_KAFKA_RESP_ERR_NO_ERROR) return failure(*event);
-    const std::int64_t before = position;
-    rd_kafka_position(client_.get(), list.get());
-    const bool is_next = position != before && std::cmp_equal(position, stretch.end + 1);
-    if (!is_next && event) break;
-    if (!is_next) continue;  // An earlier fetch may have left markers in the queue.
-    if (!event) stretch.markers.push_back(stretch.end);
-    ++stretch.end;
-  }
-  return stretch;
 }
 
 std::unexpected<Error> KafkaConsumer::failure(rd_kafka_resp_err_t code) {

@@ -26,6 +26,7 @@ class KafkaConsumer {
 
   // These ask the brokers. A question waits behind any fetch of the same consumer.
   Result<std::string> cluster_id();
+  Result<std::uint32_t> partitions();
   enum class Edge : std::uint8_t { first, end };
   Result<std::vector<std::uint64_t>> offsets(Edge edge);  // By partition.
   Result<KafkaSettings> settings_of_topic();
@@ -56,14 +57,6 @@ class KafkaConsumer {
   using Starts = std::map<std::uint32_t, std::optional<std::uint64_t>>;  // By partition. Nothing is its beginning.
   // The first message from each of these on, where there is one. No partition may have been started.
   Result<std::map<std::uint32_t, Trace>> peek(const Starts& starts);
-
-  struct Stretch {
-    std::uint64_t end = 0;
-    std::vector<std::uint64_t> markers;  // The offsets that end a transaction, ascending.
-  };
-  // How far the log has every offset from `first` on, as a message or a marker. It reads up to `end` at most. For a
-  // consumer that sees all messages. No partition may have been started.
-  Result<Stretch> unbroken_stretch(std::uint32_t partition, std::uint64_t first, std::uint64_t end);
 
  private:
   std::unexpected<Error> failure(rd_kafka_resp_err_t code);

@@ -9,32 +9,23 @@ constexpr std::uint64_t kMask = (1U << kBits) - 1;
 constexpr std::uint64_t kNoDistance = 1U << (kBits - 1);
 
 std::unexpected<Error> another_log(std::uint32_t lane, std::uint64_t offset) {
-  return fail(Code::conflict, "source_gap",
+  return fail(Code::conflict, kChangesLost,
               "offset {} of partition {} no longer has the message that was read there, so the topic has been made "
-              "again or has lost messages. To read it from its start, run this command once with --end. To go on at "
-              "the old offsets, give --skip-lost once",
-              offset, lane);
+              "again or has lost messages. {}",
+              offset, lane, kHowToReadAnew);
 }
 
 }  // namespace
 
-History::History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions)
+History::History(KafkaConsumer& consumer, CompactionWatch& compaction, const State& state,
+                 std::span<const FeedPosition> positions)
     : consumer_(consumer),
-      gaps_(gaps),
-      witnesses_(witnesses_of(state, positions)),
-      newest_ms_(state.newest_ms != 0 ? state.newest_ms : wall_time_us() / 1000) {}
-
-bool History::is_same(const KafkaConsumer::Trace& found, const KafkaConsumer::Trace& witness) {
-  return found.offset == witness.offset && (found.hash & kMask) == (witness.hash & kMask);
-}
-
-History::Traces History::witnesses_of(const State& state, std::span<const FeedPosition> positions) {
-  Traces witnesses;
+      compaction_(compaction),
+      newest_ms_(state.newest_ms != 0 ? state.newest_ms : wall_time_us() / 1000) {
   for (std::uint32_t lane = 0; lane < std::min(state.witnesses.size(), positions.size()); ++lane) {
     if (const std::uint64_t packed = state.witnesses[lane])
-      witnesses[lane] = {positions[lane].major + (packed >> kBits) - kNoDistance, packed & kMask};
+      witnesses_[lane] = {positions[lane].major + (packed >> kBits) - kNoDistance, packed & kMask};
   }
-  return witnesses;
 }
 
 History::State History::state(std::span<const FeedPosition> positions) const {
@@ -62,7 +53,7 @@ Result<> History::prove(Lanes lanes) {
     const KafkaConsumer::Trace& witness = witnesses_.at(lane);
     if (!found.contains(lane) || found.at(lane).offset != offset) {
       absent[lane] = witness;
-    } else if (!is_same(found.at(lane), witness)) {
+    } else if ((found.at(lane).hash & kMask) != (witness.hash & kMask)) {
       return another_log(lane, witness.offset);
     }
   }
@@ -98,7 +89,7 @@ Result<> History::explain_absence(const Traces& absent) {
   for (const auto& [lane, witness] : absent) starts[lane] = std::nullopt;
   for (const auto& [lane, oldest] : TH_TRY(consumer_.peek(starts))) {
     const std::uint64_t offset = absent.at(lane).offset;
-    if (oldest.offset < offset && (oldest.time_ms > newest_ms_ || !TH_TRY(gaps_.is_compacted())))
+    if (oldest.offset < offset && (oldest.time_ms > newest_ms_ || !TH_TRY(compaction_.ask())))
       return another_log(lane, offset);
   }
   return {};

@@ -2,8 +2,7 @@
 
 #include <span>
 
-#include "cli/follow/kafka_gaps.h"
-#include "partition/source_record.h"
+#include "cli/follow/kafka_compaction.h"
 
 namespace th::follow {
 
@@ -22,28 +21,26 @@ class History {
     bool operator==(const State&) const = default;
   };
 
-  using Traces = std::map<std::uint32_t, KafkaConsumer::Trace>;
-  static Traces witnesses_of(const State& state, std::span<const FeedPosition> positions);
-  static bool is_same(const KafkaConsumer::Trace& found, const KafkaConsumer::Trace& witness);
-
   // The consumer reads uncommitted messages too, and has no partition started.
-  History(KafkaConsumer& consumer, Gaps& gaps, const State& state, std::span<const FeedPosition> positions);
+  History(KafkaConsumer& consumer, CompactionWatch& compaction, const State& state,
+          std::span<const FeedPosition> positions);
 
   void note(const KafkaConsumer::Message& message);
-  bool has_witnesses() const { return !witnesses_.empty(); }
   enum class Lanes : std::uint8_t { with_news, all };
   // Code::conflict if one of them has another log. Otherwise the messages that were noted last become the witnesses.
   Result<> prove(Lanes lanes);
-  // For lanes that were read without one being saved, as at the first level. It trusts the log as it is now, which
-  // begins at `firsts`.
+  void forget() { witnesses_.clear(); }
+  // For lanes that have been read and have none. It trusts the log as it is now, which begins at `firsts`.
   Result<> find_missing_witnesses(std::span<const FeedPosition> positions, std::span<const std::uint64_t> firsts);
   State state(std::span<const FeedPosition> positions) const;
 
  private:
+  using Traces = std::map<std::uint32_t, KafkaConsumer::Trace>;
+
   Result<> explain_absence(const Traces& absent);
 
   KafkaConsumer& consumer_;
-  Gaps& gaps_;
+  CompactionWatch& compaction_;
   Traces witnesses_;
   Traces latest_;           // Since the last proof.
   std::int64_t newest_ms_;  // As of the last proof.

@@ -12,10 +12,10 @@ Result<> run(const Options& options) {
   const bool is_kafka = place.starts_with("kafka://");
   if (!is_postgres && !is_kafka && place.contains("://"))
     return fail(Code::bad_request, "usage", "a source is postgres://..., kafka://... or a local folder");
-  if (!is_postgres && (options.copy_again || !options.from.empty() || !options.publication.empty()))
-    return fail(Code::bad_request, "usage", "--from, --publication and --copy-again are for PostgreSQL");
-  if (!is_kafka && ((options.skip_lost && !is_postgres) || !options.kafka_config.empty()))
-    return fail(Code::bad_request, "usage", "--kafka-config and --skip-lost are for Kafka");
+  if (!is_postgres && (!options.from.empty() || !options.publication.empty()))
+    return fail(Code::bad_request, "usage", "--from and --publication are for PostgreSQL");
+  if (!is_kafka && (options.keep_rows || options.skip_lost || !options.kafka_config.empty()))
+    return fail(Code::bad_request, "usage", "--kafka-config, --keep-rows and --skip-lost are for Kafka");
   stop_on_signals();
   const Result<> outcome = (is_postgres ? follow_postgres : is_kafka ? follow_kafka : follow_folder)(options);
   return !outcome && outcome.error().retryable() && is_stopping() ? Result<>() : outcome;

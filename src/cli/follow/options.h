@@ -5,9 +5,6 @@
 
 namespace th::follow {
 
-// Which columns of an old row the source's log has. No event of Debezium says so.
-enum class ReplicaIdentity : std::uint8_t { unknown, key, full };
-
 struct Options {
   ClientOptions client;
   std::string table;
@@ -16,15 +13,14 @@ struct Options {
   load::Reading reading;
   bool end = false;
   bool copy_again = false;
-  bool erase_other_rows = false;
   // For PostgreSQL.
   std::string from;
   std::string publication;
   // For Kafka.
   std::string kafka_config;
-  bool skip_lost = false;
   bool keep_rows = false;
-  ReplicaIdentity replica_identity = ReplicaIdentity::unknown;
+  bool skip_lost = false;
+  bool full_identity = false;  // Debezium's old rows are whole. No event says so.
   // For a folder.
   load::Choices choices;
 

@@ -1,4 +1,4 @@
-#include "cli/follow/kafka_gaps.h"
+#include "cli/follow/kafka_compaction.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
@@ -24,22 +24,20 @@ Result<std::int64_t> read_span(KafkaSettings& settings, const char* name) {
 
 std::int64_t wall_time_us() { return absl::ToUnixMicros(absl::Now()); }
 
-Result<Gaps> Gaps::open(KafkaSettings& settings, std::string topic) {
-  Gaps gaps;
+Result<CompactionWatch> CompactionWatch::open(KafkaSettings& settings, std::string topic) {
+  CompactionWatch watch;
   KafkaSettings stated;
   for (const char* const name : {kPolicy, kLeastAge, kRetentionOfDeletes}) stated.insert(settings.extract(name));
   if (!stated.empty()) {
-    TH_TRY(gaps.adopt(std::move(stated)));
-    gaps.next_question_us_ = INT64_MAX;
+    TH_TRY(watch.adopt(std::move(stated)));
+    watch.next_question_us_ = INT64_MAX;
   }
-  gaps.settings_ = settings;
-  gaps.topic_ = std::move(topic);
-  return gaps;
+  watch.settings_ = settings;
+  watch.topic_ = std::move(topic);
+  return watch;
 }
 
-void Gaps::forgive_until_now() { forgiven_us_ = wall_time_us(); }
-
-Result<> Gaps::adopt(KafkaSettings of_topic) {
+Result<> CompactionWatch::adopt(KafkaSettings of_topic) {
   of_topic.merge(KafkaSettings{{kPolicy, "compact"}, {kLeastAge, "0"}});
   std::optional<Compaction> told;
   if (of_topic[kPolicy].contains("compact"))
@@ -49,18 +47,18 @@ Result<> Gaps::adopt(KafkaSettings of_topic) {
   return {};
 }
 
-void Gaps::take_in(const std::optional<Compaction>& other) {
+void CompactionWatch::take_in(const std::optional<Compaction>& other) {
   if (!other) return;
   const Compaction own = compaction_.value_or(*other);
   compaction_ = {std::min(own.spares_all_us, other->spares_all_us),
                  std::min(own.spares_deletes_us, other->spares_deletes_us)};
 }
 
-void Gaps::note_current(std::int64_t time_us) {
+void CompactionWatch::note_current(std::int64_t time_us) {
   if (present_since_us_ != 0 && time_us > present_since_us_) compaction_ = present_;
 }
 
-void Gaps::watch_settings() {
+void CompactionWatch::look() {
   if (asking_ && asking_->has_settings()) {
     if (const Result<KafkaSettings> told = std::exchange(asking_, nullptr)->settings_of_topic())
       std::ignore = adopt(*told);
@@ -71,8 +69,8 @@ void Gaps::watch_settings() {
   next_watch_us_ = wall_time_us() + kQuestionInterval.count();
 }
 
-Result<bool> Gaps::is_compacted() {
-  if (wall_time_us() < next_question_us_) return compaction_.has_value();
+Result<std::optional<Compaction>> CompactionWatch::ask() {
+  if (wall_time_us() < next_question_us_) return compaction_;
   const Result<KafkaSettings> told =
       TH_TRY(KafkaConsumer::open(settings_, topic_, KafkaConsumer::Sees::all))->settings_of_topic();
   if (!told) {
@@ -83,35 +81,7 @@ Result<bool> Gaps::is_compacted() {
   }
   TH_TRY(adopt(*told));
   next_question_us_ = wall_time_us() + kQuestionInterval.count();
-  return compaction_.has_value();
-}
-
-Result<bool> Gaps::may_hide_changes(Gap gap, const FeedState& state) {
-  if (!TH_TRY(is_compacted())) return false;
-  const Duration lag(wall_time_us() - state.current_us);
-  const auto [all_us, deletes_us] = compaction_.value_or(Compaction());
-  const Duration spares_all(all_us);
-  const Duration spares_deletes(deletes_us);
-  // What the topic had before the feed began is of any age. But compaction ends before the first young message, so
-  // neither that nor a later one has replaced any.
-  const bool is_young = gap.next_ms > wall_time_us() / 1000 - spares_all / 1ms;
-  if (lag < spares_all && !state.copying) return false;
-  if (lag < spares_deletes) return lag >= spares_all || !is_young;
-  const std::string loss = fmt::format(
-      "partition {} lacks the offsets {} to {}, which may have had deletes: the topic keeps those for {} ms, and the "
-      "lag is {} ms",
-      gap.partition, gap.first, gap.end - 1, spares_deletes / 1ms, lag / 1ms);
-  if (forgives(loss, state)) return true;
-  return fail(Code::conflict, "source_gap",
-              "{}. Raise its {}, run this command once with --end, and follow the topic into an empty table. To go "
-              "on with rows that may have been deleted, give --skip-lost once",
-              loss, kRetentionOfDeletes);
-}
-
-bool Gaps::forgives(std::string_view loss, const FeedState& state) {
-  if (state.current_us >= forgiven_us_) return false;
-  if (!std::exchange(has_warned_, true)) fmt::print(stderr, "Going on though {}.\n", loss);
-  return true;
+  return compaction_;
 }
 
 }  // namespace th::follow

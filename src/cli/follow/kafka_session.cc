@@ -1,0 +1,220 @@
+#include "cli/follow/kafka_session.h"
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "cli/follow/stored_rows.h"
+#include "cli/printing.h"
+#include "ingest/write/partition_key.h"
+
+namespace th::follow {
+namespace {
+
+constexpr Duration kIdleWait = 10ms;
+constexpr Duration kWholeProofInterval = 5s;
+constexpr std::size_t kMostSightings = 1000;
+constexpr std::size_t kMostTouchedKeys = 1'000'000;  // About 20 MB.
+constexpr std::size_t kMostToldLosses = 100;
+
+std::uint32_t mark_of(std::string_view key) { return static_cast<std::uint32_t>(checksum(key)) | 1U; }
+
+std::unexpected<Error> at(std::string_view place, const Error& error) {
+  return fail(error.code, error.reason, "{}: {}", place, error.detail);
+}
+
+}  // namespace
+
+Result<TopicNote> TopicNote::of(const FeedState& state) {
+  if (state.note.empty()) return TopicNote();
+  const Result<TopicNote> stored = decode<TopicNote>(state.note);
+  if (!stored) return fail(Code::conflict, "bad_source", "the table has another source of this name; give --source");
+  return TopicNote{.cluster = stored->cluster,
+                   .envelopes = stored->envelopes,
+                   .deleted = stored->deleted,
+                   .history = stored->history,
+                   .compaction = stored->compaction,
+                   .has_only_this_topic = stored->has_only_this_topic};
+}
+
+Result<> Topic::forgive(const Error& loss, const FeedState& state, std::string_view place) {
+  const std::string text = printable(place.empty() ? loss.detail : at(place, loss).error().detail);
+  if (!forgives(state)) return fail(loss.code, loss.reason, "{}. To go on all the same, give --skip-lost once", text);
+  if (forgiven.size() < kMostToldLosses && forgiven.insert(loss.detail).second)
+    fmt::print(stderr, "Going on though {}.\n", text);
+  return {};
+}
+
+TopicSession::TopicSession(Follower& follower, TopicNote note, KafkaConsumer& consumer, Topic& topic,
+                           const ReadOptions& options)
+    : follower_(follower),
+      consumer_(consumer),
+      topic_(topic),
+      options_(options),
+      sink_(follower, /*by_version=*/true, spell_offset),
+      note_(std::move(note)),
+      history_(*topic.prover, topic.compaction, *note_.history, follower.state().positions),
+      events_(sink_.schema(), options, follower.options().full_identity, note_.envelopes),
+      next_whole_proof_(Clock::now() + kWholeProofInterval) {
+  sink_.before_sending([this] { return prove_and_note(); });
+}
+
+Result<std::optional<FeedState>> TopicSession::run(Until until) {
+  TH_TRY(sink_.finish(read(until)));
+  if (!is_truncated_) return std::nullopt;
+  FeedState emptied = follower_.state();
+  emptied.positions.front().minor = 1;
+  return emptied;
+}
+
+Result<> TopicSession::read(Until until) {
+  for (const FeedPosition position : sink_.state().positions) TH_TRY(consumer_.start_next(position.major));
+  for (bool idle = false; !is_stopping() && (until == Until::stopped || sink_.state().copying);) {
+    const auto message = TH_TRY(consumer_.receive(idle ? kIdleWait : 0us));
+    idle = !message;
+    if (message) TH_TRY(pass(*message));
+    if (is_truncated_) break;
+    TH_TRY(watch());
+    TH_TRY(sink_.send_if_due(idle));
+  }
+  return {};
+}
+
+Result<> TopicSession::pass(const Message& message) {
+  const std::uint32_t lane = message.partition;
+  const FeedState& state = sink_.state();
+  if (const Gap gap{lane, state.positions.at(lane).major, message.offset}; gap.first < gap.end) {
+    const std::optional<Compaction> compaction = TH_TRY(topic_.compaction.ask());
+    const Result<> whole = check_gap(gap, compaction, Duration(wall_time_us() - state.current_us), state.copying);
+    if (!whole) TH_TRY(topic_.forgive(whole.error(), state));
+    sink_.reach(lane, {gap.end, 0});
+  }
+  if (message.is_end) return {};
+  history_.note(message);
+  if (!sink_.has_passed(lane, {message.offset, 1})) TH_TRY(take(message));
+  if (!is_truncated_) sink_.reach(lane, {message.offset + 1, 0});
+  return {};
+}
+
+Result<> TopicSession::take(const Message& message) {
+  using enum Meaning::Step;
+  const std::uint32_t lane = message.partition;
+  const FeedPosition position{message.offset, 1};
+  const auto deleted = note_.deleted.find(lane);
+  const Circumstances given{
+      .order = order_,
+      .lanes = sink_.state().positions.size(),
+      .is_compacted = topic_.compaction.known().has_value(),
+      .has_only_this_topic = *note_.has_only_this_topic,
+      .follows_its_delete = deleted != note_.deleted.end() && deleted->second == mark_of(message.key)};
+  const Result<Meaning> meaning = meaning_of(events_, sink_.schema(), given, message.key, message.value);
+  if (!meaning) return at(spell_offset(lane, position), meaning.error());
+  auto [step, changes, fault] = *meaning;
+  is_truncated_ = step == empty_the_table;
+  if (step == pass_if_absent) {
+    if (!TH_TRY(is_absent(changes.front().row))) step = stop;
+    changes = {};
+  }
+  if (step == stop) TH_TRY(topic_.forgive(fault, sink_.state(), spell_offset(lane, position)));
+  if (step == reject_and_store)
+    TH_TRY(sink_.reject(lane, position, std::move(fault), std::string(message.value.value_or(message.key))));
+  TH_TRY(add(message, changes));
+  note_.envelopes = events_.has_seen_envelopes();
+  note_.deleted.erase(lane);
+  if (step == store && message.value && !changes.empty() && changes.back().kind == RowChange::Kind::erase)
+    note_.deleted[lane] = mark_of(message.key);
+  return {};
+}
+
+Result<> TopicSession::add(const Message& message, std::span<JsonEvents::Change> changes) {
+  if (order_ == Order::versions) {
+    for (const JsonEvents::Change& change : changes) TH_TRY(touch(change.row, /*by_tombstone=*/false));
+  }
+  for (FeedPosition position{message.offset, 1}; auto& [kind, row] : changes) {
+    if (numbering_ && row[numbering_->row] == Value())
+      row[numbering_->row] = static_cast<std::int64_t>(message.offset + 1);
+    if (numbering_ && row[numbering_->digest] == Value()) {
+      const std::uint64_t content = options_.old_feed ? 0 : KafkaConsumer::trace_of(message).hash;
+      row[numbering_->digest] =
+          digest_of(static_cast<std::uint64_t>(digest_of(id_ + content, message.partition)), message.offset + 1);
+    }
+    TH_TRY(sink_.add({kind, message.partition, position}, row));
+    ++position.minor;
+  }
+  return {};
+}
+
+// A tombstone must find the table as the changes before it leave it, also when it is read again after a crash. So the
+// position is saved between a tombstone and a change of its key, whichever is the first.
+Result<> TopicSession::touch(std::span<const Value> key, bool by_tombstone) {
+  std::size_t hash = 0;
+  for (const ColumnId id : sink_.schema().primary_key) hash = absl::HashOf(hash, key[position_of(sink_.schema(), id)]);
+  const auto [entry, is_new] = touched_.try_emplace(hash, by_tombstone);
+  if (entry->second == by_tombstone && touched_.size() < kMostTouchedKeys) return {};
+  touched_ = {{hash, by_tombstone}};
+  return sink_.save();
+}
+
+Result<bool> TopicSession::is_absent(std::span<const Value> key) {
+  TH_TRY(touch(key, /*by_tombstone=*/true));
+  Result<bool> found = is_stored(topic_.reader, follower_.table(), topic_.table_partitions, key);
+  if (!found && found.error().code == Code::forbidden)
+    found.error().detail += ". A message without a value has no version, so it passes only if the table lacks its row";
+  return !TH_TRY(std::move(found));
+}
+
+Result<> TopicSession::check_partitions(std::size_t count) {
+  if (count == sink_.state().positions.size()) return {};
+  return fail(Code::unavailable, "kafka", "the topic now has {} partitions", count);  // The next start says more.
+}
+
+// Nothing is stored without a proof. The witnesses of a batch are saved ahead of it, as the partitions may have it
+// while the record still has the positions from before.
+Result<> TopicSession::prove_and_note() {
+  const FeedState& before = follower_.state();
+  if (order_ == Order::offsets && sink_.state().changes > before.changes)
+    TH_TRY(check_partitions(TH_TRY(topic_.prover->partitions())));
+  const bool asks_all = trouble_.empty() && Clock::now() >= next_whole_proof_;
+  if (asks_all) next_whole_proof_ = Clock::now() + kWholeProofInterval;
+  TH_TRY(history_.prove(asks_all ? History::Lanes::all : History::Lanes::with_news));
+  const Level level = follower_.table().level();
+  TopicNote ahead = TH_TRY(TopicNote::of(before));
+  ahead.history.set(level, history_.state(before.positions));
+  follower_.set_note(encode(ahead));
+  topic_.compaction.look();
+  note_.compaction.set(level, topic_.forgives(sink_.state()) ? std::nullopt : topic_.compaction.known());
+  note_.history.set(level, history_.state(sink_.state().positions));
+  sink_.state().note = encode(note_);
+  return {};
+}
+
+Result<> TopicSession::watch() {
+  if (Clock::now() < next_look_) return {};
+  next_look_ = Clock::now() + kReportInterval / 4;
+  if (sighting_.valid() && sighting_.wait_for(0s) == std::future_status::ready) {
+    // The library goes on by itself with the brokers that answer.
+    const Result<Sighting> seen = sighting_.get();
+    const std::string trouble = seen ? "" : seen.error().detail;
+    if (std::exchange(trouble_, trouble) != trouble && !seen) fmt::print(stderr, "Trying again: {}\n", trouble);
+    if (seen) TH_TRY(check_partitions(seen->ends.size()));
+    if (sightings_.size() == kMostSightings) sightings_.pop_back();
+    // An end before what had been read by then is that of another log, and proves nothing of this one.
+    const auto includes = [](std::uint64_t end, FeedPosition read) { return end >= read.major; };
+    if (seen && std::ranges::equal(seen->ends, read_before_sighting_, includes)) sightings_.push_back(*seen);
+  }
+  if (!sighting_.valid()) {
+    read_before_sighting_ = sink_.state().positions;
+    sighting_ = std::async(std::launch::async, [&watcher = *topic_.watcher]() -> Result<Sighting> {
+      const std::int64_t time_us = wall_time_us();
+      return Sighting{time_us, TH_TRY(watcher.offsets(KafkaConsumer::Edge::end))};
+    });
+  }
+  const auto is_reached = [](std::uint64_t end, FeedPosition position) { return end <= position.major; };
+  for (; !sightings_.empty() && std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
+       sightings_.pop_front()) {
+    sink_.state().current_us = sightings_.front().time_us;
+    sink_.state().copying = false;
+    topic_.compaction.note_current(sightings_.front().time_us);
+  }
+  return {};
+}
+
+}  // namespace th::follow
