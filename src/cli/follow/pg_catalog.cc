@@ -2,178 +2,120 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/contains.h"
-#include "ingest/write/partition_key.h"
+#include <nlohmann/json.hpp>
 
 namespace th::follow {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(PgSpelling, {{PgSpelling::literal, "literal"},
+                                          {PgSpelling::text, "text"},
+                                          {PgSpelling::bits, "bits"},
+                                          {PgSpelling::float4, "float4"},
+                                          {PgSpelling::float8, "float8"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PgLook::Column, name, quoted, number, versions, spelling, is_generated, lacks_zone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PgLook::Part, id, name, link, file, was_attached, unlogged, has_full_identity)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PgLook::Key, id, columns)
+
 namespace {
 
-// SQL for the function that turns the values of a type into text.
-std::string spelling_of(std::string_view type) {
-  return fmt::format(
-      "(SELECT replace(prosrc, 'varcharout', 'textout') FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid "
-      "= {})",
-      type);
-}
+// In these queries, `t` is the table's row of pg_class. Fields that some servers lack are read through to_jsonb.
 
-// An enum may lie within domains, arrays and ranges.
-Result<> read_attributes(PgConnection& connection, PgCatalog& catalog) {
-  const auto rows = TH_TRY(connection.run(
-      "SELECT attname, quote_ident(attname), attnum, a.xmin, atthasmissing, (WITH RECURSIVE within(id) AS (SELECT "
-      "atttypid UNION SELECT unnest(ARRAY[typbasetype, typelem, (SELECT rngsubtype FROM pg_range r WHERE typtype IN "
-      "('r', 'm') AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))])"
-      " FROM within JOIN pg_type ON oid = id) SELECT count(*) FROM within JOIN "
-      "pg_enum e ON enumtypid = id), {}, row_number() OVER (ORDER BY attnum) - 1, attgenerated <> '', "
-      "has_column_privilege(attrelid, attnum, 'SELECT'), atttypid FROM pg_attribute a WHERE attrelid = {} AND attnum > "
-      "0 AND NOT "
-      "attisdropped ORDER BY attnum",
-      spelling_of("atttypid"), catalog.table.id));
-  std::vector<PgCatalog::Attribute>& attributes = catalog.attributes;
-  for (const auto& row : rows) {
-    catalog.names.push_back(row.at(0));
-    if (row.at(8) == "t") continue;
-    attributes.push_back({row.at(0), row.at(1), parse_id(row.at(2)), parse_id(row.at(3)), row.at(4) == "t", row.at(6),
-                          parse_id(row.at(7)), row.at(9) == "t", parse_id(row.at(10))});
-    if (row.at(5) != "0") attributes.back().values = TH_TRY(PgLabels::read(connection, attributes.back().type));
-  }
-  return {};
-}
+// Labels and fields may lie within domains, arrays, ranges and composites. No built-in type changes. A domain has the
+// category and the output function of its base.
+constexpr std::string_view kColumns = R"(
+  SELECT attname AS name, quote_ident(attname) AS quoted, attnum AS number, attgenerated <> '' AS is_generated,
+    atttypid = 'timestamp'::regtype AS lacks_zone,
+    (SELECT CASE WHEN typcategory IN ('S', 'E') THEN 'text' WHEN typcategory = 'V' THEN 'bits'
+       WHEN typoutput = 'float4out'::regproc THEN 'float4' WHEN typoutput = 'float8out'::regproc THEN 'float8'
+       ELSE 'literal' END FROM pg_type WHERE oid = atttypid) AS spelling,
+    concat_ws(' ', a.xmin, CASE WHEN atttypid >= 16384 THEN (
+      WITH RECURSIVE within(id) AS (
+        SELECT a.atttypid UNION SELECT unnest((
+          SELECT ARRAY[typbasetype, typelem] ||
+            ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid) ||
+            ARRAY(SELECT rngsubtype FROM pg_range r WHERE typtype IN ('r', 'm')
+                  AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))
+          FROM pg_type WHERE oid = id)) FROM within)
+      SELECT string_agg(concat(
+        ARRAY(SELECT e.oid || ':' || e.xmin FROM pg_enum e WHERE enumtypid = id ORDER BY e.oid),
+        ARRAY(SELECT f.xmin FROM pg_attribute f WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id)
+              ORDER BY attnum)), ' ' ORDER BY id) FROM within) END) AS versions
+  FROM pg_attribute a WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
 
 // ATTACH PARTITION updates the rows of all columns but those of the system, with which CREATE TABLE has written them.
-// A role that may read only the whole table reads a partition through that.
-Result<> read_leaves(PgConnection& connection, PgCatalog& catalog) {
-  const auto rows = TH_TRY(connection.run(
-      "WITH RECURSIVE tree(id, links, attached) AS (SELECT {0}::oid, '', false UNION ALL SELECT inhrelid, links || ' ' "
-      "|| i.xmin, attached OR NOT EXISTS (SELECT FROM pg_attribute a JOIN pg_attribute s USING (attrelid) WHERE "
-      "attrelid = inhrelid AND a.attnum > 0 AND NOT a.attisdropped AND s.attnum = -1 AND a.xmin = s.xmin AND a.cmin = "
-      "s.cmin) FROM tree JOIN pg_inherits i ON inhparent = id WHERE to_jsonb(i)->>'inhdetachpending' IS DISTINCT FROM "
-      "'true') SELECT id, id::regclass, links, relfilenode, (SELECT xmin FROM pg_class WHERE oid = ANY(ARRAY[id, "
-      "c.reltoastrelid] || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = id)) ORDER BY age(xmin) DESC LIMIT "
-      "1), attached, has_table_privilege(id, 'SELECT') AND "
-      "has_schema_privilege(relnamespace, 'USAGE'), reltoastrelid, has_table_privilege({0}, 'SELECT') FROM tree JOIN "
-      "pg_class c ON oid = id WHERE relkind <> 'p' "
-      "ORDER BY 1",
-      catalog.table.id));
-  for (const auto& row : rows) {
-    const std::string from = row.at(6) == "t" ? row.at(1) : catalog.table.name;
-    catalog.leaves.push_back({parse_id(row.at(0)), row.at(1), fmt::format("{} WHERE tableoid = {}", from, row.at(0)),
-                              row.at(2), parse_id(row.at(3)), parse_id(row.at(4)), row.at(5) == "t",
-                              parse_id(row.at(7)), row.at(6) == "t" || row.at(8) == "t"});
-  }
-  // Only the partitions that hold rows know of such a default.
-  const auto filled = TH_TRY(connection.run(
-      "SELECT DISTINCT attname FROM pg_attribute JOIN pg_partition_tree({}) ON attrelid = relid WHERE atthasmissing",
-      catalog.table.id));
-  for (PgCatalog::Attribute& attribute : catalog.attributes)
-    attribute.fills_old_rows |= contains(filled, std::vector{attribute.name});
-  return {};
-}
+constexpr std::string_view kParts = R"(
+  WITH RECURSIVE tree(id, link) AS (
+    SELECT t.oid, '0'::xid UNION ALL SELECT child.* FROM tree, LATERAL (
+      SELECT inhrelid, i.xmin FROM pg_inherits i WHERE inhparent = id
+      AND to_jsonb(i)->>'inhdetachpending' IS DISTINCT FROM 'true' OFFSET 0) child)
+  SELECT id::int8, id::regclass AS name, link::text::int8, part.* FROM tree, LATERAL (
+    SELECT relfilenode::int8 AS file, relreplident = 'f' AS has_full_identity,
+      CASE WHEN relkind = 'f' THEN 'is a foreign table' WHEN relkind = 'r' AND relpersistence <> 'p' THEN 'is unlogged'
+        WHEN id <> t.oid AND NOT relispartition THEN 'inherits from it' ELSE '' END AS unlogged,
+      (SELECT (xmin, cmin)::text FROM pg_attribute WHERE attrelid = id AND attnum = -1) IS DISTINCT FROM
+        (SELECT (xmin, cmin)::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped
+         ORDER BY attnum LIMIT 1) AS was_attached
+    FROM pg_class WHERE oid = id OFFSET 0) part)";
 
-// The rows of the catalog by which the publication has the table. One that is removed and made again has another id.
-Result<std::string> read_publication(PgConnection& connection, const PgTable& table, const std::string& name,
-                                     bool may_have_schemas) {
-  const std::string by_schema =
-      !may_have_schemas
-          ? "NULL"
-          : fmt::format(
-                "(SELECT n.oid || ' ' || d.xmin FROM pg_publication_namespace n JOIN pg_depend d ON refobjid = pnnspid "
-                "AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass "
-                "AND objid = {})",
-                table.id);
-  const auto rows = TH_TRY(connection.run(
-      "SELECT concat_ws(' ', oid, xmin, coalesce((SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND "
-      "prrelid = {}), {})) FROM pg_publication p WHERE pubname = {}",
-      table.id, by_schema, TH_TRY(connection.literal(name))));
-  return rows.empty() ? "" : rows[0].at(0);
+constexpr std::string_view kKeys = R"(
+  SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid
+                   AND contype IN ('p', 'u')), indexrelid)::int8 AS id,
+    (indkey::int2[])[0:indnkeyatts - 1] AS columns
+  FROM pg_index WHERE indrelid = t.oid AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL
+  AND indexprs IS NULL ORDER BY id)";
+
+// A table that leaves its schema and comes back has a new version of this dependency.
+constexpr std::string_view kPublishedBySchema = R"(
+  (SELECT n.oid || ' ' || d.xmin FROM pg_publication_namespace n JOIN pg_depend d ON refobjid = pnnspid
+   AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid = t.oid))";
+
+constexpr std::string_view kLook = R"(
+  DEALLOCATE ALL; PREPARE look AS SELECT pg_postmaster_start_time(), (extract(epoch FROM now()) * 1e6)::int8,
+    CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
+    pg_current_snapshot(), t.oid,
+    (SELECT format('%I.%I', nspname, relname) FROM pg_namespace WHERE oid = relnamespace), relkind,
+    (SELECT concat_ws(' ', oid, xmin, coalesce(
+       (SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = t.oid), {by_schema}))
+     FROM pg_publication p WHERE pubname = {publication}),
+    array_to_json(ARRAY(SELECT to_json(one) FROM ({columns}) one)),
+    array_to_json(ARRAY(SELECT to_json(one) FROM ({parts}) one)),
+    array_to_json(ARRAY(SELECT to_json(one) FROM ({keys}) one))
+  FROM (SELECT) always LEFT JOIN pg_class t ON oid = {id}
+    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass({name}) AND oid <> {id} AND relkind IN ('r', 'p')))";
+
+// The text has ids of 64 bits, and the log their lower halves.
+PgSnapshot parse_snapshot(const std::string& text) {
+  std::vector<std::uint32_t> ids;
+  for (const auto id : absl::StrSplit(text, absl::ByAnyChar(":,"), absl::SkipEmpty()))
+    ids.push_back(static_cast<std::uint32_t>(std::stoull(std::string(id))));
+  return {ids.at(1), {ids.begin() + 2, ids.end()}};
 }
 
 }  // namespace
 
-// A domain that has been dropped is known by the name of its base. Nothing is known of any other dropped type.
-Result<bool> PgCatalog::Attribute::is_spelled_otherwise(PgConnection& connection, const pg::Type& logged) const {
-  if (logged.id == type) return false;
-  const std::string base = fmt::format(
-      "(SELECT b.oid FROM pg_type b JOIN pg_namespace n ON n.oid = b.typnamespace WHERE nspname = {} AND b.typname = "
-      "{})",
-      TH_TRY(connection.literal(logged.schema.empty() ? "pg_catalog" : logged.schema)),
-      TH_TRY(connection.literal(logged.name)));
-  const auto found =
-      TH_TRY(connection.run("SELECT coalesce({}, {})", spelling_of(std::to_string(logged.id)), spelling_of(base)));
-  return found.at(0).at(0) != spelling;
+Result<PgCatalog> PgCatalog::open(PgConnection& connection, const PgTable& table, const std::string& publication) {
+  const std::string_view by_schema = connection.server_version() >= 150'000 ? kPublishedBySchema : "NULL";
+  std::ignore = TH_TRY(connection.run(
+      "{}",
+      fmt::format(kLook, fmt::arg("id", table.id), fmt::arg("name", TH_TRY(connection.literal(table.name))),
+                  fmt::arg("publication", TH_TRY(connection.literal(publication))), fmt::arg("by_schema", by_schema),
+                  fmt::arg("columns", kColumns), fmt::arg("parts", kParts), fmt::arg("keys", kKeys))));
+  return PgCatalog(connection);
 }
 
-// The text has ids of 64 bits, and the log their lower halves.
-PgSnapshot PgSnapshot::parse(const std::string& text) {
-  std::vector<std::uint32_t> ids;
-  for (const auto id : absl::StrSplit(text, absl::ByAnyChar(":,"), absl::SkipEmpty()))
-    ids.push_back(static_cast<std::uint32_t>(std::stoull(std::string(id))));
-  return {ids.at(0), ids.at(1), {ids.begin() + 2, ids.end()}};
-}
-
-Result<PgCatalog> PgCatalog::read(PgConnection& connection, const PgTable& table, const Schema& schema,
-                                  const ReadOptions& options, const std::string& publication) {
-  const auto rows = TH_TRY(connection.run(
-      "{}; SELECT FROM ONLY {} LIMIT 0; "
-      "SELECT {}, {}, "
-      "(extract(epoch FROM now()) * 1e6)::int8, pg_current_snapshot(), relnatts, "
-      "to_regclass('pg_catalog.pg_publication_namespace'), EXISTS (SELECT FROM "
-      "pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = c.oid AND pubname = {}) FROM "
-      "pg_class c WHERE oid = {}",
-      kYieldLocks, table.name, kFlushedLsn, kWrittenLsn, TH_TRY(connection.literal(publication)), table.id));
-  if (rows.empty()) return fail(Code::unavailable, "postgres", "{} is another table now", table.name);
-  const auto& row = rows.at(0);
-  PgCatalog catalog{table,
-                    parse_lsn(row.at(0)),
-                    parse_lsn(row.at(1)),
-                    std::stoll(row.at(2)),
-                    PgSnapshot::parse(row.at(3)),
-                    parse_id(row.at(4)),
-                    row.at(6) == "t"};
-  catalog.publication_versions = TH_TRY(read_publication(connection, table, publication, !row.at(5).empty()));
-  catalog.keys = TH_TRY(table.check(connection, schema, options, PgTable::Stage::following));
-  TH_TRY(read_attributes(connection, catalog));
-  catalog.places = match_columns(schema, catalog.attributes, &Attribute::name);
-  for (const ColumnId id : schema.primary_key)
-    if (const auto place = catalog.places[position_of(schema, id)]) catalog.attributes[*place].is_key = true;
-  TH_TRY(read_leaves(connection, catalog));
-  return catalog;
-}
-
-// These functions see the present catalog, whatever the snapshot.
-Result<> PgCatalog::lock_rows(PgConnection& connection) const {
-  const auto now = TH_TRY(connection.run(
-      "{1} LIMIT 0; SELECT id, pg_relation_filenode(id) FROM (SELECT relid::oid FROM pg_partition_tree({0}) UNION "
-      "SELECT {0}::regclass::oid) tree(id) WHERE pg_relation_filenode(id) IS NOT NULL ORDER BY id",
-      TH_TRY(connection.literal(table.name)), select()));
-  const auto is_same = [](const auto& row, const Leaf& leaf) {
-    return parse_id(row.at(0)) == leaf.id && parse_id(row.at(1)) == leaf.file;
-  };
-  if (std::ranges::equal(now, leaves, is_same)) return {};
-  return fail(Code::unavailable, "postgres", "{} was altered just as it was to be read", table.name);
-}
-
-Result<std::int64_t> PgCatalog::count_rows(PgConnection& connection) const {
-  TH_TRY(lock_rows(connection));
-  return std::stoll(TH_TRY(connection.run("SELECT count(*) FROM ({}) followed", select())).at(0).at(0));
-}
-
-Result<> PgCatalog::scan(PgConnection& connection, const std::function<Result<>(std::string_view line)>& take,
-                         std::string_view condition) const {
-  std::ignore = TH_TRY(connection.run("{}; COPY ({} WHERE {}) TO STDOUT", PgEncoding::kRaw, select(), condition));
-  while (const std::optional<std::string_view> line = TH_TRY(connection.next_line())) TH_TRY(take(*line));
-  std::ignore = TH_TRY(connection.run("{}", PgEncoding::kConverted));
-  return {};
-}
-
-std::string PgCatalog::spell_column(std::size_t position) const {
-  const std::optional<std::size_t> place = places.at(position);
-  return place ? attributes[*place].spelled : "NULL";
-}
-
-std::string PgCatalog::select() const {
-  std::vector<std::string> columns(places.size());
-  for (std::size_t position = 0; position < places.size(); ++position) columns[position] = spell_column(position);
-  return fmt::format("SELECT {} FROM {}{}", fmt::join(columns, ", "), table.partitioned ? "" : "ONLY ", table.name);
+Result<PgLook> PgCatalog::look() const {
+  using Json = nlohmann::json;
+  const auto row = TH_TRY(connection_->run("EXECUTE look")).at(0);
+  return PgLook{.server_start = row.at(0),
+                .time_us = std::stoll(row.at(1)),
+                .flushed = parse_lsn(row.at(2)),
+                .snapshot = parse_snapshot(row.at(3)),
+                .table = parse_id(row.at(4)),
+                .name = row.at(5),
+                .is_partitioned = row.at(6) == "p",
+                .publication = row.at(7),
+                .columns = Json::parse(row.at(8)),
+                .parts = Json::parse(row.at(9)),
+                .keys = Json::parse(row.at(10))};
 }
 
 }  // namespace th::follow

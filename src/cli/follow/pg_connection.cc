@@ -17,17 +17,11 @@ constexpr Duration kStopCheckInterval = 100ms;
 constexpr Duration kSilenceCheckInterval = 10s;
 constexpr int kMostStalledChecks = 3;
 
-constexpr std::string_view kLockNotAvailable = "55P03";
-
-const char* reason_of(std::string_view state) {
-  if (state == kLockNotAvailable) return kPgLocked;
-  return state.starts_with("22") ? kBadPgData : "postgres";
-}
+const char* reason_of(std::string_view state) { return state.starts_with("22") ? kBadPgData : "postgres"; }
 
 // By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use.
 bool may_pass(std::string_view state) {
-  return state == "55006" || state == kLockNotAvailable ||
-         contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
+  return state == "55006" || contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
 }
 
 // libpq quotes what it cannot parse. After a bare @ or / in a password, it quotes the rest as a host, port or database.

@@ -21,8 +21,10 @@ std::uint32_t parse_id(const std::string& text);
 // The reason of an error that is about a value.
 inline constexpr const char* kBadPgData = "postgres_data";
 
-// And that of a wait for a lock that was given up.
-inline constexpr const char* kPgLocked = "postgres_locked";
+// For two connections of one session that have reached different runs of the server.
+inline std::unexpected<Error> server_restarted() {
+  return fail(Code::unavailable, "postgres", "PostgreSQL has just been restarted, or the URL leads to two servers");
+}
 
 // A connection for logical replication, which also takes SQL. Values come as text, spelled the same on any server.
 // An error is Code::unavailable if it may pass. One thread.
@@ -47,6 +49,8 @@ class PgConnection {
     return !TH_TRY(run("SELECT FROM {} LIMIT 1", fmt::format(from, std::forward<Arguments>(arguments)...))).empty();
   }
   Result<std::string> literal(std::string_view text);
+  std::string server_encoding() const { return PQparameterStatus(connection_.get(), "server_encoding"); }
+  int server_version() const { return PQserverVersion(connection_.get()); }
 
   struct Received {
     std::optional<std::string_view> message;  // It lasts until the next call.

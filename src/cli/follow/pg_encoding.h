@@ -14,8 +14,9 @@ class PgEncoding {
   static constexpr std::string_view kRaw = "SET client_encoding = SQL_ASCII";
   static constexpr std::string_view kConverted = "SET client_encoding = UTF8";
 
-  // `name` is the setting server_encoding.
-  PgEncoding(std::string url, std::string name) : url_(std::move(url)), name_(std::move(name)) {}
+  // It is that of the connection's database, to which the URL leads.
+  PgEncoding(std::string url, const PgConnection& connection)
+      : url_(std::move(url)), name_(connection.server_encoding()) {}
 
   bool changes(std::string_view text) const;
   // None if it has no such form.

@@ -102,35 +102,26 @@ std::unexpected<Error> unlike_the_others(const Column& column, std::string_view 
 
 }  // namespace
 
-Result<> PgKeySpellings::admit(const Column& column, std::string_view text, std::int64_t value,
-                               const ReadOptions& options, bool may_be_stored) {
-  decltype(forms) changed;
+Result<> PgKeyForms::admit(const Column& column, std::string_view text, std::int64_t value,
+                           const ReadOptions& options) {
+  decltype(forms) added;
   for (const auto& [trait, form] : traits_of(column, text, value, options)) {
     const auto known = forms.find(hash_of(trait, column));
     if (known == forms.end()) {
-      changed[hash_of(trait, column)] = hash_of(form, column);
-    } else if (known->second != 0 && known->second != hash_of(form, column)) {
-      changed[known->first] = 0;
-      if (!may_be_stored) return unlike_the_others(column, text);
+      added[hash_of(trait, column)] = hash_of(form, column);
+    } else if (known->second != hash_of(form, column)) {
+      return unlike_the_others(column, text);
     }
   }
   if (std::vector<std::uint32_t> rules = offset_rules_of(column, text, value, options); !rules.empty()) {
     std::vector<std::uint32_t>& known = offset_rules.try_emplace(column.id, rules).first->second;
     std::erase_if(rules, [&known](std::uint32_t rule) { return !contains(known, rule); });
-    if (rules.empty() && !known.empty() && !may_be_stored) return unlike_the_others(column, text);
+    if (rules.empty()) return unlike_the_others(column, text);
     known = std::move(rules);
+    has_zoneless_times = has_zoneless_times || !options.timezone;
   }
-  for (const auto& [trait, form] : changed) forms[trait] = form;
+  forms.merge(added);
   return {};
-}
-
-void PgKeySpellings::add_zone(const PgKeySpellings& present) {
-  for (auto& [column, rules] : offset_rules) {
-    const auto found = present.offset_rules.find(column);
-    if (!rules.empty() && found != present.offset_rules.end())
-      rules.insert(rules.end(), found->second.begin(), found->second.end());
-  }
-  knows_zone = true;
 }
 
 Result<> check_sole_spelling(const Column& column, std::string_view text) {

@@ -11,10 +11,10 @@ namespace {
 
 class KeySpellings : public testing::Test {
  protected:
-  bool admits(const std::string& text, bool may_be_stored = false) {
+  bool admits(const std::string& text) {
     const Result<Value> value = CellReader(options).read(column, text);
     EXPECT_TRUE(value) << text;
-    return value && keys.admit(column, text, std::get<std::int64_t>(*value), options, may_be_stored);
+    return value && keys.admit(column, text, std::get<std::int64_t>(*value), options);
   }
 
   void expect_only_the_first_of(const std::vector<std::string>& twins) {
@@ -29,7 +29,7 @@ class KeySpellings : public testing::Test {
       {{"timezone", "Europe/London"}, {"date_order", "dmy"}, {"epoch", "s"}, {"century_start", "1950"}},
       find_system_zone);
   Column column{.type = ColumnType::timestamp};
-  PgKeySpellings keys;
+  PgKeyForms keys;
 };
 
 TEST_F(KeySpellings, AValueHasOneText) {
@@ -89,12 +89,12 @@ TEST_F(KeySpellings, OneOffsetPassesThoughTheZoneHasItOnlyInWinter) {
   EXPECT_FALSE(admits("2026-07-01T01:00+01:00"));
 }
 
-TEST_F(KeySpellings, StoredKeysStayReadable) {
-  EXPECT_TRUE(admits("2026-03-01", /*may_be_stored=*/true));
-  EXPECT_TRUE(admits("2026-03-2", /*may_be_stored=*/true));
-  EXPECT_TRUE(admits("2026-03-01"));
-  EXPECT_TRUE(admits("2026-03-2"));
-  EXPECT_FALSE(admits("2026/03/01"));
+TEST_F(KeySpellings, TimesFromBeforeAZoneAreKnown) {
+  const auto zone = std::exchange(options.timezone, {});
+  EXPECT_TRUE(admits("2026-01-01T00:00+00:00"));
+  EXPECT_FALSE(keys.lack_zone(options));
+  options.timezone = zone;
+  EXPECT_TRUE(keys.lack_zone(options));
 }
 
 }  // namespace

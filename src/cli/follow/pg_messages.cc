@@ -67,8 +67,7 @@ Relation read_relation(Reader& reader) {
   for (auto left = reader.number<std::uint16_t>(); left > 0 && reader.ok(); --left) {
     const bool in_identity = (reader.number<std::uint8_t>() & 1) != 0;
     relation.columns.push_back({std::string(reader.name()), in_identity});
-    relation.columns.back().type = reader.number<std::uint32_t>();
-    reader.bytes(4);  // Its modifier.
+    reader.bytes(8);  // Its type, with the modifier.
   }
   return relation;
 }
@@ -98,10 +97,8 @@ Message read_logged(Reader& reader) {
         truncate.relations.push_back(reader.number<std::uint32_t>());
       return truncate;
     }
-    case 'Y':
-      return Type{reader.number<std::uint32_t>(), std::string(reader.name()), std::string(reader.name())};
     default:
-      kind == 'O' ? reader.skip_rest() : reader.refuse();
+      kind == 'O' || kind == 'Y' ? reader.skip_rest() : reader.refuse();
       return Remark();
   }
 }
@@ -115,10 +112,8 @@ Result<Message> parse_message(std::string_view bytes) {
     message = Keepalive{reader.number<std::uint64_t>(), reader.time_us(), reader.number<char>() != 0};
   } else {
     if (!reader.takes('w')) reader.refuse();
-    const auto place = reader.number<std::uint64_t>();
-    reader.bytes(16);  // The end of the log, and the time.
+    reader.bytes(24);  // Its place in the log, the end of that, and the time.
     message = read_logged(reader);
-    if (auto* const change = std::get_if<Change>(&message)) change->place = place;
   }
   if (reader.is_done()) return message;
   return fail(Code::failed, "postgres", "PostgreSQL has sent a message that is malformed or of an unknown kind");

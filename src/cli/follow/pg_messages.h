@@ -39,7 +39,6 @@ struct Relation {
   struct Column {
     std::string name;
     bool in_identity = false;
-    std::uint32_t type = 0;
   };
   std::uint32_t id = 0;
   std::vector<Column> columns;
@@ -50,20 +49,13 @@ struct Change {
   bool is_update = false;
   std::optional<Tuple> before;
   std::optional<Tuple> after;
-  std::uint64_t place = 0;  // In the log. Its labels have the names that they had there.
 };
 struct Truncate {
   std::vector<std::uint32_t> relations;
 };
-// It comes before a Relation with a type that is not built in. A domain is named as its base.
-struct Type {
-  std::uint32_t id = 0;
-  std::string schema;  // Empty for pg_catalog.
-  std::string name;
-};
-struct Remark {};  // Of an origin.
+struct Remark {};  // Of an origin or a type.
 
-using Message = std::variant<Keepalive, Begin, Commit, Relation, Change, Truncate, Type, Remark>;
+using Message = std::variant<Keepalive, Begin, Commit, Relation, Change, Truncate, Remark>;
 Result<Message> parse_message(std::string_view bytes);
 
 // Lets the server forget its log before `released`, unless that is zero. It shuts down only once `released`, or else

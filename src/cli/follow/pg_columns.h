@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "cli/follow/pg_look.h"
+
+namespace th::follow {
+
+// For each followed column here, the number of the one that fills it there.
+using PgNumbers = std::map<ColumnId, std::uint32_t>;
+
+// Which column of the source fills each column of the table.
+struct PgColumns {
+  // It goes by names, and an exact one goes before a loose one. A column whose name the source lacks keeps its
+  // `earlier` number, as one of the two has been renamed.
+  static PgColumns match(const Schema& schema, const PgLook& look, const PgNumbers& earlier);
+
+  PgNumbers numbers(const Schema& schema) const;
+  bool follows(std::uint32_t number) const;
+  // Whether its values there are part of what tells the rows apart.
+  bool is_unique_part(std::size_t position) const;
+
+  std::vector<std::optional<PgLook::Column>> theirs;  // By position here.
+  // The oldest unique index within the primary key here. A newer one must not make stored keys unreadable.
+  std::optional<PgLook::Key> key;
+};
+
+}  // namespace th::follow

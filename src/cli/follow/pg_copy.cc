@@ -1,0 +1,149 @@
+#include "cli/follow/pg_copy.h"
+
+#include "cli/follow/change_sink.h"
+#include "cli/follow/pg_rows.h"
+#include "cli/follow/pg_watch.h"
+
+namespace th::follow {
+namespace {
+
+std::string select_from(const PgLook& look, const PgColumns& columns) {
+  std::vector<std::string> names;
+  names.reserve(columns.theirs.size());
+  for (const std::optional<PgLook::Column>& theirs : columns.theirs) names.push_back(theirs ? theirs->quoted : "NULL");
+  return fmt::format("SELECT {} FROM {}{}", fmt::join(names, ", "), look.is_partitioned ? "" : "ONLY ", look.name);
+}
+
+// Gives the columns to copy, unless the source is unfit or the copy would erase what it has lost.
+Result<PgColumns> check_source(const PgLook& look, const Schema& schema, const ReadOptions& reading,
+                               const PgMirror* earlier) {
+  if (earlier != nullptr) {
+    if (look.server_start != earlier->server_start) return server_restarted();
+    if (const Result<> verdict = judge_look(earlier->catalog, look, schema);
+        !verdict && verdict.error().reason != kNeedsCopy)
+      return std::unexpected(verdict.error());
+  }
+  PgColumns columns = PgColumns::match(schema, look, earlier != nullptr ? earlier->catalog.numbers : PgNumbers());
+  TH_TRY(check_fit(look, schema, columns, reading));
+  return columns;
+}
+
+// One try, into one stage.
+class Copy {
+ public:
+  Copy(Follower& stage, const PgSession& session, const PgMirror* earlier)
+      : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier) {}
+
+  Result<> fill(PgFeed feed, const std::string& publication) {
+    mirror_.slot = session_.slots.name_for(stage_.table().id().value);
+    mirror_.publication = publication.empty() ? mirror_.slot : publication;
+    if (publication.empty()) TH_TRY(session_.slots.publish(session_.table, mirror_.slot));
+    const PgLook look = TH_TRY(take_snapshot());
+    const PgColumns columns = TH_TRY(check_source(look, stage_.table().schema(), session_.reading, earlier_));
+    TH_TRY(session_.table.check_publication(connection_, mirror_.publication));
+    mirror_.catalog = PgCatalogHash::of(look, stage_.table().schema(), columns);
+    mirror_.server_start = look.server_start;
+
+    FeedState state = stage_.state();
+    state.positions = {FeedPosition()};
+    state.copying = true;
+    TH_TRY(stage_.save(std::move(state)));
+    ChangeSink sink(stage_, /*by_version=*/false, [](std::uint32_t /*lane*/, FeedPosition position) {
+      return fmt::format("row {} of the copy", position.minor);
+    });
+    if (const Result<> copied = copy_watched(look, columns, sink); !copied) {
+      // What has gone since the snapshot is no loss yet. The next try judges that by the rows of the table.
+      const std::string& reason = copied.error().reason;
+      return reason == kSourceGap || reason == kNeedsCopy ? needs_copy("it was altered while it was copied") : copied;
+    }
+    TH_TRY(sink.flush());
+    feed.mirror = mirror_;
+    sink.reach(0, {mirror_.witness.commit, 0});
+    sink.state().note = session_.note_of(feed);
+    sink.state().current_us = look.time_us;
+    sink.state().copying = false;
+    return sink.finish({});
+  }
+
+ private:
+  // Begins the transaction of the copy.
+  Result<PgLook> take_snapshot() {
+    const PgCatalog catalog = TH_TRY(PgCatalog::open(connection_, session_.table, mirror_.publication));
+    std::ignore = TH_TRY(connection_.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
+    const auto made = TH_TRY(connection_.run("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput USE_SNAPSHOT", mirror_.slot));
+    mirror_.witness = {parse_lsn(made.at(0).at(1))};
+    return catalog.look();
+  }
+
+  // COPY goes by the present catalog, to which a table that was written anew since the snapshot looks empty. So the
+  // rows count only if a look after it passes, and its name has meant this table while COPY held its lock.
+  Result<> copy_watched(const PgLook& look, const PgColumns& columns, ChangeSink& sink) {
+    PgWatch watch = TH_TRY(PgWatch::open(stage_.options().place, session_.table, sink.schema(), mirror_));
+    TH_TRY(watch.explain(copy_rows(look, columns, sink, watch)));
+    TH_TRY(watch.look());
+    const auto named = TH_TRY(connection_.run("{}; SELECT {}::regclass::oid", PgEncoding::kConverted,
+                                              TH_TRY(connection_.literal(look.name))));
+    if (parse_id(named.at(0).at(0)) != look.table) return needs_copy("{} has been renamed", look.name);
+    std::ignore = TH_TRY(connection_.run("COMMIT"));
+    return {};
+  }
+
+  Result<> copy_rows(const PgLook& look, const PgColumns& columns, ChangeSink& sink, PgWatch& watch) {
+    PgEncoding encoding(stage_.options().place, connection_);
+    PgRows rows(sink.schema(), columns, session_.reading, encoding, mirror_.keys);
+    std::ignore = TH_TRY(connection_.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, select_from(look, columns)));
+    std::string line;
+    pg::Tuple tuple;
+    PgRows::Row row;
+    for (FeedPosition position; const std::optional<std::string_view> next = TH_TRY(connection_.next_line());) {
+      ++position.minor;
+      pg::parse_copy_line(line = *next, tuple);
+      TH_TRY(rows.arrange(tuple, std::nullopt, row));
+      const Result<> read = rows.read(row);
+      TH_TRY(rows.check_options());
+      TH_TRY(read ? sink.add({RowChange::Kind::put, 0, position}, row.values)
+                  : sink.reject(0, position, read.error(), pg::spell(tuple)));
+      TH_TRY(sink.send_if_due(/*idle=*/false));
+      if (position.minor % kRowsBetweenLooks == 0 && watch.is_due()) TH_TRY(watch.look());
+    }
+    return {};
+  }
+
+  static constexpr std::uint64_t kRowsBetweenLooks = 10'000;
+
+  Follower& stage_;
+  const PgSession& session_;
+  PgConnection& connection_;
+  const PgMirror* earlier_;
+  PgMirror mirror_;
+};
+
+// Empty if each copy is to make its own.
+std::string choose_publication(const Options& options, const PgMirror* earlier) {
+  const bool keeps_it = options.publication.empty() && earlier != nullptr && earlier->publication != earlier->slot;
+  return keeps_it ? earlier->publication : options.publication;
+}
+
+// A command that ends here would leave a slot that holds the server's log.
+Result<> drop_try(Follower& follower, const PgFeed& feed) {
+  PgConnection connection = TH_TRY(PgConnection::open(follower.options().place));
+  const PgSlots slots = TH_TRY(PgSlots::claim(follower, connection, feed.id));
+  return slots.drop_others(feed.slot());
+}
+
+}  // namespace
+
+Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& feed, bool is_asked_for) {
+  const PgMirror* const earlier = is_asked_for || !feed.mirror ? nullptr : &*feed.mirror;
+  const std::string publication = choose_publication(follower.options(), earlier);
+  const PgLook look = TH_TRY(TH_TRY(PgCatalog::open(session.connection, session.table, publication)).look());
+  std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier));
+  Follower stage = TH_TRY(follower.begin_copy());
+  TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
+  const Result<> filled = Copy(stage, session, earlier).fill(feed, publication);
+  if (filled) return follower.swap(std::move(stage));
+  if (!filled.error().retryable()) std::ignore = drop_try(follower, feed);
+  return filled;
+}
+
+}  // namespace th::follow

@@ -1,0 +1,78 @@
+#include "cli/follow/pg_slots.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "cli/follow/pg_encoding.h"
+
+namespace th::follow {
+
+// The shared lock only marks the connection. Those that bear the mark or hold a slot are listed before the fence, so a
+// follower that was paused ends no connection of its successor.
+Result<PgSlots> PgSlots::claim(Follower& follower, PgConnection& connection, std::uint64_t feed) {
+  PgSlots slots(connection, prefix_of(feed));
+  const std::uint64_t high = feed >> 33U;
+  const std::uint64_t low = feed & INT32_MAX;
+  const std::string others = fmt::format(
+      "pg_stat_activity WHERE pid <> pg_backend_pid() AND usename = session_user AND pid IN (SELECT pid FROM pg_locks "
+      "WHERE locktype = 'advisory' AND classid = {} AND objid = {} AND objsubid = 2 UNION SELECT active_pid FROM "
+      "pg_replication_slots WHERE starts_with(slot_name, '{}'))",
+      high, low, slots.prefix_);
+  const auto earlier = TH_TRY(
+      connection.run("SELECT pg_advisory_lock_shared({}, {}); SELECT pid, backend_start FROM {}", high, low, others));
+  if (!follower.is_closed()) TH_TRY(follower.save(follower.state()));
+  for (const auto& row : earlier) {
+    const std::string one = fmt::format("{} AND pid = {} AND backend_start = '{}'", others, row.at(0), row.at(1));
+    while (!TH_TRY(connection.run("SELECT pg_terminate_backend(pid) FROM {}", one)).empty()) pause_for(10ms);
+  }
+  return slots;
+}
+
+Result<std::optional<Lsn>> PgSlots::start_of(const std::string& slot) const {
+  const auto rows =
+      TH_TRY(connection_->run("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{}' AND "
+                              "wal_status IS DISTINCT FROM 'lost'",
+                              slot));
+  return rows.empty() ? std::nullopt : std::optional(parse_lsn(rows[0].at(0)));
+}
+
+// From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.
+Result<> PgSlots::publish(const PgTable& table, const std::string& name) const {
+  TH_TRY(table.check_publishable(*connection_));
+  const bool has_option = connection_->server_version() >= 180'000;
+  const auto made = connection_->run("CREATE PUBLICATION {} FOR TABLE ONLY {} WITH (publish_via_partition_root{})",
+                                     name, table.name, has_option ? ", publish_generated_columns = stored" : "");
+  if (made) return {};
+  return fail(made.error().code, "postgres", "{}; or name a publication of the table with --publication",
+              made.error().detail);
+}
+
+Result<> PgSlots::drop_others(const std::string& kept) const {
+  const auto list = [&](std::string_view column, std::string_view from) {
+    return connection_->run("SELECT quote_ident({0}) FROM {1} WHERE starts_with({0}, '{2}') AND {0} <> '{3}'", column,
+                            from, prefix_, kept);
+  };
+  for (const auto& row : TH_TRY(list("slot_name", "pg_replication_slots")))
+    std::ignore = TH_TRY(connection_->run("DROP_REPLICATION_SLOT {} WAIT", row.at(0)));
+  for (const auto& row : TH_TRY(list("pubname", "pg_publication")))
+    std::ignore = TH_TRY(connection_->run("DROP PUBLICATION IF EXISTS {}", row.at(0)));
+  return {};
+}
+
+Result<> start_replication(PgConnection& connection, const std::string& slot, const std::string& publication,
+                           Lsn from) {
+  const auto raw = TH_TRY(connection.run("{}; SELECT {}", PgEncoding::kRaw, TH_TRY(connection.literal(publication))));
+  // The plugin takes a list of names in a literal that knows no backslashes.
+  std::ignore = TH_TRY(
+      connection.run(R"(START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '"{}"'))", slot,
+                     spell_lsn(from), absl::StrReplaceAll(raw.at(0).at(0), {{"\"", "\"\""}, {"'", "''"}})));
+  return {};
+}
+
+Result<std::optional<pg::Message>> receive_message(PgConnection& connection, Duration timeout) {
+  const auto [message, ended] = TH_TRY(connection.receive(timeout));
+  if (ended) return fail(Code::unavailable, "postgres", "PostgreSQL has ended the stream of changes");
+  if (!message) return std::nullopt;
+  return TH_TRY(pg::parse_message(*message));
+}
+
+}  // namespace th::follow

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cli/follow/follower.h"
+#include "cli/follow/pg_messages.h"
+#include "cli/follow/pg_table.h"
+
+namespace th::follow {
+
+// A feed's replication slots and its own publications. Each copy has one of each, named by the table that it fills.
+// Only the holder of the feed's latest ticket can change them, for whoever claims them ends the connection of every
+// earlier claim. One thread.
+class PgSlots {
+ public:
+  // All their names begin so. It is the whole name of the slot that a feed had before level 3.
+  static std::string prefix_of(std::uint64_t feed) { return fmt::format("tallyhost_{:016x}", feed); }
+  // The connection outlives it.
+  static Result<PgSlots> claim(Follower& follower, PgConnection& connection, std::uint64_t feed);
+
+  std::string name_for(std::uint64_t table) const { return fmt::format("{}_{}", prefix_, table); }
+  // Where its log starts. None if there is no such slot, or it has lost its log.
+  Result<std::optional<Lsn>> start_of(const std::string& slot) const;
+  Result<> publish(const PgTable& table, const std::string& name) const;
+  // Drops all but the slot and the publication of this name.
+  Result<> drop_others(const std::string& kept) const;
+
+ private:
+  PgSlots(PgConnection& connection, std::string prefix) : connection_(&connection), prefix_(std::move(prefix)) {}
+
+  PgConnection* connection_;
+  std::string prefix_;
+};
+
+// From then on, the connection gives the transactions whose commits start at `from` or later.
+Result<> start_replication(PgConnection& connection, const std::string& slot, const std::string& publication, Lsn from);
+// Waits up to `timeout` if none has arrived. It lasts until the next call.
+Result<std::optional<pg::Message>> receive_message(PgConnection& connection, Duration timeout);
+
+}  // namespace th::follow

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "cli/follow/pg_columns.h"
+
+// What a follower of PostgreSQL does about what it sees. These functions are pure. Each gives one of three verdicts:
+//
+//   success      the log has all that happened to the followed values, so the follower goes on;
+//   kNeedsCopy   it may not, and the source has all that the table should keep, so the follower copies it anew;
+//   kSourceGap   a copy could erase what only the table still has, so the follower stops and names the way on.
+namespace th::follow {
+
+inline constexpr const char* kNeedsCopy = "needs_copy";
+inline constexpr const char* kSourceGap = "source_gap";
+
+template <class... Arguments>
+std::unexpected<Error> needs_copy(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return fail(Code::conflict, kNeedsCopy, why, std::forward<Arguments>(arguments)...);
+}
+
+template <class... Arguments>
+std::unexpected<Error> broken_off(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return fail(Code::conflict, kSourceGap,
+              "{}, so the table may hold what its source has lost. To replace its rows with a new copy, give "
+              "--copy-again once. To keep them and follow no more, give --end",
+              fmt::format(why, std::forward<Arguments>(arguments)...));
+}
+
+inline std::unexpected<Error> gone_back() { return broken_off("PostgreSQL has gone back to an earlier state"); }
+
+// A look in a size that does not depend on the number of partitions. DDL changes rows without a word in the log, but
+// not without changing this.
+struct PgCatalogHash {
+  static PgCatalogHash of(const PgLook& look, const Schema& schema, const PgColumns& columns);
+
+  std::uint32_t table = 0;
+  PgNumbers numbers;
+  std::uint64_t columns_hash = 0;
+  std::uint32_t key = 0;
+  std::uint64_t publication_hash = 0;
+  std::uint32_t parts = 0;
+  std::uint32_t last_part = 0;  // The greatest id.
+  std::uint64_t ids_hash = 0;   // Of the parts, like the next.
+  std::uint64_t files_hash = 0;
+};
+
+// Of all changes since `before`, only a new partition lets it go on, if that was never attached and has its first file.
+Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema);
+
+// The log has a change that this transaction made in this partition. The look sees the transaction.
+Result<> judge_partition(const PgLook& now, std::uint32_t partition, std::uint32_t transaction);
+
+// A change lacks a value of this column. The look sees its transaction.
+Result<> judge_lack(const PgLook& now, std::string_view column);
+
+// What a server has of the log that the table needs.
+struct PgLogRange {
+  std::optional<Lsn> start;  // Of the slot, unless that is lost.
+  Lsn end = 0;
+  bool has_restarted = false;  // Since it last proved to have all that the table has. A restore is a restart.
+};
+// The table stands at `position`, and has seen the log up to `known_end`. After a restart, success still needs the
+// proof of pg_history.h.
+Result<> judge_log(const PgLogRange& log, Lsn position, Lsn known_end);
+
+// Each try of a copy reads the whole source and uses up a table id. So beyond a burst, they keep a distance.
+struct PgCopyBudget {
+  static constexpr Duration kDistance = 30s;
+  static constexpr int kBurst = 60;
+
+  // Takes one try, and gives the time that it must wait.
+  Duration take(std::int64_t now_us);
+
+  std::int64_t spent_to_us = 0;
+};
+
+}  // namespace th::follow
